@@ -1,0 +1,13 @@
+cmake_minimum_required(VERSION 3.25)
+project(Tandem VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/Toolchain.cmake)
+include(cmake/Components.cmake)
+
+# Every folder with a CMakeLists.txt is a component. Each names the components that it depends on.
+tandem_add_folders(src/* examples/* bench)
+if(TANDEM_TESTS)
+    enable_testing()
+    find_package(GTest REQUIRED)
+    tandem_add_folders(tests/*)
+endif()

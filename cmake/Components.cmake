@@ -1,0 +1,27 @@
+function(tandem_add_folders)
+    foreach(pattern IN LISTS ARGN)
+        file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${pattern}/CMakeLists.txt)
+        foreach(list IN LISTS lists)
+            cmake_path(GET list PARENT_PATH folder)
+            add_subdirectory(${folder})
+        endforeach()
+    endforeach()
+endfunction()
+
+# tandem_library(NAME DEPENDENCY...): the static library tandem_NAME, from this folder's sources.
+function(tandem_library name)
+    file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+    list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+    add_library(tandem_${name} STATIC ${sources})
+    target_include_directories(tandem_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+    target_link_libraries(tandem_${name} PUBLIC ${ARGN})
+endfunction()
+
+# tandem_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's *_test.cpp files.
+function(tandem_test name)
+    file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+    add_executable(${name}_test ${sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+    add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

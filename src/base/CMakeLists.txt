@@ -1,0 +1,1 @@
+tandem_library(base Boost::headers fmt::fmt xxhash Threads::Threads)

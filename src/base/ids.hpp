@@ -1,0 +1,57 @@
+// The names and numbers that every layer shares.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+namespace tandem {
+
+using BoxId = std::uint16_t;   // A place in the map's list of boxes. Never reused.
+using LaneId = std::uint16_t;  // One of a host's threads. Shard s belongs to lane s % lanes on every box.
+using NodeId = std::uint16_t;  // Counted within a lane.
+using ShardId = std::uint32_t;
+
+enum class Epoch : std::uint32_t {};     // Raised by each change of a shard's members. The first is 1.
+enum class LogIndex : std::uint64_t {};  // The first entry is 1.
+
+constexpr Epoch next(Epoch epoch) {
+    return Epoch{static_cast<std::uint32_t>(epoch) + 1};
+}
+constexpr LogIndex operator+(LogIndex index, std::uint64_t count) {
+    return LogIndex{static_cast<std::uint64_t>(index) + count};
+}
+constexpr LogIndex operator-(LogIndex index, std::uint64_t count) {
+    return LogIndex{static_cast<std::uint64_t>(index) - count};
+}
+constexpr std::uint64_t operator-(LogIndex later, LogIndex earlier) {
+    return static_cast<std::uint64_t>(later) - static_cast<std::uint64_t>(earlier);
+}
+
+// Names one entry for good, because an epoch has one primary. {0, 0} is a shard's empty beginning.
+struct Position {
+    Epoch epoch{};
+    LogIndex index{};
+    friend auto operator<=>(const Position&, const Position&) = default;
+};
+
+// One lane of one box, and the gateway thread beside it.
+struct Endpoint {
+    BoxId box = 0;
+    LaneId lane = 0;
+    friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+};
+
+using Duration = std::chrono::microseconds;
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;  // For timeouts; never logged.
+using WallTime = std::chrono::sys_time<Duration>;                              // The cluster's clock.
+
+inline Instant steady_now() {
+    return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+// The shard of a process named "type/key". Keys that share a part in braces share a shard.
+ShardId shard_of(std::string_view process, std::uint32_t shard_count);
+
+}  // namespace tandem

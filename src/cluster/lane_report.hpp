@@ -1,0 +1,63 @@
+// What a lane tells the control plane: every 50 ms, and at once when it has a new petition.
+// A report replaces the one before, so a petition is repeated until the map answers it, and losing one is harmless.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "protocol/node_frames.hpp"
+
+namespace tandem {
+
+// Asks for a change to one shard's plan. Void unless the shard is still in `epoch`.
+struct Petition {
+    enum class Kind : std::uint8_t {
+        born,       // An unborn shard committed its first entry: mark all members complete. Same epoch.
+        complete,   // Joiner `box` has the state and the log on disk: mark it complete. Same epoch.
+        rejoin,     // The copy on `box` is damaged: make it a joiner, or recover if no other member is complete.
+        recovered,  // `box` has rebuilt the shard on its disk: make it the complete primary and add joiners.
+        lost,       // Recovery heard every keeper and found a hole. Changes nothing; status shows it.
+    };
+    Kind kind = Kind::born;
+    ShardId shard = 0;
+    Epoch epoch{};
+    BoxId box = 0;
+    friend bool operator==(const Petition&, const Petition&) = default;
+};
+
+// A peer owes this lane an answer, and has been silent or behind for that long.
+struct Stall {
+    BoxId box = 0;
+    Duration length{};
+};
+
+struct LaneReport {
+    std::vector<Petition> petitions;
+    std::vector<Stall> stalls;  // Only those over 100 ms.
+    Duration disk_stall{};      // The age of the oldest journal write that is not yet synced.
+};
+
+// For status and metrics, about once a second.
+struct LaneFigures {
+    struct Node {
+        std::uint32_t primaries = 0;
+        std::uint32_t backups = 0;
+        std::uint32_t restarts = 0;
+    };
+    std::vector<Node> nodes;
+    std::vector<from_node::Census::OfType> types;  // Summed over the shards that this lane leads.
+    std::uint64_t events_logged = 0;               // This and the following counters count from the host's start.
+    std::uint64_t messages_taken = 0;
+    std::uint64_t requests_refused = 0;
+    std::uint64_t frames_dropped = 0;
+    std::uint64_t journal_bytes = 0;
+    std::uint64_t snapshots_saved = 0;
+    std::uint64_t bytes_copied = 0;
+    std::uint64_t divergences = 0;
+    Duration longest_commit{};  // This and the next cover the time since the last figures.
+    Duration longest_turn{};
+    std::vector<std::string> alerts;  // The latest few divergences and damaged copies, in words.
+};
+
+}  // namespace tandem

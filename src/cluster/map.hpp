@@ -1,0 +1,78 @@
+// The map says which boxes exist and which of them hold each shard. Only the map changes membership.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tandem {
+
+constexpr std::size_t copies_per_shard = 3;
+
+struct Member {
+    BoxId box = 0;
+    bool complete = false;  // It has the shard's state and every committed entry on disk. Otherwise it is a joiner.
+    friend bool operator==(const Member&, const Member&) = default;
+};
+
+enum class Phase : std::uint8_t {
+    unborn,      // Has never taken an event, so its members start it empty. None is complete yet.
+    running,     // The primary is complete.
+    recovering,  // No complete member stayed up. The only member, if any, rebuilds the shard from the keepers' disks.
+};
+
+struct ShardPlan {
+    Epoch epoch{};  // Raised by every change to the members, their order or the phase, except birth.
+    Epoch reign{};  // The epoch in which the primary took over. When it changes, senders send again.
+    Phase phase = Phase::unborn;
+    // The primary comes first. There are four while a healthy shard moves. With fewer than three nothing commits.
+    boost::container::static_vector<Member, copies_per_shard + 1> members;
+    // Former members, joiners included, which keep their files until three members are complete.
+    std::vector<BoxId> keepers;
+    // An operator has accepted a loss: recovery takes the best log that it can find. Cleared with the keepers.
+    bool forced = false;
+
+    [[nodiscard]] const Member* find(BoxId box) const {
+        const auto found = std::ranges::find(members, box, &Member::box);
+        return found == members.end() ? nullptr : &*found;
+    }
+    [[nodiscard]] bool is_keeper(BoxId box) const { return std::ranges::find(keepers, box) != keepers.end(); }
+    [[nodiscard]] bool has_primary() const { return phase != Phase::recovering && !members.empty(); }
+    [[nodiscard]] BoxId primary() const { return members.front().box; }
+    [[nodiscard]] std::size_t complete_count() const {
+        return static_cast<std::size_t>(std::ranges::count(members, true, &Member::complete));
+    }
+    friend bool operator==(const ShardPlan&, const ShardPlan&) = default;
+};
+
+enum class BoxState : std::uint8_t { down, up, draining, drained, removed };
+
+struct Box {
+    std::string name;
+    std::string address;
+    std::uint16_t port = 0;  // The first of its four.
+    // Drawn afresh by each start of the host. A host acts only on maps that carry its own, and the swap that records
+    // a new one takes the box out of every shard, so no restarted box is ever taken for a complete member.
+    std::uint64_t incarnation = 0;
+    BoxState state = BoxState::down;
+    friend bool operator==(const Box&, const Box&) = default;
+};
+
+struct Map {
+    std::uint64_t version = 0;
+    // The last version that raised any epoch. A lane holds back a peer's frames until its own map is this far.
+    std::uint64_t epoch_version = 0;
+    LaneId lanes = 1;
+    std::vector<Box> boxes;
+    std::vector<ShardPlan> shards;
+
+    [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
+};
+
+using MapPtr = std::shared_ptr<const Map>;
+
+}  // namespace tandem

@@ -1,0 +1,101 @@
+// A shard's log. An entry is the events that its primary ordered in one turn. It has the same bytes on the wire, in
+// the journal and on its way to a node.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tandem {
+
+// Counts a shard's sends to other shards from 1, in the order of execution, so every copy numbers them alike.
+using SendNumber = std::uint64_t;
+
+struct Entry {
+    ShardId shard = 0;
+    Position position;
+    Epoch previous_epoch{};  // Of the entry before this one. These links let recovery splice logs from several disks.
+    WallTime time;           // Never below the time of the entry before.
+    ByteView events;         // Frames of event::Any.
+};
+
+// Calls `handle(entry, its_bytes)` for each of the concatenated entries. False if they end in a malformed one.
+template <class Handler>
+bool for_each_entry(ByteView entries, Handler&& handle) {
+    wire::Reader reader(entries);
+    while (!reader.done()) {
+        const ByteView before = reader.rest();
+        const auto entry = reader.get<Entry>();
+        if (reader.ok()) handle(entry, before.substr(0, before.size() - reader.rest().size()));
+    }
+    return reader.ok();
+}
+
+// One run of a handler: the entry, and how many handlers that entry had run before it.
+struct Step {
+    LogIndex index{};
+    std::uint32_t ordinal = 0;
+    friend auto operator<=>(const Step&, const Step&) = default;
+};
+
+namespace event {
+
+// Opens each epoch.
+struct Begin {
+    wire::Fixed64 seed{};
+    // An operator let the shard go on from a log that may lack committed entries. Its send numbers must jump to
+    // epoch << 40, or receivers would take its new messages for repeats.
+    bool after_loss = false;
+};
+
+// From another shard. The host has already dropped repeats and closed gaps.
+struct Message {
+    ShardId from = 0;
+    SendNumber number = 0;
+    ByteView payload;
+};
+
+// From a gateway: an input, a read or a command. Only the runtime looks into the payload.
+struct Request {
+    Endpoint origin;
+    std::uint64_t id = 0;
+    ByteView payload;
+};
+
+// Fires the timers that are due and carries on with work left over from earlier entries.
+struct Tick {};
+
+// Lets every copy trim its outbox. Sends up to `through` are confirmed, except those to a lagging shard from its
+// `first_unconfirmed` on. Logged about ten times a second while anything is unconfirmed.
+struct Confirmed {
+    struct Lagging {
+        ShardId to = 0;
+        SendNumber first_unconfirmed = 0;
+    };
+    SendNumber through = 0;
+    std::vector<Lagging> lagging;
+};
+
+// Every complete copy failed at an earlier step. Once this is committed, each copy replays from its snapshot and
+// parks the process in place of running that step. Always alone in its entry, and does nothing when it is reached.
+struct Park {
+    Step step;
+    std::string reason;
+};
+
+// Whatever the primary's runtime asked to have logged, such as its digests.
+struct Note {
+    ByteView payload;
+};
+
+using Any = std::variant<Begin, Message, Request, Tick, Confirmed, Park, Note>;
+
+}  // namespace event
+
+std::optional<event::Park> park_in(const Entry& entry);
+
+}  // namespace tandem

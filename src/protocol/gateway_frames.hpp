@@ -1,0 +1,44 @@
+// What a gateway and the lane beside it say to each other. The lane carries each request to its shard's primary and
+// brings the answers back, in order unless a link breaks. It never retries: the gateway does.
+#pragma once
+
+#include <variant>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tandem {
+
+namespace from_gateway {
+
+struct Request {
+    ShardId shard = 0;
+    std::uint64_t id = 0;  // Answers meant for an earlier run of the gateway can arrive, so ids start at random.
+    ByteView payload;
+};
+
+using Any = std::variant<Request>;
+
+}  // namespace from_gateway
+
+namespace to_gateway {
+
+struct Answer {
+    std::uint64_t id = 0;
+    ByteView payload;
+};
+
+// The primary is overloaded and did not log the request.
+struct Busy {
+    std::uint64_t id = 0;
+};
+
+// Requests to this box or its answers may have been lost. Only a hint, which saves waiting for a timeout.
+struct LinkBroke {
+    BoxId box = 0;
+};
+
+using Any = std::variant<Answer, Busy, LinkBroke>;
+
+}  // namespace to_gateway
+}  // namespace tandem

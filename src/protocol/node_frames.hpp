@@ -1,0 +1,146 @@
+// What a host and one of its nodes say to each other, over a reliable ordered pipe.
+// A node takes each shard's orders in order, but may interleave shards as it likes.
+#pragma once
+
+#include "protocol/entry.hpp"
+
+namespace tandem {
+
+// Raised by each Load and Lead, so that the host can ignore reports about what it has since replaced.
+using Generation = std::uint32_t;
+
+// What executing an entry wants to tell the world. Nothing here leaves the host before the gate opens.
+namespace output {
+
+struct Send {
+    ShardId to = 0;  // Never the sending shard: such messages stay in the runtime.
+    SendNumber number = 0;
+    ByteView payload;
+};
+
+// For a gateway. A request may be answered any number of times, as a subscription is.
+struct Answer {
+    Endpoint to;
+    std::uint64_t id = 0;
+    bool acknowledges = false;  // Tells a client that its input is saved, so it also waits for three complete copies.
+    ByteView payload;
+};
+
+using Any = std::variant<Send, Answer>;
+
+}  // namespace output
+
+namespace to_node {
+
+// Replaces whatever the node has of the shard. It then follows: it executes, but reports no outputs.
+struct Load {
+    ShardId shard = 0;
+    Generation generation = 0;
+    Position position;
+    ByteView snapshot;               // Empty for a shard's beginning.
+    std::vector<event::Park> parks;  // Steps in the entries to come that must park in place of running.
+};
+
+struct Execute {
+    ByteView entry;  // An encoded Entry: the next one of its shard.
+};
+
+// From here on, report outputs. Answered by Leading, and then by Wake.
+struct Lead {
+    ShardId shard = 0;
+    Generation generation = 0;
+};
+
+struct Follow {
+    ShardId shard = 0;
+};
+
+struct TakeSnapshot {
+    ShardId shard = 0;
+};
+
+struct Drop {
+    ShardId shard = 0;
+};
+
+using Any = std::variant<Load, Execute, Lead, Follow, TakeSnapshot, Drop>;
+
+}  // namespace to_node
+
+namespace from_node {
+
+// All entries through `index` have run. One report may cover several entries.
+struct Executed {
+    ShardId shard = 0;
+    Generation generation = 0;
+    LogIndex index{};
+    ByteView outputs;  // Frames of output::Any; empty unless leading.
+};
+
+struct Leading {
+    struct Taken {
+        ShardId from = 0;
+        SendNumber highest = 0;
+    };
+    ShardId shard = 0;
+    Generation generation = 0;
+    std::vector<Taken> taken;
+    ByteView outputs;  // Every send not known to be confirmed, in order, and a reminder for each subscriber.
+};
+
+// Only while leading: log a Tick once the clock reaches `at`. It replaces the last Wake and is spent by any Tick, so
+// the node repeats it after each Tick while it has timers.
+struct Wake {
+    ShardId shard = 0;
+    Generation generation = 0;
+    WallTime at;
+};
+
+// Only while leading: log this as an event::Note. The host may drop it.
+struct Propose {
+    ShardId shard = 0;
+    Generation generation = 0;
+    ByteView payload;
+};
+
+struct Snapshot {
+    ShardId shard = 0;
+    Generation generation = 0;
+    Position position;
+    ByteView state;
+};
+
+// A handler threw, crashed or ran over a limit. The node ignores the shard until the next Load, or exits.
+struct Faulted {
+    ShardId shard = 0;
+    Generation generation = 0;
+    Step step;
+    ByteView reason;
+};
+
+// This copy differs from the primary's digests, or its snapshot cannot be read. It must join again.
+struct Diverged {
+    ShardId shard = 0;
+    Generation generation = 0;
+    ByteView detail;  // Names the process and the event.
+};
+
+// For status and metrics only: sent when the figures have changed, at most about once a second unless `parked` has.
+struct Census {
+    struct OfType {
+        std::string type;
+        std::uint64_t processes = 0;
+        std::uint64_t parked = 0;
+        std::uint64_t inputs = 0;  // This and the next two count up for the shard's whole life.
+        std::uint64_t messages = 0;
+        std::uint64_t records = 0;
+    };
+    ShardId shard = 0;
+    Generation generation = 0;
+    std::vector<OfType> types;
+};
+
+using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, Faulted, Diverged, Census>;
+
+}  // namespace from_node
+}  // namespace tandem
