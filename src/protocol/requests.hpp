@@ -1,0 +1,205 @@
+// What a gateway asks of a shard's runtime and what it hears back: the payloads of event::Request and output::Answer.
+// Each payload is one frame. Any request may be sent again after a timeout, to the same effect as sending it once.
+// A *message*, here and below, is a four-byte fingerprint of its type and then its positional body.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tandem {
+
+using ModuleHash = wire::Fixed64;
+using RecordNumber = std::uint64_t;  // A process's output records count from 1.
+
+// A producer's name or an idempotency key. Only the hash is logged, and it need differ only within one process.
+using ProducerId = wire::Fixed64;
+inline ProducerId producer_id(std::string_view name) {
+    return ProducerId{hash64(name)};
+}
+
+// A subscription that is not renewed for this long may be dropped.
+inline constexpr Duration subscription_lease = std::chrono::seconds(30);
+
+enum class ProcessOrder : std::uint8_t { name, busiest, most_events };
+
+namespace request {
+
+// Answered by Saved, Duplicate, Gap, Refused or Busy. Only Saved applies the input and uses up its number.
+struct Input {
+    ByteView process;
+    ProducerId producer{};
+    std::uint64_t seq = 0;  // From 1. Zero means that `producer` is an idempotency key, which is kept for 24 hours.
+    ByteView message;
+};
+
+// Answered by State or NotFound.
+struct Read {
+    ByteView process;
+    bool with_state = true;
+};
+
+// Answered by Subscribed, and then under the same id by Records and Reminder. It replaces the subscription, if any,
+// that this gateway has to the process under that id. The process need not exist.
+struct Subscribe {
+    ByteView process;
+    std::optional<RecordNumber> after;  // Empty: from now.
+};
+
+// Extends the leases of all this gateway's subscriptions on the shard. Answered by Renewed, which also shows that the
+// gateway is in touch with the primary.
+struct Renew {};
+
+// Never answered.
+struct Unsubscribe {
+    ByteView process;
+    std::uint64_t subscription = 0;  // The id of the Subscribe.
+};
+
+// For every shard. Answered by Done.
+struct ForgetProducer {
+    ProducerId producer{};
+};
+
+// For every shard; merge the answers and keep the first `limit`. Answered by Processes.
+struct List {
+    ByteView prefix;  // Of the name, such as "meter/".
+    bool parked_only = false;
+    ProcessOrder order = ProcessOrder::name;
+    ByteView after;           // For paging by name: only names above this.
+    std::uint32_t limit = 0;  // At most 10,000.
+};
+
+// As if the process had called exit(). A parked process loses its kept mail. Answered by Done or NotFound.
+// A repeat would also end a later process of that name, so a repeat must carry the same `once`, a random number.
+struct Kill {
+    ByteView process;
+    ProducerId once{};
+};
+
+// Lets a parked process go on. Answered by Done, NotFound, or Refused if it is not parked. `once` is as in Kill.
+struct Resume {
+    ByteView process;
+    bool skip = false;  // Drop the event that failed, where the default runs it again.
+    ProducerId once{};
+};
+
+// A deploy's first step, for every shard, once every box has the module's file. It checks that the module can take
+// over the shard's state, and changes no behaviour. Answered by Modules or Refused.
+struct Prepare {
+    ModuleHash module{};
+};
+
+// A deploy's second step, for every shard, once all are prepared. Answered by Modules, or Refused if not prepared.
+struct Switch {
+    ModuleHash module{};
+};
+
+// Answered by Modules.
+struct WhichModules {};
+
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Prepare,
+                         Switch, WhichModules>;
+
+}  // namespace request
+
+// Why a process has stopped, and on what.
+struct Parking {
+    std::string reason;
+    std::string sender;   // Empty for a client's input.
+    std::string message;  // The event that failed. Left empty in a list.
+    std::string message_type;
+    WallTime since;
+    std::uint64_t kept = 0;  // Events waiting, the failed one included.
+};
+
+struct ProcessSummary {
+    std::string name;
+    std::uint64_t events = 0;  // Handled since it started.
+    std::uint64_t events_per_second = 0;
+    RecordNumber records = 0;  // The number of its latest record.
+    std::uint64_t timers = 0;
+    bool pressed = false;  // Its inputs are being answered Busy.
+    std::optional<Parking> parked;
+};
+
+namespace answer {
+
+struct Saved {
+    ByteView reply;  // A message, or empty.
+};
+
+struct Duplicate {
+    ByteView reply;  // Only for a producer's latest input, or a key.
+};
+
+struct Gap {
+    std::uint64_t expected = 0;
+};
+
+struct Refused {
+    ByteView detail;
+};
+
+// Back pressure on this process: send the input again a little later.
+struct Busy {};
+
+struct NotFound {};
+
+struct Done {};
+
+struct State {
+    ProcessSummary process;
+    ModuleHash module{};  // Whose schema of the process's type describes `state`.
+    ByteView state;       // A positional body with no fingerprint; empty unless asked for.
+};
+
+// `records` follow `after`. If `after` is above the one asked for, those between are no longer kept: a gap.
+struct Subscribed {
+    RecordNumber after = 0;
+    ByteView records;  // Messages, each encoded as a wire ByteView. They may be of any module the shard has run.
+    // The backlog did not fit in one answer, so no subscription was made: subscribe again after these records.
+    bool more = false;
+};
+
+// Answers can be lost or repeated in a failover. Drop the records already seen, and subscribe again after a hole.
+struct Records {
+    RecordNumber first = 0;
+    ByteView records;  // As in Subscribed.
+};
+
+// From a new primary. A gateway that has not seen `latest` subscribes again.
+struct Reminder {
+    RecordNumber latest = 0;
+};
+
+// Every subscription that the gateway has on the shard. Subscribe again for one that is missing or behind.
+struct Renewed {
+    struct Subscription {
+        std::uint64_t id = 0;
+        RecordNumber latest = 0;
+    };
+    std::vector<Subscription> subscriptions;
+};
+
+struct Processes {
+    std::uint64_t matching = 0;  // Before `after` and `limit` were applied.
+    std::vector<ProcessSummary> processes;
+};
+
+struct Modules {
+    ModuleHash current{};
+    std::optional<ModuleHash> prepared;
+    std::vector<ModuleHash> known;  // Every module that the shard has run or prepared.
+};
+
+using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
+                         Renewed, Processes, Modules>;
+
+}  // namespace answer
+}  // namespace tandem

@@ -1,0 +1,44 @@
+// A node without its I/O: to_node frames go in and from_node frames come out. Each shard's state and outputs are a
+// pure function of its snapshot and entries, however calls to `receive` and `work` are interleaved.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "protocol/node_frames.hpp"
+#include "protocol/requests.hpp"
+
+namespace tandem {
+
+class Module;
+
+// Throws if the module cannot be loaded. The copy that needed it then reports Diverged.
+using ModuleSource = std::function<std::shared_ptr<const Module>(ModuleHash)>;
+
+struct NodeOptions {
+    std::uint32_t shard_count = 0;
+    ModuleHash first_module{};  // What every shard runs until a deploy. Zero: no code, so inputs are refused.
+    ModuleSource modules;
+};
+
+class NodeCore {
+public:
+    explicit NodeCore(NodeOptions options);
+    NodeCore(const NodeCore&) = delete;
+    NodeCore& operator=(const NodeCore&) = delete;
+    ~NodeCore();
+
+    // Takes the whole to_node frames at the start of `frames` and returns how many bytes they were. It obeys them at
+    // once, except that a shard that has had its fair share of this call queues the rest of its orders for `work`.
+    std::size_t receive(ByteView frames, Buffer& out);
+
+    [[nodiscard]] bool has_backlog() const;
+    // Gives each shard with queued orders one more share.
+    void work(Buffer& out);
+
+private:
+    class Shards;
+    std::unique_ptr<Shards> shards_;
+};
+
+}  // namespace tandem
