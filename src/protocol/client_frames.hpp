@@ -1,0 +1,185 @@
+// The pipelined binary protocol that a client speaks on a box's client port, inside TLS wherever HTTP is.
+//
+// The client opens with `client_preamble`. From then on each side sends batches: a BatchHeader, then whole frames. The
+// client's first frame is Hello, and it need not wait for Welcome before it sends more. Inputs to one process are taken
+// in the order sent; answers about different processes come in any order. A batch that is too large, fails its checksum
+// or holds a malformed frame ends the connection with Goodbye.
+//
+// A "message" is a type's 4-byte fingerprint and then its fields by position, as the SDK encodes them. Each side
+// describes a type once on a connection, before its first message of that type. Fields are matched by name, so the two
+// sides may be built from different versions of a struct.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <variant>
+
+#include "base/hash.hpp"
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tandem {
+
+// No HTTP request starts with a zero byte. The last byte is the protocol's version.
+constexpr ByteView client_preamble{"\0TANDEM\1", 8};
+
+// A gateway that is in touch with the cluster sends a batch at least this often, so silence means "move on".
+constexpr Duration client_heartbeat_interval = std::chrono::milliseconds(50);
+
+// What a client may send in one batch. A gateway's batches can be larger, because a process's state can.
+constexpr std::size_t max_client_batch_bytes = std::size_t{4} << 20U;
+
+struct BatchHeader {
+    std::uint32_t size = 0;  // Of the frames that follow. Both fields are little-endian.
+    std::uint32_t checksum = 0;
+};
+
+inline std::uint32_t batch_checksum(ByteView frames) {
+    return static_cast<std::uint32_t>(hash64(frames));
+}
+
+inline void put_batch(Buffer& out, ByteView frames) {
+    const BatchHeader header{static_cast<std::uint32_t>(frames.size()), batch_checksum(frames)};
+    std::memcpy(out.reserve(sizeof header), &header, sizeof header);
+    out.grow(sizeof header);
+    out.append(frames);
+}
+
+struct NextBatch {
+    enum class State : std::uint8_t { whole, incomplete, too_large, damaged };
+    State state = State::incomplete;
+    ByteView frames;
+
+    [[nodiscard]] std::size_t bytes_taken() const { return sizeof(BatchHeader) + frames.size(); }
+};
+
+// The batch at the front of `input`.
+inline NextBatch next_batch(ByteView input, std::size_t max_bytes) {
+    BatchHeader header;
+    if (input.size() < sizeof header) return {};
+    std::memcpy(&header, input.data(), sizeof header);
+    if (header.size > max_bytes) return {NextBatch::State::too_large};
+    if (input.size() - sizeof header < header.size) return {};
+    const ByteView frames = input.substr(sizeof header, header.size);
+    if (batch_checksum(frames) != header.checksum) return {NextBatch::State::damaged};
+    return {NextBatch::State::whole, frames};
+}
+
+// Chosen by the client and only echoed by the gateway. Those of open subscriptions must differ from each other.
+using CallId = std::uint64_t;
+
+namespace from_client {
+
+struct Hello {
+    ByteView token;
+    ByteView producer;  // Of every input on this connection. May be empty if there will be none.
+};
+
+struct Describe {
+    ByteView schema;  // The SDK's encoded description of one message type.
+};
+
+// Answered once: by Saved, Gap or Failed.
+struct Input {
+    CallId id = 0;
+    ByteView to;
+    std::uint64_t seq = 0;  // From 1, for each producer and process.
+    ByteView message;
+};
+
+// Answered by Subscribed and then by Records and Missed, or ended by Failed.
+struct Subscribe {
+    CallId id = 0;
+    ByteView process;
+    std::optional<std::uint64_t> after;  // Empty to start now.
+};
+
+// Records that were already on their way may still arrive.
+struct Unsubscribe {
+    CallId id = 0;
+};
+
+// Answered once: by State or Failed.
+struct Read {
+    CallId id = 0;
+    ByteView process;
+};
+
+using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read>;
+
+}  // namespace from_client
+
+namespace to_client {
+
+enum class Fault : std::uint8_t {
+    refused,       // Invalid. An input uses up no number, and sending it again cannot help.
+    unauthorized,  // The token is unknown or does not allow this.
+    not_found,     // The process is not running.
+    busy,          // Not taken. Send it again, a little later.
+    unknown,       // It may or may not have been taken. Send it again, to any box.
+};
+
+struct Welcome {
+    ByteView box;
+    std::uint32_t shards = 0;
+};
+
+struct Heartbeat {};
+
+// The last frame of a connection. Unanswered inputs are unknown. After `busy` or `unknown`, try another box.
+struct Goodbye {
+    Fault fault = Fault::unknown;
+    ByteView detail;
+};
+
+struct Describe {
+    ByteView schema;
+};
+
+struct Saved {
+    CallId id = 0;
+    bool duplicate = false;
+    ByteView reply;  // A message, or empty if the handler did not reply.
+};
+
+// Not applied: send again from `expected`.
+struct Gap {
+    CallId id = 0;
+    std::uint64_t expected = 0;
+};
+
+struct Failed {
+    CallId id = 0;
+    Fault fault = Fault::refused;
+    ByteView detail;
+};
+
+// Records follow from `after` + 1.
+struct Subscribed {
+    CallId id = 0;
+    std::uint64_t after = 0;
+};
+
+struct Record {
+    CallId id = 0;
+    std::uint64_t number = 0;
+    ByteView message;
+};
+
+// The records from `first` through `last` are no longer kept. The stream carries on after them.
+struct Missed {
+    CallId id = 0;
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+};
+
+struct State {
+    CallId id = 0;
+    ByteView message;  // The process's struct.
+};
+
+using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State>;
+
+}  // namespace to_client
+}  // namespace tandem
