@@ -1,0 +1,1 @@
+tandem_library(os tandem_base)

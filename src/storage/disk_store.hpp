@@ -1,0 +1,66 @@
+// One lane's `Store`, in a folder of its own. What it has reported as synced or saved survives a power cut.
+// It belongs to the lane's thread; the disk is touched only by threads of its own.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "protocol/store.hpp"
+
+namespace tandem::storage {
+
+struct StoreOptions {
+    std::filesystem::path folder;  // Created if missing. See `lane_folder`.
+    std::uint64_t cluster_id = 0;
+    std::uint64_t journal_bytes = std::uint64_t{128} << 20U;  // As in BoxConfig.
+};
+
+struct StoreCounters {
+    std::uint64_t journal_writes = 0;  // These five count up from the start of this run.
+    std::uint64_t journal_bytes_written = 0;
+    std::uint64_t snapshots_saved = 0;
+    std::uint64_t snapshot_bytes_written = 0;
+    std::uint64_t bytes_copied_forward = 0;
+    std::uint64_t journal_bytes = 0;  // These two are what is kept now.
+    std::uint64_t snapshot_bytes = 0;
+};
+
+// Where a lane's store lives within a box's data folder.
+std::filesystem::path lane_folder(const std::filesystem::path& data, LaneId lane);
+
+class DiskStore final : public Store {
+public:
+    // Returns without reading the journal, and takes appends at once.
+    // Throws if the folder is in use, cannot be written, or belongs to another cluster or format.
+    explicit DiskStore(const StoreOptions& options);
+    DiskStore(const DiskStore&) = delete;
+    DiskStore& operator=(const DiskStore&) = delete;
+    ~DiskStore() override;
+
+    WriteNumber append(ShardId shard, Position position, ByteView entry) override;
+    void save_snapshot(ShardId shard, Position position, Blob state) override;
+    void read(ShardId shard, std::uint64_t ticket) override;
+    void drop(ShardId shard) override;
+
+    // Starts the next write, unless one is in flight or nothing was appended. Call it at the end of every turn.
+    void flush();
+
+    // Readable (level-triggered) whenever `poll` has work.
+    [[nodiscard]] int fd() const;
+    // Delivers completions. Throws std::system_error, naming the file, once any write or sync has failed: the host must
+    // then stop, since the kernel may have dropped data that a later sync would seem to cover.
+    void poll(StoreListener& listener);
+
+    // How long the write in flight has taken so far; zero if there is none. Safe from any thread.
+    [[nodiscard]] Duration unsynced_age(Instant now) const;
+    // Appended or waiting to be saved, and not yet on the disk. For back pressure.
+    [[nodiscard]] std::uint64_t unsynced_bytes() const;
+    [[nodiscard]] StoreCounters counters() const;
+
+private:
+    class Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tandem::storage
