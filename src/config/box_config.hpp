@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -12,11 +13,17 @@ namespace tandem {
 
 // Added to a box's port.
 enum PortOffset : std::uint16_t { client_port = 0, link_port = 1, etcd_client_port = 2, etcd_peer_port = 3 };
+constexpr std::uint16_t ports_per_box = 4;
+
+constexpr std::uint16_t most_nodes = 1024;
+constexpr LaneId most_lanes = 64;
+constexpr std::uint32_t most_shards = 65536;
 
 struct BoxAddress {
     std::string name;
     std::string address;  // An IP address or a host name. The box listens on this address only.
     std::uint16_t port = 0;
+    friend bool operator==(const BoxAddress&, const BoxAddress&) = default;
 };
 
 // All in PEM. The certificate names the box and its address, and serves for both ends of a connection.
@@ -24,6 +31,7 @@ struct Keys {
     std::string ca;
     std::string certificate;
     std::string private_key;
+    friend bool operator==(const Keys&, const Keys&) = default;
 };
 
 struct BoxConfig {
@@ -40,9 +48,23 @@ struct BoxConfig {
     // The journal of each lane is trimmed once it is larger than this and larger than that lane's snapshots.
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;
     std::vector<int> cpus;  // If not empty, the box runs on these processors only.
+    friend bool operator==(const BoxConfig&, const BoxConfig&) = default;
 };
 
 // Throws std::runtime_error with the file, the line and what to change.
 BoxConfig load_box_config(const std::filesystem::path& file);
+
+// Readable by its owner only. A module in the file's folder is named relative to it, so that the folder can move.
+void save_box_config(const BoxConfig& config, const std::filesystem::path& file);
+
+// Reads "b0=10.0.0.1:7400" or "b0=[fd00::1]:7400". Throws std::runtime_error.
+BoxAddress parse_box_address(std::string_view text);
+
+// Throws std::runtime_error if a name or an address is unusable, or if two boxes share a name or a port.
+void check_boxes(const std::vector<BoxAddress>& boxes);
+
+// "localhost", 127.0.0.0/8 or ::1. A box there serves clients over http, and anywhere else over https.
+bool is_loopback(const std::string& address);
+bool is_ip_address(const std::string& address);
 
 }  // namespace tandem
