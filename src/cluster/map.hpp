@@ -51,6 +51,9 @@ struct ShardPlan {
 
 enum class BoxState : std::uint8_t { down, up, draining, drained, removed };
 
+// Why a box was last taken down.
+enum class BoxFault : std::uint8_t { none, silent, restarted, stuck_disk, stuck_lane, unreachable };
+
 struct Box {
     std::string name;
     std::string address;
@@ -59,7 +62,30 @@ struct Box {
     // a new one takes the box out of every shard, so no restarted box is ever taken for a complete member.
     std::uint64_t incarnation = 0;
     BoxState state = BoxState::down;
+    BoxFault fault = BoxFault::none;
+    std::uint8_t strikes = 0;  // Recent failures. Each doubles the time for which it must look well to be readmitted.
+    WallTime since;            // When `state` last changed.
+
+    [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
     friend bool operator==(const Box&, const Box&) = default;
+};
+
+// Modules are named by the hash of their file.
+struct Modules {
+    std::string current;             // Empty if the cluster has no code yet.
+    std::string deploying;           // Empty unless shards are switching to it.
+    std::vector<std::string> known;  // Every module that a log may name, oldest first. Each box keeps them all.
+    friend bool operator==(const Modules&, const Modules&) = default;
+};
+
+enum class TokenRole : std::uint8_t { read, send, admin };
+
+struct Token {
+    std::string name;
+    std::string hash;  // Of the secret, which the map never holds.
+    TokenRole role = TokenRole::read;
+    std::string prefix;  // It reaches only processes whose names start so.
+    friend bool operator==(const Token&, const Token&) = default;
 };
 
 struct Map {
@@ -69,8 +95,16 @@ struct Map {
     LaneId lanes = 1;
     std::vector<Box> boxes;
     std::vector<ShardPlan> shards;
+    std::uint32_t founding = 0;   // Raised each time that the map store is founded afresh.
+    std::uint64_t proposal = 0;   // Drawn at random by whoever proposed this version.
+    std::uint32_t failovers = 0;  // How often a box has been taken down, over the cluster's life.
+    std::vector<ShardId> lost;    // Recovering shards whose keepers' logs leave a hole, in order.
+    Modules modules;
+    std::vector<Token> tokens;
+    std::vector<std::uint64_t> changes_made;  // The ids of the latest operator's changes, so that none is made twice.
 
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
+    friend bool operator==(const Map&, const Map&) = default;
 };
 
 using MapPtr = std::shared_ptr<const Map>;

@@ -1,0 +1,34 @@
+// What a map says about the cluster's safety, and what an operator should do about it.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/map.hpp"
+
+namespace tandem {
+
+struct Health {
+    struct OfBox {
+        std::uint32_t primaries = 0;
+        std::uint32_t backups = 0;  // Joiners included.
+    };
+    bool healthy = false;        // Every shard has three complete copies on boxes that serve.
+    std::uint32_t safe = 0;      // Shards that have. Each shard counts once among these four.
+    std::uint32_t degraded = 0;  // Shards that run with fewer. Their acknowledgements wait.
+    std::uint32_t stopped = 0;   // Shards that cannot commit: unborn, recovering, or short of live members.
+    std::uint32_t lost = 0;      // Shards that only `tandem recover` can start again.
+    std::uint32_t moving = 0;
+    std::uint32_t spare_boxes = 0;    // How many more can fail at once while every shard keeps its data and resumes.
+    std::vector<BoxId> awaited;       // Boxes that are down and that a stopped shard waits for.
+    std::vector<OfBox> boxes;         // By BoxId.
+    std::vector<std::string> advice;  // Sentences for an operator. Empty if all is well.
+};
+
+Health health_of(const Map& map);
+
+std::string_view name_of(BoxState state);
+std::string_view name_of(BoxFault fault);
+
+}  // namespace tandem

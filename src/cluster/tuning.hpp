@@ -1,0 +1,31 @@
+// The control plane's times and sizes. They decide how quickly it acts, never whether an answer is right.
+#pragma once
+
+#include <cstddef>
+
+#include "base/ids.hpp"
+
+namespace tandem {
+
+struct ClusterTuning {
+    using Ms = std::chrono::milliseconds;
+
+    Duration heartbeat = Ms(40);
+    Duration silence = Ms(180);        // Until an observer accuses a box. Longer on a link that has been noisy.
+    Duration out_of_touch = Ms(1000);  // Until a box that nobody has heard of counts as absent.
+    Duration report = Ms(250);         // Between a box's reports to the council, unless it has news.
+    Duration stall = Ms(600);          // Until a stuck disk or lane counts, or a box that several others wait for.
+    Duration lone_stall = Ms(1500);    // The same where only two boxes cannot work together.
+    Duration wide_stall = Ms(3000);    // The same where more than two boxes look slow at once.
+    Duration swap_gap = Ms(20);        // Between swaps, other than a failover's.
+    Duration swap_retry = Ms(40);      // Until an unanswered swap is tried again.
+    Duration stand_in = Ms(400);       // Until the next of the council does work that the coordinator leaves undone.
+    Duration probation = Ms(250);      // For how long a box that failed once must look well.
+    Duration longest_probation = Ms(30'000);
+    Duration forgiveness = Ms(120'000);  // A box that stays up for this long loses its strikes.
+    Duration move_gap = Ms(100);         // Between rounds of moves.
+    std::size_t moves_per_box = 8;       // How many moves may copy to one box, or from one, at a time.
+    std::size_t scatter_width = 16;      // With how many others a box shares shards, at most.
+};
+
+}  // namespace tandem
