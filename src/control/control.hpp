@@ -1,0 +1,94 @@
+// A host's control plane: it keeps the map, the cluster's clock, the modules and this box's seat in etcd.
+// Every method may be called from any thread and returns at once. Callbacks run on the control thread, which also sends
+// the heartbeats, so they must only hand work on. Each `done` is called once, unless the Control is destroyed first.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/ids.hpp"
+#include "cluster/changes.hpp"
+#include "cluster/lane_report.hpp"
+#include "cluster/map.hpp"
+#include "config/box_config.hpp"
+
+namespace tandem {
+
+namespace net {
+class Listener;
+}
+
+struct ChangeResult {
+    enum class Kind : std::uint8_t {
+        made,
+        refused,  // Nothing changed.
+        unknown,  // No answer came in time. The change may yet be made.
+    };
+    Kind kind = Kind::made;
+    std::string detail;  // Why, in words for an operator, unless the change was made.
+    MapPtr map;          // If it was made: a map that holds it.
+};
+
+struct StoredModule {
+    std::string name;  // The hash of its file, in 16 hex digits.
+    std::filesystem::path file;
+    std::string description;  // What `tandem describe-module` printed.
+};
+using StoredModulePtr = std::shared_ptr<const StoredModule>;
+
+struct UploadResult {
+    ChangeResult::Kind kind = ChangeResult::Kind::made;
+    std::string detail;
+    StoredModulePtr module;  // If it was stored.
+};
+
+class Control {
+public:
+    // Starts nothing yet. Throws std::runtime_error if the data folder cannot be used or is another box's.
+    // `config` and `listener` must outlive this.
+    Control(const BoxConfig& config, const std::filesystem::path& data, net::Listener& listener);
+    Control(const Control&) = delete;
+    Control& operator=(const Control&) = delete;
+    ~Control();
+
+    // Call once, when the lanes can take a map. Maps come in version order, though some may be skipped. Each is synced
+    // to this box's disk, carries this incarnation, and names only modules that `module` has. The listener already
+    // knows the addresses in it.
+    void start(std::function<void(MapPtr)> on_map);
+    // No callback runs after this returns, and this box's seat is gone. The other methods stay safe to call.
+    void stop();
+
+    [[nodiscard]] std::uint64_t incarnation() const;
+    // These two cost a clock read and an atomic load. The cluster's time can step back a little.
+    [[nodiscard]] WallTime now() const;
+    [[nodiscard]] bool in_touch() const;
+
+    void report(LaneId lane, LaneReport report);
+    void report(LaneId lane, LaneFigures figures);
+
+    // DATA/modules, in which a module is NAME.so.
+    [[nodiscard]] const std::filesystem::path& module_folder() const;
+    // Null unless the module is on this box and has been checked.
+    [[nodiscard]] StoredModulePtr module(const std::string& name) const;
+    // Checks the module and puts it on the disk of every live box. It does not change the map: BeginDeploy does.
+    void upload_module(std::string bytes, std::function<void(UploadResult)> done);
+
+    // Ends within about ten seconds. A Recover works even when etcd has no quorum.
+    void change(change::Any change, std::function<void(ChangeResult)> done);
+
+    // A JSON object, described in docs/status.md. Ends within a third of a second, whatever state the cluster is in.
+    void status(std::function<void(std::string json)> done);
+
+    // Moves every copy off this box ahead of a stop. Ends when that is done, when it cannot be done (too few boxes
+    // would be left, or the cluster is out of reach), or at the limit. The box serves again once it is restarted.
+    void drain(Duration limit, std::function<void()> done);
+
+private:
+    class Plane;
+    std::unique_ptr<Plane> plane_;
+};
+
+}  // namespace tandem
