@@ -45,7 +45,7 @@ struct Read {
 };
 
 // Answered by Subscribed, and then under the same id by Records and Reminder. It replaces the subscription, if any,
-// that this gateway has to the process under that id. The process need not exist.
+// that this gateway has under that id. The process need not exist.
 struct Subscribe {
     ByteView process;
     std::optional<RecordNumber> after;  // Empty: from now.
@@ -55,9 +55,8 @@ struct Subscribe {
 // gateway is in touch with the primary.
 struct Renew {};
 
-// Never answered.
+// Never answered. Send it too for an id in Renewed that an earlier run of the gateway left behind.
 struct Unsubscribe {
-    ByteView process;
     std::uint64_t subscription = 0;  // The id of the Subscribe.
 };
 
