@@ -1,0 +1,1 @@
+tandem_library(dispatch tandem_protocol)

@@ -1,0 +1,243 @@
+#include "dispatch/calls.hpp"
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "protocol/gateway_frames.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t shard_share = 4;
+constexpr std::size_t kept_payload_capacity = 256;
+constexpr std::uint32_t smallest_retry_window = 64;
+constexpr Duration retry_interval = 20ms;
+constexpr std::uint8_t most_doublings = 2;
+// While a shard is short of complete copies its acknowledgements are held on purpose.
+constexpr int repair_timeout_factor = 3;
+
+void encode(Buffer& out, const request::Any& request) {
+    out.clear();
+    std::visit([&](const auto& frame) { wire::put_frame<request::Any>(out, frame); }, request);
+}
+
+}  // namespace
+
+Calls::Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits)
+    : limits_(limits), next_id_(first_id), shards_(shard_count) {}
+
+bool Calls::has_primary(ShardId shard) const {
+    return map_ && map_->shards[shard].has_primary();
+}
+
+bool Calls::in_touch(ShardId shard) const {
+    return has_primary(shard) && shards_[shard].timeouts == 0;
+}
+
+bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+    const ShardId shard = shard_of(input.process);
+    const Queue& queue = shards_[shard];
+    if (pending() >= limits_.calls || bytes_ >= limits_.bytes || queue.calls * shard_share >= limits_.calls ||
+        queue.bytes * shard_share >= limits_.bytes) {
+        return false;
+    }
+    payload_.clear();
+    wire::put_frame<request::Any>(payload_, input);
+    Call& call = enqueue(shard, std::move(caller), tag);
+    call.series = hash64(input.process, static_cast<std::uint64_t>(input.producer));
+    return true;
+}
+
+RequestId Calls::call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+    encode(payload_, request);
+    return enqueue(shard, std::move(caller), tag).id;
+}
+
+void Calls::tell(ShardId shard, const request::Any& request) {
+    if (!has_primary(shard)) return;
+    encode(payload_, request);
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, next_id_++, payload_.view()});
+}
+
+Calls::Call& Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+    if (free_slots_.empty()) {
+        free_slots_.push_back(static_cast<Slot>(slots_.size()));
+        slots_.emplace_back();
+    }
+    const Slot slot = free_slots_.back();
+    free_slots_.pop_back();
+
+    Queue& queue = shards_[shard];
+    Call& call = slots_[slot];
+    call.id = next_id_++;
+    call.shard = shard;
+    call.earlier = queue.newest;
+    call.later = no_slot;
+    call.unanswered = 0;
+    call.deferred = false;
+    call.series = 0;
+    call.made = now_;
+    call.caller = std::move(caller);
+    call.tag = tag;
+    call.payload.assign(payload_.view());
+    slot_of_.emplace(call.id, slot);
+
+    (queue.newest == no_slot ? queue.oldest : slots_[queue.newest].later) = slot;
+    queue.newest = slot;
+    ++queue.calls;
+    queue.bytes += call.payload.size();
+    bytes_ += call.payload.size();
+    if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(shard);
+    transmit(call);
+    return call;
+}
+
+std::shared_ptr<Caller> Calls::release(Slot slot) {
+    Call& call = slots_[slot];
+    Queue& queue = shards_[call.shard];
+    (call.earlier == no_slot ? queue.oldest : slots_[call.earlier].later) = call.later;
+    (call.later == no_slot ? queue.newest : slots_[call.later].earlier) = call.earlier;
+    --queue.calls;
+    if (call.deferred) --queue.deferred;
+    queue.bytes -= call.payload.size();
+    bytes_ -= call.payload.size();
+    if (call.payload.capacity() > kept_payload_capacity) std::string().swap(call.payload);
+    slot_of_.erase(call.id);
+    free_slots_.push_back(slot);
+    return std::move(call.caller);
+}
+
+void Calls::transmit(Call& call) {
+    call.sent = now_;
+    if (std::exchange(call.deferred, false)) --shards_[call.shard].deferred;
+    if (!has_primary(call.shard)) return;
+    ++call.unanswered;
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, call.id, call.payload});
+}
+
+bool Calls::on_answer(RequestId id, const answer::Any& answer) {
+    const auto found = slot_of_.find(id);
+    if (found == slot_of_.end()) return false;
+    const Slot slot = found->second;
+    Call& call = slots_[slot];
+    shards_[call.shard].timeouts = 0;
+    if (std::holds_alternative<answer::Busy>(answer)) {
+        turn_away(call);
+        return true;
+    }
+    if (std::holds_alternative<answer::Gap>(answer)) {
+        // It overtook an input that was lost or turned away. That gap is of our making, so we close it ourselves.
+        if (Call* overtaken = earlier_in_series(call)) {
+            TANDEM_RARE("dispatch: an input overtook an earlier one");
+            defer(*overtaken);
+            turn_away(call);
+            return true;
+        }
+    }
+    const std::uint64_t tag = call.tag;
+    const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
+    if (duplicate != nullptr && call.unanswered > 1) {
+        // It repeats our own earlier attempt, whose answer was lost. The client sent it only once.
+        TANDEM_RARE("dispatch: a resent input was already saved");
+        release(slot)->on_answer(tag, answer::Saved{duplicate->reply});
+    } else {
+        release(slot)->on_answer(tag, answer);
+    }
+    return true;
+}
+
+Calls::Call* Calls::earlier_in_series(const Call& call) {
+    for (Slot slot = call.earlier; slot != no_slot; slot = slots_[slot].earlier) {
+        if (slots_[slot].series == call.series) return &slots_[slot];
+    }
+    return nullptr;
+}
+
+void Calls::on_busy(RequestId id) {
+    on_answer(id, answer::Busy{});
+}
+
+void Calls::turn_away(Call& call) {
+    if (call.unanswered > 0) --call.unanswered;
+    shards_[call.shard].turned_away = true;
+    defer(call);
+}
+
+void Calls::defer(Call& call) {
+    if (std::exchange(call.deferred, true)) return;
+    Queue& queue = shards_[call.shard];
+    if (queue.deferred++ == 0) queue.retry_at = now_ + retry_interval;
+}
+
+void Calls::set_map(MapPtr map) {
+    map_ = std::move(map);
+}
+
+void Calls::resend_all(ShardId shard) {
+    for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].later) {
+        if (slots_[slot].unanswered > 0) ++resends_;
+        transmit(slots_[slot]);
+    }
+}
+
+void Calls::tick() {
+    // By index, because a caller that is told of a failure may make new calls.
+    for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)
+        const ShardId shard = waiting_shards_[place];
+        expire(shard);
+        resend_if_overdue(shard);
+        if (Queue& queue = shards_[shard]; queue.deferred > 0 && now_ >= queue.retry_at) retry_deferred(queue);
+    }
+    std::erase_if(waiting_shards_, [&](ShardId shard) {
+        Queue& queue = shards_[shard];
+        queue.listed = queue.calls > 0;
+        return !queue.listed;
+    });
+}
+
+void Calls::expire(ShardId shard) {
+    Slot slot = shards_[shard].oldest;
+    while (slot != no_slot && now_ - slots_[slot].made >= limits_.busy_patience) {
+        const Call& call = slots_[slot];
+        const Slot later = call.later;
+        if ((call.deferred && call.unanswered == 0) || now_ - call.made >= limits_.patience) {
+            const std::uint64_t tag = call.tag;
+            const Failure failure = call.deferred && call.unanswered == 0 ? Failure::busy : Failure::unknown;
+            release(slot)->on_failure(tag, failure);
+        } else if (!call.deferred) {
+            return;  // Scanning past it would cost a stopped shard's whole queue on every tick.
+        }
+        slot = later;
+    }
+}
+
+void Calls::resend_if_overdue(ShardId shard) {
+    Queue& queue = shards_[shard];
+    if (queue.oldest == no_slot || !has_primary(shard)) return;
+    Duration timeout = limits_.first_timeout * (1U << std::min(queue.timeouts, most_doublings));
+    if (map_->shards[shard].complete_count() < copies_per_shard) {
+        timeout = std::max(timeout, limits_.first_timeout * repair_timeout_factor);
+    }
+    if (const Call& oldest = slots_[queue.oldest]; oldest.deferred || now_ - oldest.sent < timeout) return;
+    TANDEM_RARE("dispatch: a request timed out");
+    if (queue.timeouts <= most_doublings) ++queue.timeouts;
+    resend_all(shard);
+}
+
+void Calls::retry_deferred(Queue& queue) {
+    const bool still_busy = std::exchange(queue.turned_away, false);
+    queue.retry_window = std::clamp(still_busy ? queue.retry_window / 2 : queue.retry_window * 2, smallest_retry_window,
+                                    std::max(queue.calls, smallest_retry_window));
+    queue.retry_at = now_ + retry_interval;
+    std::uint32_t left = std::min(queue.retry_window, queue.deferred);
+    for (Slot slot = queue.oldest; left > 0; slot = slots_[slot].later) {
+        if (!slots_[slot].deferred) continue;
+        --left;
+        ++resends_;
+        transmit(slots_[slot]);
+    }
+}
+
+}  // namespace tandem
