@@ -116,7 +116,7 @@ void Feeds::subscribe(Feed& feed) {
 }
 
 void Feeds::unsubscribe(Feed& feed) {
-    calls_.tell(feed.shard, request::Unsubscribe{feed.process, feed.subscription});
+    calls_.tell(feed.shard, request::Unsubscribe{feed.subscription});
     live_.erase(feed.subscription);
     feed.live = false;
 }
@@ -233,7 +233,7 @@ void Feeds::on_renewed(ShardId shard, const answer::Renewed& renewed) {
         }
     }
     // Left by an earlier run or a lost Unsubscribe. Our renewals would keep them for ever.
-    for (const auto& [id, latest] : unclaimed) calls_.tell(shard, request::Unsubscribe{{}, id});
+    for (const auto& [id, latest] : unclaimed) calls_.tell(shard, request::Unsubscribe{id});
 }
 
 }  // namespace tandem
