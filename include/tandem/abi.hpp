@@ -1,0 +1,88 @@
+// The whole interface between a module and the node that runs it. Only C types cross it, and never an exception.
+// Users never see it: <tandem/tandem.hpp> implements the module's side.
+//
+// A message is a 4-byte little-endian fingerprint of its type's name and fields, then its body.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tandem::abi {
+extern "C" {
+
+inline constexpr std::uint32_t version = 1;
+
+// Borrowed for the length of one call.
+struct Bytes {
+    const char* data;
+    std::size_t size;
+};
+
+// Where a module writes. It advances `at`, and calls `grow` to have at least `count` bytes between `at` and `end`.
+struct Output {
+    char* at;
+    char* end;
+    void (*grow)(Output* output, std::size_t count);
+};
+
+// Why the node turned a call down, or null. The module throws it into the handler, so it need only outlive the call.
+using Refusal = const char*;
+
+struct Context;
+
+// What a handler may ask of the node. None of these may throw.
+struct Calls {
+    Refusal (*send)(Context* context, Bytes to, Bytes message);
+    Refusal (*emit)(Context* context, Bytes message);
+    Refusal (*reply)(Context* context, Bytes message);
+    // `delay_us` is not negative and at most a thousand years. `*timer` must not be set to 0, the empty id.
+    Refusal (*after)(Context* context, std::int64_t delay_us, Bytes message, std::uint64_t* timer);
+    void (*cancel)(Context* context, std::uint64_t timer);
+    std::uint64_t (*random)(Context* context);
+    void (*exit)(Context* context);
+    Refusal (*watch)(Context* context, Bytes name);
+};
+
+struct Context {
+    const Calls* calls;
+    void* node;  // The node's own; the module never looks at it.
+    Bytes self;
+    Bytes sender;
+    std::int64_t now_us;  // Since 1970.
+};
+
+// Wherever there is an `error`, a call that returns `threw` has written the exception's text to it.
+enum class Status : std::uint32_t {
+    ok,
+    unknown_message,  // The fingerprint is not of a message that this type accepts. Nothing ran.
+    malformed,        // The bytes are not a value of the type.
+    threw,
+};
+
+// Both take a constructed process.
+using Load = Status (*)(void* process, Bytes state, Output* error);
+
+// A process is a native object, in `size` bytes that the node provides. It must not be moved.
+struct ProcessType {
+    std::size_t size;
+    std::size_t alignment;
+    Status (*construct)(void* process, Output* error);
+    void (*destroy)(void* process);
+    void (*save)(const void* process, Output* state);
+    Load load;
+    Status (*handle)(void* process, Context* context, Bytes message, Output* error);
+    const Load* upgrades;  // One for each of the description's `upgrades_from`.
+};
+
+struct Module {
+    std::uint32_t version;
+    Bytes description;             // An encoded tandem::description::Module.
+    const ProcessType* processes;  // In the order of the description's.
+    Refusal failure;               // Set if TANDEM_MODULE's body threw. Then only `version` is valid.
+};
+
+// What TANDEM_MODULE defines. The result is valid for as long as the module stays loaded.
+using Entry = const Module* (*)();
+inline constexpr const char* entry_symbol = "tandem_module";
+}
+}  // namespace tandem::abi

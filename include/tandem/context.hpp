@@ -1,0 +1,99 @@
+// A handler's only way to the world. Every answer comes from the log, so all copies of a process see the same.
+#pragma once
+
+#include <stdexcept>
+
+#include "tandem/describer.hpp"
+
+namespace tandem {
+
+using Time = std::chrono::sys_time<std::chrono::microseconds>;
+
+// Valid while the handler runs. A call that is turned down, such as a send to a malformed name, throws
+// std::invalid_argument.
+class Context {
+public:
+    explicit Context(abi::Context& node) : node_(node) {}
+    Context(const Context&) = delete;
+    Context& operator=(const Context&) = delete;
+    ~Context() = default;
+
+    // This process's name, "type/key".
+    [[nodiscard]] std::string_view self() const { return {node_.self.data, node_.self.size}; }
+    // The part of that name after the first slash.
+    [[nodiscard]] std::string_view key() const { return self().substr(self().find('/') + 1); }
+    // Empty for a client's input.
+    [[nodiscard]] std::string_view sender() const { return {node_.sender.data, node_.sender.size}; }
+    // Never goes back, and stands still while a handler runs.
+    [[nodiscard]] Time now() const { return Time(std::chrono::microseconds(node_.now_us)); }
+    std::uint64_t random() { return node_.calls->random(&node_); }
+
+    // Arrives exactly once, after this process's earlier messages to the same receiver.
+    template <class Message>
+    void send(std::string_view name, const Message& message) {
+        require(node_.calls->send(&node_, {name.data(), name.size()}, Encoded(message).bytes()));
+    }
+
+    // Appends to this process's output, which clients read.
+    template <class Record>
+    void emit(const Record& record) {
+        require(node_.calls->emit(&node_, Encoded(record).bytes()));
+    }
+
+    // Answers the client's input, or the process that sent this message.
+    template <class Value>
+    void reply(const Value& value) {
+        require(node_.calls->reply(&node_, Encoded(value).bytes()));
+    }
+
+    // Delivers the message to this process once, and never early.
+    template <class Rep, class Period, class Message>
+    TimerId after(std::chrono::duration<Rep, Period> delay, const Message& message) {
+        TimerId timer;
+        require(node_.calls->after(&node_, whole_microseconds(delay), Encoded(message).bytes(), &timer.id));
+        return timer;
+    }
+
+    // Does nothing if the timer is spent or the id is empty.
+    void cancel(TimerId timer) {
+        if (timer) node_.calls->cancel(&node_, timer.id);
+    }
+
+    // After this event, frees the state and cancels the timers. A later message starts a new process.
+    void exit() { node_.calls->exit(&node_); }
+
+    // Delivers tandem::Exited once, when that process exits. A failover is not an exit.
+    void watch(std::string_view name) { require(node_.calls->watch(&node_, {name.data(), name.size()})); }
+
+private:
+    class Encoded {
+    public:
+        template <class Message>
+        explicit Encoded(const Message& message) {
+            static_cast<void>(&detail::outgoing_type<Message>);
+            detail::put_message(out_, message);
+        }
+        [[nodiscard]] abi::Bytes bytes() const { return {out_.view().data(), out_.view().size()}; }
+
+    private:
+        detail::Scratch out_;
+    };
+
+    // Clamped first, so that a delay such as hours::max() cannot overflow into the past.
+    template <class Delay>
+    static std::int64_t whole_microseconds(Delay delay) {
+        constexpr std::chrono::microseconds longest = std::chrono::years(1000);
+        const std::chrono::duration<double> seconds = delay;
+        if (!(seconds.count() > 0)) return 0;
+        if (seconds >= longest) return longest.count();
+        return std::chrono::ceil<std::chrono::microseconds>(delay).count();
+    }
+
+    static void require(abi::Refusal refusal) {
+        if (refusal != nullptr) throw std::invalid_argument(refusal);
+    }
+
+    abi::Context& node_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,88 @@
+// Builds a module's description from its C++ types.
+#pragma once
+
+#include "tandem/encoding.hpp"
+
+namespace tandem::detail {
+
+// Such as "1/1000 s".
+template <class T>
+std::string unit_of() {
+    if constexpr (Duration<T> || Time<T>) {
+        const std::string fraction = T::period::den == 1 ? "" : "/" + std::to_string(T::period::den);
+        return std::to_string(T::period::num) + fraction + (Time<T> ? " s since the epoch" : " s");
+    } else {
+        return {};
+    }
+}
+
+class Describer {
+public:
+    description::Module& module() { return module_; }
+
+    template <class T>
+    description::TypeId type() {
+        const auto [known, is_new] = ids_.try_emplace(&identity<T>, module_.types.size());
+        const description::TypeId id = known->second;
+        if (!is_new) return id;
+        module_.types.emplace_back();  // Claims the place first, because T may hold itself.
+        description::Type described{kind_of<T>, size_of<T>(), unit_of<T>(), {}};
+        for_each_part<T>([&]<class Part>(std::string_view name, Tag<Part>) {
+            described.parts.push_back({std::string(name), this->type<Part>(), {}});
+        });
+        if constexpr (HasFields<T>) {
+            described.name = name_of<T>;
+            note_initial_values<T>(described.parts);
+        }
+        module_.types[id] = std::move(described);
+        return id;
+    }
+
+    template <class T>
+    description::Message message() {
+        description::Message described{std::string(name_of<T>), fingerprint_of<T>, type<T>()};
+        const auto same = [&](const description::Message& other) { return other.type == described.type; };
+        if (std::none_of(module_.messages.begin(), module_.messages.end(), same)) module_.messages.push_back(described);
+        return described;
+    }
+
+private:
+    template <class T>
+    static constexpr char identity = 0;  // Its address tells types apart.
+
+    template <class T>
+    static void note_initial_values(std::vector<description::Part>& parts) {
+        const auto fresh = std::make_unique<T>();  // A state can be too large for the stack.
+        auto part = parts.begin();
+        for_each_field<T>([&](const auto& field) {
+            std::string initial = encode_value((*fresh).*field.member);
+            if (initial.find_first_not_of('\0') != std::string::npos) part->initial = std::move(initial);
+            ++part;
+        });
+    }
+
+    description::Module module_;
+    std::map<const void*, description::TypeId> ids_;
+};
+
+// Each type that some handler sends, emits or replies joins this list as the program starts, so that TANDEM_MODULE
+// need not name it.
+struct OutgoingType {
+    OutgoingType(std::uint32_t its_fingerprint, void (*its_describe)(Describer&)) noexcept
+        : fingerprint(its_fingerprint), describe(its_describe), next(std::exchange(first, this)) {}
+
+    static inline const OutgoingType* first = nullptr;
+    std::uint32_t fingerprint;
+    void (*describe)(Describer&);
+    const OutgoingType* next;
+};
+
+template <class T>
+void describe_message(Describer& describer) {
+    describer.message<T>();
+}
+
+template <class T>
+inline const OutgoingType outgoing_type{fingerprint_of<T>, &describe_message<T>};
+
+}  // namespace tandem::detail

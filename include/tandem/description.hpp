@@ -1,0 +1,73 @@
+// What a module says about itself, as plain data: enough to read and write its messages and states without its code.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "tandem/fields.hpp"
+
+namespace tandem::description {
+
+inline constexpr std::uint32_t format = 1;
+
+using TypeId = std::uint32_t;  // A place in Module::types.
+
+// Fingerprints depend on these numbers, so new kinds go at the end.
+enum class Kind : std::uint8_t {
+    boolean,
+    signed_integer,    // `size` bytes wide. An enum is its underlying integer.
+    unsigned_integer,  // `size` bytes wide.
+    floating,          // `size` bytes wide.
+    text,
+    array,      // Exactly `size` of parts[0].
+    list,       // Any number of parts[0].
+    set,        // Any number of distinct parts[0].
+    map,        // From parts[0] to parts[1].
+    optional,   // Nothing, or parts[0].
+    pair,       // parts[0] and parts[1].
+    structure,  // Named parts.
+};
+
+struct Part {
+    std::string name;
+    TypeId type = 0;
+    std::string initial;  // The encoded value that a new struct has here; empty if that is all zeros.
+};
+TANDEM_FIELDS(Part, name, type, initial)
+
+struct Type {
+    Kind kind = Kind::boolean;
+    std::uint64_t size = 0;
+    std::string name;  // A struct's name, or the unit of a number that is a duration or a time.
+    std::vector<Part> parts;
+};
+TANDEM_FIELDS(Type, kind, size, name, parts)
+
+struct Message {
+    std::string name;
+    std::uint32_t fingerprint = 0;
+    TypeId type = 0;
+};
+TANDEM_FIELDS(Message, name, fingerprint, type)
+
+struct Process {
+    std::string name;
+    TypeId state = 0;
+    std::vector<Message> accepts;
+    std::vector<TypeId> upgrades_from;  // Earlier states that the process has a hook for.
+    // The output keeps at least this much. Zero leaves it to the cluster's default.
+    std::uint64_t keep_output_seconds = 0;
+    std::uint64_t keep_output_records = 0;
+};
+TANDEM_FIELDS(Process, name, state, accepts, upgrades_from, keep_output_seconds, keep_output_records)
+
+struct Module {
+    std::uint32_t format = description::format;
+    std::vector<Type> types;
+    std::vector<Message> messages;  // Every type that is accepted, sent, emitted or replied.
+    std::vector<Process> processes;
+};
+TANDEM_FIELDS(Module, format, types, messages, processes)
+
+}  // namespace tandem::description

@@ -1,0 +1,195 @@
+// Sorts C++ types into the kinds that Tandem can encode, and refuses the rest at compile time with the reason.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "tandem/description.hpp"
+
+namespace tandem::detail {
+
+using description::Kind;
+
+template <class T, template <class...> class Template>
+inline constexpr bool is_a = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool is_a<Template<Arguments...>, Template> = true;
+
+template <class T>
+inline constexpr bool is_array = false;
+template <class T, std::size_t Size>
+inline constexpr bool is_array<std::array<T, Size>> = true;
+
+template <class T>
+concept Duration = is_a<T, std::chrono::duration>;
+template <class T>
+concept Time = is_a<T, std::chrono::time_point>;
+template <class T>
+concept Number = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> || Duration<T> || Time<T>;
+
+// The plain number that stands for a Number. It has the same bytes.
+template <Number T>
+constexpr auto plain(T value) {
+    if constexpr (std::is_enum_v<T>) {
+        return static_cast<std::underlying_type_t<T>>(value);
+    } else if constexpr (Duration<T>) {
+        return value.count();
+    } else if constexpr (Time<T>) {
+        return value.time_since_epoch().count();
+    } else {
+        return value;
+    }
+}
+template <Number T>
+using Plain = decltype(plain(T{}));
+
+template <class T>
+concept Unordered = requires {
+    typename T::hasher;
+};
+template <class T>
+concept PointerLike =
+    std::is_pointer_v<T> || std::is_member_pointer_v<T> || std::is_same_v<T, std::string_view> || requires {
+    typename T::element_type;
+};
+
+template <class T>
+constexpr void explain_refusal() {
+    constexpr bool explained = PointerLike<T> || Unordered<T> || std::is_array_v<T> || std::is_const_v<T>;
+    static_assert(!PointerLike<T>,
+                  "Tandem cannot save a pointer or a view: an address means nothing on another box. Hold the value.");
+    static_assert(!Unordered<T>,
+                  "Tandem cannot save an unordered container: its order can differ between copies. "
+                  "Use std::map or std::set.");
+    static_assert(!std::is_array_v<T>, "Tandem cannot save a C array. Use std::array.");
+    static_assert(!std::is_const_v<T>, "Tandem cannot restore a const member. Drop the const, or make it static.");
+    static_assert(explained,
+                  "Tandem cannot save this type. Give a struct TANDEM_FIELDS, or use a number, bool, enum, string, "
+                  "duration, time, or std::array, vector, deque, map, set, optional or pair.");
+}
+
+template <class T>
+constexpr Kind classify() {
+    if constexpr (std::is_const_v<T>) {
+        explain_refusal<T>();
+        return Kind::boolean;
+    } else if constexpr (std::is_same_v<T, bool>) {
+        return Kind::boolean;
+    } else if constexpr (Number<T>) {
+        static_assert(sizeof(T) <= 8, "Tandem's numbers have at most 64 bits. Use double or std::int64_t.");
+        static_assert(!std::is_same_v<Plain<T>, bool>, "Base this enum on std::uint8_t, not on bool.");
+        if (std::is_floating_point_v<Plain<T>>) return Kind::floating;
+        return std::is_signed_v<Plain<T>> ? Kind::signed_integer : Kind::unsigned_integer;
+    } else if constexpr (std::is_same_v<T, std::string>) {
+        return Kind::text;
+    } else if constexpr (is_array<T>) {
+        static_assert(std::tuple_size_v<T> != 0, "Tandem cannot save an array of no elements.");
+        return Kind::array;
+    } else if constexpr (is_a<T, std::vector> || is_a<T, std::deque>) {
+        return Kind::list;
+    } else if constexpr (is_a<T, std::set>) {
+        return Kind::set;
+    } else if constexpr (is_a<T, std::map>) {
+        return Kind::map;
+    } else if constexpr (is_a<T, std::optional>) {
+        return Kind::optional;
+    } else if constexpr (is_a<T, std::pair>) {
+        return Kind::pair;
+    } else if constexpr (HasFields<T>) {
+        return Kind::structure;
+    } else {
+        explain_refusal<T>();
+        return Kind::boolean;
+    }
+}
+
+template <class T>
+inline constexpr Kind kind_of = classify<T>();
+
+template <class T>
+constexpr std::uint64_t size_of() {
+    if constexpr (Number<T>) return sizeof(T);
+    if constexpr (is_array<T>) return std::tuple_size<T>::value;
+    return 0;
+}
+
+// Calls `visit(name, Tag<Part>{})` for each type that a T is made of.
+template <class T, class Visitor>
+constexpr void for_each_part(Visitor&& visit) {
+    constexpr Kind kind = kind_of<T>;
+    if constexpr (kind == Kind::structure) {
+        for_each_field<T>([&]<class F>(const F& field) { visit(field.name, Tag<typename F::Type>{}); });
+    } else if constexpr (kind == Kind::map) {
+        visit("", Tag<typename T::key_type>{});
+        visit("", Tag<typename T::mapped_type>{});
+    } else if constexpr (kind == Kind::pair) {
+        visit("", Tag<typename T::first_type>{});
+        visit("", Tag<typename T::second_type>{});
+    } else if constexpr (kind == Kind::array || kind == Kind::list || kind == Kind::set || kind == Kind::optional) {
+        visit("", Tag<typename T::value_type>{});
+    }
+}
+
+// FNV-1a, which is short enough to run in the compiler.
+class ShapeHash {
+public:
+    constexpr void add(std::uint64_t number) {
+        for (int shift = 0; shift < 64; shift += 8) value_ = (value_ ^ ((number >> shift) & 0xFFU)) * 0x100000001B3U;
+    }
+    constexpr void add(std::string_view text) {
+        add(text.size());
+        for (const char letter : text) add(static_cast<unsigned char>(letter));
+    }
+    [[nodiscard]] constexpr std::uint64_t value() const { return value_; }
+
+private:
+    std::uint64_t value_ = 0xCBF29CE484222325U;
+};
+
+// Alike for two types that have the same fields, in the same order, with the same units.
+template <class T, class... Enclosing>
+constexpr std::uint64_t shape_of() {
+    ShapeHash hash;
+    if constexpr ((std::is_same_v<T, Enclosing> || ...)) {  // A type that holds itself, such as a tree.
+        (hash.add(std::is_same_v<T, Enclosing>), ...);
+    } else {
+        hash.add(static_cast<std::uint64_t>(kind_of<T>));
+        hash.add(size_of<T>());
+        if constexpr (Duration<T> || Time<T>) {
+            for (const auto number : {T::period::num, T::period::den, std::intmax_t{Time<T>}}) {
+                hash.add(static_cast<std::uint64_t>(number));
+            }
+        }
+        for_each_part<T>([&]<class Part>(std::string_view name, Tag<Part>) {
+            hash.add(name);
+            hash.add(shape_of<Part, T, Enclosing...>());
+        });
+    }
+    return hash.value();
+}
+
+template <class T>
+constexpr std::uint32_t fingerprint() {
+    static_assert(HasFields<T>, "A message must be a struct with TANDEM_FIELDS.");
+    ShapeHash hash;
+    if constexpr (HasFields<T>) hash.add(name_of<T>);
+    hash.add(shape_of<T>());
+    const auto folded = static_cast<std::uint32_t>(hash.value() ^ (hash.value() >> 32U));
+    return folded == 0 ? 1 : folded;
+}
+
+}  // namespace tandem::detail
+
+namespace tandem {
+
+// The first four bytes of every message of this type. Never zero.
+template <class T>
+inline constexpr std::uint32_t fingerprint_of = detail::fingerprint<T>();
+
+}  // namespace tandem

@@ -1,0 +1,107 @@
+// Wraps a process's C++ type in the functions of abi::ProcessType. No exception gets past them.
+#pragma once
+
+#include <exception>
+#include <new>
+
+#include "tandem/context.hpp"
+
+namespace tandem::detail {
+
+template <class Process, class Message>
+concept Handles = requires(Process& process, Context& context, Message&& message) {
+    process.on(context, std::move(message));
+};
+
+template <class Body>
+abi::Status guarded(abi::Output* error, Body&& body) noexcept {
+    const auto fail = [error](std::string_view reason) {
+        put_bytes(*error, reason.data(), reason.size());
+        return abi::Status::threw;
+    };
+    try {
+        return body();
+    } catch (const std::exception& exception) {
+        return fail(exception.what());
+    } catch (...) {
+        return fail("an exception that is not a std::exception");
+    }
+}
+
+// Decodes a T and passes it to `use`.
+template <class T, class Use>
+abi::Status with_decoded(std::string_view bytes, Use&& use) {
+    const auto decode_and_use = [&](T& value) {
+        if (!decode_value(bytes, value)) return abi::Status::malformed;
+        use(value);
+        return abi::Status::ok;
+    };
+    constexpr std::size_t largest_on_stack = 16384;
+    if constexpr (sizeof(T) <= largest_on_stack) {
+        T value{};
+        return decode_and_use(value);
+    } else {
+        return decode_and_use(*std::make_unique<T>());
+    }
+}
+
+template <class Process>
+struct ProcessCode {
+    static abi::Status construct(void* place, abi::Output* error) noexcept {
+        return guarded(error, [&] {
+            new (place) Process();
+            return abi::Status::ok;
+        });
+    }
+
+    static void destroy(void* process) noexcept { static_cast<Process*>(process)->~Process(); }
+
+    static void save(const void* process, abi::Output* state) noexcept {
+        detail::put(*state, *static_cast<const Process*>(process));
+    }
+
+    static abi::Status load(void* process, abi::Bytes state, abi::Output* error) noexcept {
+        return guarded(error, [&] {
+            const bool whole = decode_value({state.data, state.size}, *static_cast<Process*>(process));
+            return whole ? abi::Status::ok : abi::Status::malformed;
+        });
+    }
+
+    template <class Earlier>
+    static abi::Status upgrade(void* process, abi::Bytes state, abi::Output* error) noexcept {
+        return guarded(error, [&] {
+            return with_decoded<Earlier>({state.data, state.size}, [&](Earlier& earlier) {
+                static_cast<Process*>(process)->upgrade(std::move(earlier));
+            });
+        });
+    }
+
+    template <class... Messages>
+    static abi::Status handle(void* process, [[maybe_unused]] abi::Context* node, abi::Bytes message,
+                              abi::Output* error) noexcept {
+        Input in({message.data, message.size});
+        std::uint32_t fingerprint = 0;
+        in.copy_to(&fingerprint, sizeof fingerprint);
+        [[maybe_unused]] const std::string_view body = in.take(in.left());
+        [[maybe_unused]] auto& receiver = *static_cast<Process*>(process);
+        return guarded(error, [&] {
+            abi::Status status = abi::Status::unknown_message;
+            static_cast<void>(((fingerprint == fingerprint_of<Messages> &&
+                                (status = deliver<Messages>(receiver, *node, body), true)) ||
+                               ...));
+            return status;
+        });
+    }
+
+    template <class Message>
+    static abi::Status deliver(Process& process, abi::Context& node, std::string_view body) {
+        static_assert(Handles<Process, Message>,
+                      "A process needs `void on(tandem::Context&, const Message&)` for each message that it accepts.");
+        return with_decoded<Message>(body, [&](Message& message) {
+            Context context(node);
+            process.on(context, std::move(message));
+        });
+    }
+};
+
+}  // namespace tandem::detail

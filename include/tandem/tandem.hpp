@@ -1,0 +1,170 @@
+// All that a module's author includes: TANDEM_FIELDS, tandem::Context and TANDEM_MODULE.
+//
+//     TANDEM_MODULE(types) { types.process<Meter, Reading, Silence>("meter"); }
+#pragma once
+
+#include "tandem/context.hpp"
+#include "tandem/fields.hpp"
+#include "tandem/process_code.hpp"
+
+namespace tandem {
+
+namespace detail {
+
+struct DefinedProcess {
+    description::Process description;
+    abi::ProcessType code{};
+    std::vector<abi::Load> upgrades;
+};
+
+class Exports;
+
+}  // namespace detail
+
+// What else can be said of a process type. The calls chain.
+template <class Process>
+class ProcessOptions {
+public:
+    ProcessOptions(detail::Describer& describer, detail::DefinedProcess& process)
+        : describer_(describer), process_(process) {}
+
+    // Keeps output records for longer than the default five minutes.
+    ProcessOptions& keep_output_for(std::chrono::seconds age) {
+        process_.description.keep_output_seconds = static_cast<std::uint64_t>(std::max<std::int64_t>(age.count(), 0));
+        return *this;
+    }
+
+    // Keeps more than the default 1,000 latest records, whatever their age.
+    ProcessOptions& keep_output_records(std::uint64_t count) {
+        process_.description.keep_output_records = count;
+        return *this;
+    }
+
+    // If the running version's state has exactly the fields of `Earlier`, a deploy calls `upgrade(earlier)` on a new
+    // Process for each one, in place of matching fields by name.
+    template <class Earlier>
+    ProcessOptions& upgrade_from() {
+        static_assert(
+            requires(Process & process, Earlier && earlier) { process.upgrade(std::move(earlier)); },
+            "upgrade_from<Earlier>() needs the member `void upgrade(const Earlier&)`.");
+        static_assert(detail::shape_of<Earlier>() != detail::shape_of<Process>(),
+                      "The earlier state has the same fields as this one, so the hook would run at every deploy. "
+                      "Rename the field whose meaning changed.");
+        process_.description.upgrades_from.push_back(describer_.type<Earlier>());
+        process_.upgrades.push_back(&detail::ProcessCode<Process>::template upgrade<Earlier>);
+        return *this;
+    }
+
+private:
+    detail::Describer& describer_;
+    detail::DefinedProcess& process_;
+};
+
+// The argument of TANDEM_MODULE.
+class Types {
+public:
+    // Makes "name/anything" a Process that accepts these messages, from clients, other processes and its own timers.
+    // A handler for tandem::Exited counts without being listed.
+    template <class Process, class... Messages>
+    ProcessOptions<Process> process(std::string_view name) {
+        static_assert(HasFields<Process>, "A process must be a struct with TANDEM_FIELDS.");
+        if constexpr (has_own_exited_handler<Process> && !(std::is_same_v<Messages, Exited> || ...)) {
+            return process<Process, Messages..., Exited>(name);
+        } else {
+            using Code = detail::ProcessCode<Process>;
+            detail::DefinedProcess& defined = processes_.emplace_back();
+            defined.description.name = name;
+            defined.description.state = describer_.type<Process>();
+            defined.description.accepts = {describer_.message<Messages>()...};
+            defined.code = {sizeof(Process),
+                            alignof(Process),
+                            &Code::construct,
+                            &Code::destroy,
+                            &Code::save,
+                            &Code::load,
+                            &Code::template handle<Messages...>,
+                            nullptr};
+            return {describer_, defined};
+        }
+    }
+
+private:
+    friend class detail::Exports;
+
+    // A handler that is a template would claim any type, even this one.
+    struct Unrelated {};
+    template <class Process>
+    static constexpr bool has_own_exited_handler =
+        detail::Handles<Process, Exited> && !detail::Handles<Process, Unrelated>;
+
+    detail::Describer describer_;
+    std::deque<detail::DefinedProcess> processes_;  // A deque, because ProcessOptions refer to its items.
+};
+
+namespace detail {
+
+// Owns everything that an abi::Module points to.
+class Exports {
+public:
+    explicit Exports(void (*define)(Types&)) noexcept {
+        Scratch error;
+        const abi::Status status = guarded(&error, [&] {
+            define(types_);
+            publish();
+            return abi::Status::ok;
+        });
+        failure_ = error.view();
+        if (status != abi::Status::ok) module_.failure = failure_.c_str();
+    }
+
+    [[nodiscard]] const abi::Module* module() const { return &module_; }
+
+private:
+    void publish() {
+        Describer& describer = types_.describer_;
+        describer.message<Exited>();
+        std::multimap<std::uint32_t, const OutgoingType*> outgoing;  // Sorted, so that link order does not show.
+        for (const OutgoingType* type = OutgoingType::first; type != nullptr; type = type->next) {
+            outgoing.emplace(type->fingerprint, type);
+        }
+        for (const auto& [fingerprint, type] : outgoing) type->describe(describer);
+        for (DefinedProcess& process : types_.processes_) {
+            describer.module().processes.push_back(process.description);
+            process.code.upgrades = process.upgrades.data();
+            code_.push_back(process.code);
+        }
+        description_ = encode_value(describer.module());
+        module_.description = {description_.data(), description_.size()};
+        module_.processes = code_.data();
+    }
+
+    Types types_;
+    std::vector<abi::ProcessType> code_;
+    std::string description_;
+    std::string failure_;
+    abi::Module module_{abi::version, {}, nullptr, nullptr};
+};
+
+}  // namespace detail
+
+// An abi::Entry for the module that `void define(tandem::Types&)` describes. Tests can make several this way.
+template <void (*Define)(Types&)>
+const abi::Module* module_entry() {
+    static const detail::Exports exports(Define);
+    return exports.module();
+}
+
+}  // namespace tandem
+
+// A program that links several modules gives each its own entry.
+#ifndef TANDEM_MODULE_ENTRY
+#define TANDEM_MODULE_ENTRY tandem_module
+#endif
+
+// Once in a module, at global scope.
+#define TANDEM_MODULE(types)                                                                       \
+    static void tandem_define_module(::tandem::Types&);                                            \
+    extern "C" [[gnu::visibility("default")]] const ::tandem::abi::Module* TANDEM_MODULE_ENTRY() { \
+        return ::tandem::module_entry<&tandem_define_module>();                                    \
+    }                                                                                              \
+    static void tandem_define_module(::tandem::Types&(types))

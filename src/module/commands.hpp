@@ -1,0 +1,15 @@
+// The hidden commands that handle a module's file. Each returns the exit status, and explains a refusal on stderr.
+#pragma once
+
+#include <filesystem>
+
+namespace tandem {
+
+// `tandem check-module FILE`: checks it and loads it. Prints nothing if all is well.
+int run_check_module(const std::filesystem::path& file);
+
+// `tandem describe-module FILE`: also writes the description's bytes, for schema::Schema, to stdout. Hosts run this as
+// a child, because loading a module runs its constructors.
+int run_describe_module(const std::filesystem::path& file);
+
+}  // namespace tandem

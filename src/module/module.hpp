@@ -1,0 +1,64 @@
+// A module's code, loaded into this program. Only nodes, tools and tests do this: a host never runs user code.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <tandem/abi.hpp>
+
+#include "schema/schema.hpp"
+
+namespace tandem {
+
+// Lets a module append to a Buffer, which holds the bytes once this is destroyed.
+class BufferOutput : public abi::Output {
+public:
+    explicit BufferOutput(Buffer& buffer) : abi::Output{nullptr, nullptr, &make_room}, buffer_(buffer) {}
+    BufferOutput(const BufferOutput&) = delete;
+    BufferOutput& operator=(const BufferOutput&) = delete;
+    ~BufferOutput() { commit(); }
+
+private:
+    static void make_room(abi::Output* output, std::size_t count);
+    void commit() {
+        if (at != nullptr) buffer_.grow(static_cast<std::size_t>(at - buffer_.data()) - buffer_.size());
+    }
+
+    Buffer& buffer_;
+};
+
+inline abi::Bytes to_abi(ByteView bytes) {
+    return {bytes.data(), bytes.size()};
+}
+inline ByteView from_abi(abi::Bytes bytes) {
+    return {bytes.data, bytes.size};
+}
+
+// Must outlive every process that it constructed.
+class Module {
+public:
+    // Runs check_module, and only then loads the file. Throws std::runtime_error with a message for the author.
+    static std::shared_ptr<const Module> load(const std::filesystem::path& file);
+    // A module that is part of this program: see tandem_add_static_module and tandem::module_entry.
+    static std::shared_ptr<const Module> linked(abi::Entry entry);
+
+    [[nodiscard]] const schema::Schema& schema() const { return schema_; }
+    // `process` is one of schema().processes().
+    [[nodiscard]] const abi::ProcessType& code(const schema::Process& process) const {
+        return exports_->processes[&process - schema_.processes().data()];
+    }
+
+    // Fills a newly constructed `object` from a state that was saved as `saved_as`, a process of the version `from`:
+    // through the upgrade hook if one fits, and otherwise by the fields' names.
+    [[nodiscard]] schema::Problem load_earlier_state(const schema::Process& process, void* object,
+                                                     const schema::Schema& from, const schema::Process& saved_as,
+                                                     ByteView state) const;
+
+private:
+    Module(std::shared_ptr<void> library, abi::Entry entry);
+
+    std::shared_ptr<void> library_;
+    const abi::Module* exports_;
+    schema::Schema schema_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,21 @@
+// What can be known of a module's file without running any of it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "schema/schema.hpp"
+
+namespace tandem {
+
+// Names a module by its content: its hash64 in 16 hexadecimal digits.
+std::string module_hash(ByteView file_content);
+
+// Whether the file is a module that will behave alike on every box. The problem has a line for each offence, which
+// names the symbol and what to use instead. Safe on any bytes.
+[[nodiscard]] schema::Problem check_module(ByteView file_content);
+
+// Throws std::runtime_error, naming the file, if it cannot be read.
+std::string read_module_file(const std::filesystem::path& file);
+
+}  // namespace tandem

@@ -1,0 +1,64 @@
+// A module's description, checked and indexed. Nothing in this folder runs a module's code, so hosts, gateways and
+// clients can all use it. A Schema never changes, so threads may share one.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tandem/description.hpp>
+#include <vector>
+
+#include "base/buffer.hpp"
+
+namespace tandem::schema {
+
+using description::Kind;
+using description::Message;
+using description::Process;
+using description::Type;
+using description::TypeId;
+
+// Empty on success; otherwise a sentence for a person, which names the field and the cause.
+using Problem = std::optional<std::string>;
+
+inline constexpr std::size_t max_input_depth = 64;
+inline constexpr std::size_t fingerprint_size = 4;
+
+// Zero, which no type has, if the message is too short to hold one.
+std::uint32_t fingerprint_in(ByteView message);
+
+class Schema {
+public:
+    // From what `tandem describe-module` prints. Throws std::runtime_error unless it is a sound description.
+    explicit Schema(ByteView description);
+
+    [[nodiscard]] const std::string& encoded() const { return encoded_; }
+    [[nodiscard]] const std::vector<Process>& processes() const { return module_.processes; }
+    [[nodiscard]] const std::vector<Message>& messages() const { return module_.messages; }
+    [[nodiscard]] const Type& type(TypeId id) const { return module_.types[id]; }
+
+    // Each is null if there is none.
+    [[nodiscard]] const Process* find_process(std::string_view type_name) const;
+    [[nodiscard]] const Message* find_message(std::uint32_t fingerprint) const;
+
+    // A type's smallest encoding is this many zero bytes, and at least one.
+    [[nodiscard]] std::size_t smallest_size(TypeId id) const { return smallest_sizes_[id]; }
+
+private:
+    std::string encoded_;
+    description::Module module_;
+    std::vector<std::size_t> smallest_sizes_;
+};
+
+// The message that the process accepts by that name or fingerprint, or null.
+const Message* find_accepted(const Process& process, std::string_view name);
+const Message* find_accepted(const Process& process, std::uint32_t fingerprint);
+
+// Sentences for a failed search, which list what there is.
+std::string explain_unknown_process(const Schema& schema, std::string_view type_name);
+std::string explain_unaccepted(const Process& process, std::string_view message_name);
+
+// Whether bytes from outside are one whole message (fingerprint and body) that the process accepts.
+[[nodiscard]] Problem validate_input(const Schema& schema, const Process& process, ByteView message);
+
+}  // namespace tandem::schema
