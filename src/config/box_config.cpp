@@ -197,7 +197,7 @@ void save_box_config(const BoxConfig& config, const std::filesystem::path& file)
                              in_quotes(box.address), box.port);
     }
     using fmt::arg;
-    write_secret_file(
+    os::replace_file(
         file, fmt::format(layout, arg("format", config_format),
                           arg("name", in_quotes(config.boxes.at(config.self).name)), arg("nodes", config.nodes),
                           arg("optional", optional_settings(config, folder_of(file))), arg("id", config.cluster_id),

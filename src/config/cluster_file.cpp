@@ -71,7 +71,7 @@ ClusterFile load_cluster_file(const std::filesystem::path& file) {
 void save_cluster_file(const ClusterFile& cluster, const std::filesystem::path& file) {
     const json::object document{
         {"endpoints", json::value_from(cluster.endpoints)}, {"token", cluster.token}, {"ca", cluster.ca}};
-    write_secret_file(file, json::serialize(document) + "\n");
+    os::replace_file(file, json::serialize(document) + "\n");
 }
 
 }  // namespace tandem

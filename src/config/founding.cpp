@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/hash.hpp"
-#include "config/text_file.hpp"
+#include "os/file.hpp"
 
 namespace tandem {
 namespace {
@@ -82,15 +82,15 @@ void ClusterFolder::init(ClusterSpec spec) const {
         throw std::runtime_error(
             fmt::format("{} holds a cluster already, whose keys would be lost; choose another folder", path_.string()));
     }
-    const std::string code = spec.module.empty() ? "" : read_whole_file(spec.module);
+    const std::string code = spec.module.empty() ? "" : os::read_file(spec.module);
     if (!spec.module.empty()) spec.module = path_ / spec.module.filename();
     const NewCluster cluster = found_cluster(spec);
 
-    std::filesystem::create_directories(path_);
-    if (!spec.module.empty() && !(std::filesystem::exists(spec.module) && read_whole_file(spec.module) == code)) {
-        write_secret_file(spec.module, code);
+    os::create_folder(path_);
+    if (!spec.module.empty() && !(std::filesystem::exists(spec.module) && os::read_file(spec.module) == code)) {
+        os::replace_file(spec.module, code);
     }
-    write_secret_file(authority_key(), cluster.authority.private_key);
+    os::replace_file(authority_key(), cluster.authority.private_key);
     for (const BoxConfig& box : cluster.configs) save_box_config(box, config(box.boxes[box.self].name));
     // Last, so that an interrupted init leaves no cluster and can be run again.
     save_cluster_file(cluster.cluster_file, cluster_file());

@@ -1,18 +1,16 @@
-// Small files that are read and replaced whole. Both calls throw an error that names the file.
+// Reads a file that a person may have edited.
 #pragma once
 
-#include <filesystem>
-#include <string>
-#include <string_view>
+#include "os/file.hpp"
 
 namespace tandem {
 
-std::string read_whole_file(const std::filesystem::path& file);
-
 // Without the byte-order mark that some editors put first.
-std::string read_text_file(const std::filesystem::path& file);
-
-// Only its owner can read the file, at every moment. A crash leaves the old text or the new.
-void write_secret_file(const std::filesystem::path& file, std::string_view text);
+inline std::string read_text_file(const std::filesystem::path& file) {
+    constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+    std::string text = os::read_file(file);
+    if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
+    return text;
+}
 
 }  // namespace tandem

@@ -5,23 +5,20 @@
 #include <cstdint>
 #include <vector>
 
+#include "os/fd.hpp"
+
 namespace tandem {
 
 class FreePorts {
 public:
     // Below the range that the kernel gives to outgoing connections. Throws std::runtime_error if there is no room.
     explicit FreePorts(std::size_t count);
-    FreePorts(const FreePorts&) = delete;
-    FreePorts& operator=(const FreePorts&) = delete;
-    ~FreePorts();
 
     [[nodiscard]] std::uint16_t first() const { return first_; }
 
 private:
-    void release();
-
     std::uint16_t first_ = 0;
-    std::vector<int> claims_;
+    std::vector<os::Fd> claims_;
 };
 
 }  // namespace tandem

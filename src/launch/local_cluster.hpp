@@ -5,13 +5,16 @@
 
 #include <sys/types.h>
 
+#include <boost/json/fwd.hpp>
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "config/founding.hpp"
+#include "launch/installation.hpp"
 
 namespace tandem {
 
@@ -20,7 +23,7 @@ public:
     struct Options {
         std::filesystem::path folder;
         ClusterSpec spec;  // Used only if the folder holds no cluster yet. Otherwise that cluster resumes.
-        std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");  // The tandem binary.
+        std::filesystem::path program = this_program();  // The tandem binary.
         // Words before a box's command, such as {"ip", "netns", "exec", "b0"}. They must exec it, not fork it.
         std::function<std::vector<std::string>(BoxId)> prefix;
         std::function<void(BoxConfig&)> adjust;  // Changes each new configuration before it is first used.
@@ -41,16 +44,18 @@ public:
     void kill(BoxId box);     // Returns when all its processes are gone.
     void restart(BoxId box);  // Kills it if it runs, then starts it.
     void wipe(BoxId box);     // Kills it if it runs, then empties its disk.
-    // Sends the host SIGTERM, so that it drains first. Returns its exit status, or throws at the timeout.
+    // Sends the host SIGTERM, so that it drains first. Returns its waitpid(2) status, or throws at the timeout.
     int shut_down(BoxId box, Duration timeout = std::chrono::seconds(60));
 
     // Takes in, without starting them, the boxes whose configuration `tandem box add` has put into the folder.
     void find_new_boxes();
 
-    // Until a box says that the cluster is healthy, and sees just the boxes that run here as alive. A host that
-    // exits by itself meanwhile ends the wait with the last lines of its log.
-    void wait_healthy(Duration timeout = std::chrono::seconds(60)) const;
-    [[nodiscard]] bool is_healthy() const;  // One look of the same.
+    // Until every box that runs here says that the cluster is healthy, and has noticed those that do not run or are
+    // frozen. A host that exits by itself meanwhile ends the wait with the last lines of its log.
+    void wait_healthy(Duration timeout = std::chrono::seconds(60), const std::function<bool()>& give_up = {}) const;
+    [[nodiscard]] bool is_healthy() const { return !find_ailment(); }  // One look of the same.
+    // How the box ended, if it did without being told to.
+    [[nodiscard]] std::optional<std::string> unexpected_exit(BoxId box) const;
 
     [[nodiscard]] std::vector<BoxId> boxes() const;
     [[nodiscard]] std::size_t size() const { return boxes_.size(); }
@@ -71,6 +76,8 @@ public:
 private:
     struct LocalBox;
     [[nodiscard]] LocalBox& at(BoxId box) const;
+    [[nodiscard]] std::optional<std::string> find_ailment() const;
+    [[nodiscard]] bool is_healthy(const boost::json::value& status) const;
 
     Options options_;
     ClusterFolder folder_;

@@ -1,0 +1,1 @@
+tandem_library(launch tandem_config tandem_os tandem_rest)

@@ -1,0 +1,20 @@
+// Finds the files that are installed with the running program. The build folder has the same layout as an installation.
+#pragma once
+
+#include <filesystem>
+
+namespace tandem {
+
+inline std::filesystem::path this_program() {
+    return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+inline std::filesystem::path installation_prefix() {
+    return this_program().parent_path().parent_path();
+}
+
+inline std::filesystem::path grid_module() {
+    return installation_prefix() / "lib/tandem/grid.so";
+}
+
+}  // namespace tandem

@@ -1,0 +1,1 @@
+tandem_library(rest tandem_config Boost::json Boost::url OpenSSL::SSL)
