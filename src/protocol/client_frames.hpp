@@ -77,7 +77,7 @@ struct Hello {
 };
 
 struct Describe {
-    ByteView schema;  // The SDK's encoded description of one message type.
+    ByteView schema;  // An encoded description::Module that lists the type among its messages.
 };
 
 // Answered once: by Saved, Gap or Failed.
@@ -134,7 +134,7 @@ struct Goodbye {
 };
 
 struct Describe {
-    ByteView schema;
+    ByteView schema;  // A deployed module's whole description.
 };
 
 struct Saved {
@@ -176,7 +176,8 @@ struct Missed {
 
 struct State {
     CallId id = 0;
-    ByteView message;  // The process's struct.
+    std::uint32_t described = 0;  // Which of this connection's Describe frames, from 0, has the process's type.
+    ByteView state;               // With no fingerprint.
 };
 
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State>;
