@@ -1,0 +1,1 @@
+tandem_library(pipe tandem_base)

@@ -1,0 +1,1 @@
+tandem_library(replication tandem_protocol)

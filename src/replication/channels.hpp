@@ -1,0 +1,53 @@
+// The sending half of exactly-once delivery: keeps each released message until its receiver has committed it.
+// There is a channel for each receiving shard, so a stopped one holds up no other. The runtime bounds them, by
+// pressing on the processes whose sends it sees lagging in event::Confirmed.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "replication/context.hpp"
+
+namespace tandem {
+
+class Channels {
+public:
+    Channels(LaneContext& lane, ShardId shard) : lane_(lane), shard_(shard) {}
+
+    void send(const output::Send& send);
+    void on(const peer::Confirm& confirm);
+    void on(const peer::Resend& resend);
+    // Starts again towards each shard whose primary has changed since `before`.
+    void follow_primaries(const Map& before);
+    void probe_overdue();
+
+    // What the copies may trim since the last call, if that is news.
+    std::optional<event::Confirmed> take_confirmed();
+
+private:
+    struct Queued {
+        SendNumber number = 0;
+        ByteView payload;
+    };
+    struct Channel {
+        Buffer unconfirmed;  // Of Queued.
+        std::size_t sent_bytes = 0;
+        SendNumber last_sent = 0;  // 0 if nothing sent is unconfirmed.
+        Instant probe_at;
+        Instant restarted_at;
+        Duration patience{};
+    };
+
+    void transmit(ShardId to, Channel& channel);
+    void restart(ShardId to, Channel& channel);
+    void renew_patience(Channel& channel) const;
+
+    LaneContext& lane_;
+    ShardId shard_;
+    boost::unordered_flat_map<ShardId, Channel> channels_;  // Only those with something unconfirmed.
+    SendNumber last_number_ = 0;
+    SendNumber last_number_a_round_ago_ = 0;
+    SendNumber all_confirmed_through_ = 0;
+};
+
+}  // namespace tandem

@@ -1,0 +1,87 @@
+// What all the shards of one lane share: the map, the time of this turn and the ways out.
+#pragma once
+
+#include <limits>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "base/fifo.hpp"
+#include "cluster/lane_report.hpp"
+#include "cluster/map.hpp"
+#include "protocol/node_frames.hpp"
+#include "protocol/store.hpp"
+#include "replication/frames.hpp"
+#include "replication/ports.hpp"
+#include "replication/tuning.hpp"
+
+namespace tandem {
+
+struct LaneContext {
+    static constexpr Endpoint nowhere{std::numeric_limits<BoxId>::max(), 0};
+
+    struct Unsynced {
+        WriteNumber write = 0;
+        ShardId shard = 0;
+    };
+    using Alarm = std::pair<WallTime, ShardId>;
+
+    LaneContext(Endpoint self, Ports& ports, Store& store, const Tuning& tuning)
+        : self(self), ports(ports), store(store), tuning(tuning) {}
+
+    void adopt(MapPtr next);
+    void alert(std::string text);
+
+    template <class Frame>
+    void send(Endpoint to, const Frame& frame, Traffic traffic = Traffic::log) {
+        wire::put_frame<peer::Any>(to == self ? to_self : stamped_outbox(to, traffic), frame);
+    }
+    // To the lane on `box` that has the same shards as this one.
+    template <class Frame>
+    void send(BoxId box, const Frame& frame, Traffic traffic = Traffic::log) {
+        send(Endpoint{box, self.lane}, frame, traffic);
+    }
+    // Dropped if the shard has no primary. Its next one has a new reign, which makes senders send again.
+    template <class Frame>
+    void send_to_primary(ShardId shard, const Frame& frame) {
+        if (primaries[shard] != nowhere) send(primaries[shard], frame);
+    }
+    // A subscription can name a box that this map has yet to hear of.
+    void answer(const output::Answer& answer) {
+        const bool known = answer.to.box < map->boxes.size() && answer.to.lane < map->lanes;
+        if (known) send(answer.to, peer::Answer{answer.id, answer.payload});
+    }
+    template <class Frame>
+    void order(NodeId node, const Frame& frame) {
+        wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
+    }
+
+    const Endpoint self;
+    Ports& ports;
+    Store& store;
+    const Tuning tuning;
+
+    MapPtr map;
+    std::vector<Endpoint> primaries;  // By shard: the map again, small enough to stay in the cache.
+    Instant now;
+    WallTime wall;
+
+    Buffer to_self;
+    Buffer scratch;
+    Fifo<Unsynced> unsynced;
+    std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
+    Generation last_generation = 0;
+    std::uint64_t last_ticket = 0;
+    bool new_petition = false;
+    bool epochs_changed = false;  // In this turn, so an outbox may already begin with an older AfterMap.
+    LaneFigures figures;
+
+private:
+    Buffer& stamped_outbox(Endpoint to, Traffic traffic) {
+        Buffer& outbox = ports.peer_outbox(to, traffic);
+        if (outbox.empty() || epochs_changed) wire::put_frame<peer::Any>(outbox, peer::AfterMap{map->epoch_version});
+        return outbox;
+    }
+};
+
+}  // namespace tandem

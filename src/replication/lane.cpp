@@ -1,0 +1,309 @@
+#include "replication/lane.hpp"
+
+#include "base/rare.hpp"
+#include "protocol/gateway_frames.hpp"
+#include "replication/membership.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr Duration report_interval{50'000};
+
+template <class Frame, class... Kinds>
+constexpr bool is_one_of = (std::is_same_v<Frame, Kinds> || ...);
+
+}  // namespace
+
+Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning)
+    : lane_(self, ports, store, tuning), uploads_(lane_) {
+    lane_.figures.nodes.resize(nodes);
+}
+
+Lane::~Lane() = default;
+
+void Lane::begin_turn(Instant now, WallTime wall) {
+    // A lane that was itself stalled cannot tell who else was.
+    if (now - lane_.now > 4 * lane_.tuning.sweep_interval) awake_since_ = now;
+    lane_.now = now;
+    lane_.wall = wall;
+    lane_.epochs_changed = false;
+}
+
+void Lane::end_turn() {
+    if (lane_.now >= sweep_at_) {
+        sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
+        uploads_.forget_stale();
+        for (Membership* membership : memberships_) {
+            membership->sweep();
+            if (membership->primary) touch(membership->replica.shard());
+        }
+    }
+    while (!lane_.alarms.empty() && lane_.alarms.top().first <= lane_.wall) {
+        Membership* membership = touch(lane_.alarms.top().second);
+        lane_.alarms.pop();
+        if (membership != nullptr && membership->primary) membership->primary->on_alarm();
+    }
+    finish_touched();
+}
+
+// Releases first, so that what one shard lets out reaches its neighbours' entries of this same turn.
+void Lane::finish_touched() {
+    std::size_t released = 0;
+    do {
+        from_self_.swap(lane_.to_self);
+        dispatch(lane_.self, from_self_.view());
+        from_self_.clear();
+        for (; released < touched_.size(); ++released) {
+            Membership* membership = find(touched_[released]);
+            if (membership == nullptr) continue;
+            if (membership->primary) membership->primary->release();
+            if (membership->replica.has_snapshot_ready())
+                uploads_.offer(touched_[released], membership->replica.take_snapshot());
+        }
+        if (std::exchange(fetches_may_start_, false)) start_fetches();
+    } while (!lane_.to_self.empty());
+
+    for (const ShardId shard : touched_) {
+        Membership* membership = find(shard);
+        if (membership == nullptr) continue;
+        membership->touched = false;
+        if (membership->primary) membership->primary->close_entry();
+    }
+    touched_.clear();
+}
+
+Membership* Lane::touch(ShardId shard) {
+    Membership* membership = find(shard);
+    if (membership != nullptr && !std::exchange(membership->touched, true)) touched_.push_back(shard);
+    return membership;
+}
+
+Instant Lane::next_turn() const {
+    if (!lane_.to_self.empty()) return lane_.now;
+    if (lane_.alarms.empty()) return sweep_at_;
+    return lane_.now + std::min(sweep_at_ - lane_.now, lane_.alarms.top().first - lane_.wall);
+}
+
+void Lane::on_map(MapPtr map) {
+    const MapPtr before = lane_.map;
+    lane_.adopt(std::move(map));
+    place_shards(before.get());
+    fetches_may_start_ = true;
+    for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) dispatch(from, frames.view());
+}
+
+void Lane::place_shards(const Map* before) {
+    const Map& map = *lane_.map;
+    by_shard_.resize(map.shards.size());
+    may_have_files_.resize(map.shards.size(), true);
+    std::erase_if(memberships_, [&](Membership* membership) {
+        if (membership->carries_over()) return false;
+        const ShardId shard = membership->replica.shard();
+        lane_.order(membership->replica.node(), to_node::Drop{shard});
+        by_shard_[shard].reset();
+        return true;
+    });
+    for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
+        const ShardPlan& plan = map.shards[shard];
+        if (plan.find(lane_.self.box) == nullptr) {
+            if (may_have_files_[shard] && !plan.is_keeper(lane_.self.box)) lane_.store.drop(shard);
+            may_have_files_[shard] = plan.is_keeper(lane_.self.box);
+            continue;
+        }
+        may_have_files_[shard] = true;
+        if (!by_shard_[shard]) {
+            by_shard_[shard] =
+                std::make_unique<Membership>(lane_, shard, least_loaded_node(plan.primary() == lane_.self.box));
+            memberships_.push_back(by_shard_[shard].get());
+        }
+        touch(shard)->follow_map(before);
+    }
+}
+
+NodeId Lane::least_loaded_node(bool for_primary) const {
+    std::vector<std::pair<std::size_t, std::size_t>> loads(lane_.figures.nodes.size());
+    for (const Membership* membership : memberships_) {
+        auto& [of_this_role, in_all] = loads[membership->replica.node()];
+        if ((membership->plan().primary() == lane_.self.box) == for_primary) ++of_this_role;
+        ++in_all;
+    }
+    return static_cast<NodeId>(std::ranges::min_element(loads) - loads.begin());
+}
+
+// Shards that are down to one complete copy go first.
+void Lane::start_fetches() {
+    std::vector<Membership*> waiting;
+    std::size_t fetching = 0;
+    for (Membership* membership : memberships_) {
+        if (membership->is_fetching()) ++fetching;
+        if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
+    }
+    std::ranges::stable_sort(waiting, {}, [](const Membership* each) { return each->plan().complete_count(); });
+    for (Membership* membership : waiting) {
+        if (fetching++ >= lane_.tuning.copies_at_once) break;
+        membership->start_fetching();
+    }
+}
+
+void Lane::on_packet(Endpoint from, ByteView packet) {
+    const auto held = awaiting_map_.find(from);
+    if (held == awaiting_map_.end()) return dispatch(from, packet);
+    if (held->second.size() < lane_.tuning.tail_that_stops) held->second.append(packet);
+}
+
+void Lane::dispatch(Endpoint from, ByteView frames) {
+    for (wire::Reader reader(frames); !reader.done();) {
+        const ByteView unread = reader.rest();
+        bool too_early = false;
+        const bool whole = wire::read_frame<peer::Any>(reader, [&]<class Frame>(const Frame& frame) {
+            if constexpr (std::is_same_v<Frame, peer::AfterMap>) {
+                too_early = !lane_.map || frame.epoch_version > lane_.map->epoch_version;
+            } else if (lane_.map && from.box < lane_.map->boxes.size() && from.lane < lane_.map->lanes) {
+                handle(from, frame);
+            }
+        });
+        if (!whole) ++lane_.figures.frames_dropped;
+        if (too_early) return awaiting_map_[from].append(unread);
+    }
+}
+
+template <class Frame>
+void Lane::handle(Endpoint from, const Frame& frame) {
+    const auto to_primary = [&](ShardId shard) {
+        Membership* membership = touch(shard);
+        if constexpr (requires { membership->primary->on(from, frame); }) {
+            if (membership != nullptr && membership->primary) return membership->primary->on(from, frame);
+        }
+        ++lane_.figures.frames_dropped;
+    };
+    if constexpr (is_one_of<Frame, peer::Append, peer::Probe>) {
+        Membership* membership = find(frame.shard);
+        if (membership == nullptr || !membership->backup) return;
+        membership->backup->on(from.box, frame);
+        if (membership->replica.has_snapshot_ready()) touch(frame.shard);
+    } else if constexpr (is_one_of<Frame, peer::Ack, peer::Standing, peer::Request>) {
+        to_primary(frame.shard);
+    } else if constexpr (is_one_of<Frame, peer::Message, peer::ChannelProbe>) {
+        // What a replaced primary still sends is committed, but its successor sends that too.
+        if (frame.from < lane_.primaries.size() && lane_.primaries[frame.from] == from) to_primary(frame.to);
+    } else if constexpr (is_one_of<Frame, peer::Confirm, peer::Resend>) {
+        to_primary(frame.from);
+    } else if constexpr (std::is_same_v<Frame, peer::Answer>) {
+        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Answer{frame.id, frame.payload});
+    } else if constexpr (std::is_same_v<Frame, peer::Busy>) {
+        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Busy{frame.id});
+    } else if constexpr (std::is_same_v<Frame, peer::Fetch>) {
+        if (frame.shard >= by_shard_.size() || lane_.map->shards[frame.shard].epoch != frame.epoch) return;
+        if (lane_.map->shards[frame.shard].phase == Phase::recovering) return uploads_.on(from.box, frame, nullptr);
+        Membership* membership = find(frame.shard);
+        if (membership != nullptr && membership->primary) uploads_.on(from.box, frame, &membership->replica);
+    } else if constexpr (std::is_same_v<Frame, peer::Chunk>) {
+        if (Membership* membership = find(frame.shard)) membership->on(from.box, frame);
+        fetches_may_start_ = true;
+    } else {
+        uploads_.on(from.box, frame);
+    }
+}
+
+void Lane::on_gateway_frames(ByteView frames) {
+    wire::for_each_frame<from_gateway::Any>(frames, [&](const from_gateway::Request& request) {
+        if (request.shard >= lane_.primaries.size()) return;
+        lane_.send_to_primary(request.shard, peer::Request{request.shard, request.id, request.payload});
+    });
+}
+
+ByteView Lane::on_node_frames(ByteView frames) {
+    return wire::for_each_frame<from_node::Any>(frames, [&](const auto& frame) { handle_node(frame); });
+}
+
+template <class Frame>
+void Lane::handle_node(const Frame& frame) {
+    Membership* membership = find(frame.shard);
+    if (membership == nullptr) return;
+    Replica& replica = membership->replica;
+    if (replica.state() != Replica::State::live || frame.generation < replica.load_generation()) return;
+    if constexpr (std::is_same_v<Frame, from_node::Diverged>) {
+        ++lane_.figures.divergences;
+        replica.mark_damaged(frame.detail);
+    } else if constexpr (std::is_same_v<Frame, from_node::Census>) {
+        membership->census = frame.types;
+    }
+    if constexpr (requires { replica.on(frame); }) replica.on(frame);
+    if constexpr (requires { membership->primary->on(frame); }) {
+        if (membership->primary) membership->primary->on(frame);
+    }
+    if (membership->primary || replica.has_snapshot_ready()) touch(frame.shard);
+}
+
+void Lane::on_node_restarted(NodeId node) {
+    ++lane_.figures.nodes[node].restarts;
+    for (Membership* membership : memberships_) {
+        // A faulted copy would only crash the node again. It is loaded once the verdict is committed.
+        Replica& replica = membership->replica;
+        if (replica.node() == node && replica.state() == Replica::State::live) replica.reload();
+    }
+}
+
+void Lane::on_synced(WriteNumber through) {
+    for (; !lane_.unsynced.empty() && lane_.unsynced.front().write <= through; lane_.unsynced.pop_front()) {
+        const ShardId shard = lane_.unsynced.front().shard;
+        Membership* membership = find(shard);
+        if (membership == nullptr) continue;
+        membership->on_synced(through);
+        if (membership->primary) touch(shard);
+    }
+}
+
+void Lane::on_snapshot_saved(ShardId shard, Position position) {
+    ++lane_.figures.snapshots_saved;
+    if (Membership* membership = find(shard)) membership->replica.on_snapshot_saved(position);
+}
+
+void Lane::on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) {
+    uploads_.on_read(ticket, holdings);
+    if (Membership* membership = touch(shard)) membership->replica.on_read(ticket, holdings);
+}
+
+void Lane::on_snapshot_wanted(ShardId shard) {
+    if (Membership* membership = find(shard)) membership->replica.request_snapshot(true);
+}
+
+std::optional<LaneReport> Lane::take_report() {
+    if (!std::exchange(lane_.new_petition, false) && lane_.now < report_at_) return std::nullopt;
+    report_at_ = lane_.now + report_interval;
+    LaneReport report;
+    for (const Membership* membership : memberships_) membership->add_to(report, awake_since_);
+    return report;
+}
+
+LaneFigures Lane::take_figures() {
+    LaneFigures figures = lane_.figures;
+    lane_.figures.longest_commit = {};
+    for (const Membership* membership : memberships_) {
+        LaneFigures::Node& node = figures.nodes[membership->replica.node()];
+        ++(membership->primary ? node.primaries : node.backups);
+        if (!membership->primary) continue;
+        for (const auto& counted : membership->census) {
+            auto sum = std::ranges::find(figures.types, counted.type, &from_node::Census::OfType::type);
+            if (sum == figures.types.end()) sum = figures.types.insert(sum, {.type = counted.type});
+            sum->processes += counted.processes;
+            sum->parked += counted.parked;
+            sum->inputs += counted.inputs;
+            sum->messages += counted.messages;
+            sum->records += counted.records;
+        }
+    }
+    return figures;
+}
+
+Duration Lane::node_lag(NodeId node) const {
+    Duration longest{};
+    for (const Membership* membership : memberships_) {
+        const Replica& replica = membership->replica;
+        if (replica.node() == node && replica.state() == Replica::State::live)
+            longest = std::max(longest, replica.lag());
+    }
+    return longest;
+}
+
+}  // namespace tandem

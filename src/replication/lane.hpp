@@ -1,0 +1,73 @@
+// The replication protocol for the shards of one lane of one box. It does no I/O and reads no clock: the daemon and
+// the simulator feed it the same calls. A turn is begin_turn, any number of inputs, then end_turn.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/context.hpp"
+#include "replication/transfer.hpp"
+
+namespace tandem {
+
+class Membership;
+
+class Lane final : public StoreListener {
+public:
+    Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning = {});
+    ~Lane() override;
+
+    void begin_turn(Instant now, WallTime wall);
+    void end_turn();
+    // The latest time for the next turn, if no input comes before.
+    [[nodiscard]] Instant next_turn() const;
+
+    // Only maps that carry this host's incarnation, in order. Some may be skipped.
+    void on_map(MapPtr map);
+    void on_packet(Endpoint from, ByteView packet);
+    void on_gateway_frames(ByteView frames);
+    // Returns the start of a frame that has not arrived whole.
+    ByteView on_node_frames(ByteView frames);
+    // The node's process is new, and whatever was in its outbox has been thrown away.
+    void on_node_restarted(NodeId node);
+
+    void on_synced(WriteNumber through) override;
+    void on_snapshot_saved(ShardId shard, Position position) override;
+    void on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) override;
+    void on_snapshot_wanted(ShardId shard) override;
+
+    // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
+    std::optional<LaneReport> take_report();
+    LaneFigures take_figures();
+    // How long the node has owed the results of some entry.
+    [[nodiscard]] Duration node_lag(NodeId node) const;
+
+private:
+    Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }
+    Membership* touch(ShardId shard);
+    void place_shards(const Map* before);
+    [[nodiscard]] NodeId least_loaded_node(bool for_primary) const;
+    void dispatch(Endpoint from, ByteView frames);
+    template <class Frame>
+    void handle(Endpoint from, const Frame& frame);
+    template <class Frame>
+    void handle_node(const Frame& frame);
+    void finish_touched();
+    void start_fetches();
+
+    LaneContext lane_;
+    Uploads uploads_;
+    std::vector<std::unique_ptr<Membership>> by_shard_;
+    std::vector<Membership*> memberships_;
+    std::vector<bool> may_have_files_;
+    std::vector<ShardId> touched_;
+    std::map<Endpoint, Buffer> awaiting_map_;
+    Buffer from_self_;
+    bool fetches_may_start_ = false;
+    Instant awake_since_;
+    Instant sweep_at_;
+    Instant report_at_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,91 @@
+// The end of one copy's log, in memory. It always has every entry after the commit point, which is all that a new
+// primary can need to bring the other members to its own log.
+#pragma once
+
+#include "base/check.hpp"
+#include "base/fifo.hpp"
+#include "protocol/store.hpp"
+
+namespace tandem {
+
+class Log {
+public:
+    // Everything through `base` is committed and lies elsewhere.
+    void start_after(Position base) {
+        *this = Log{};
+        base_ = base;
+        committed_ = durable_ = base.index;
+    }
+
+    [[nodiscard]] Position base() const { return base_; }
+    [[nodiscard]] LogIndex last() const { return base_.index + slots_.size(); }
+    [[nodiscard]] LogIndex committed() const { return committed_; }
+    [[nodiscard]] LogIndex durable() const { return durable_; }
+    [[nodiscard]] WallTime latest_time() const { return latest_time_; }
+    [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
+    [[nodiscard]] Epoch epoch_at(LogIndex index) const {
+        return index == base_.index ? base_.epoch : slot(index).epoch;
+    }
+
+    // The entries in (after, through].
+    [[nodiscard]] ByteView between(LogIndex after, LogIndex through) const {
+        return bytes_.view().substr(end_of(after), end_of(through) - end_of(after));
+    }
+
+    void append(const Entry& entry, ByteView bytes, WriteNumber write) {
+        TANDEM_CHECK(entry.position.index == last() + 1);
+        bytes_.append(bytes);
+        slots_.push_back({forgotten_bytes_ + bytes_.size(), write, entry.position.epoch});
+        latest_time_ = std::max(latest_time_, entry.time);
+    }
+
+    void cut_after(LogIndex index) {
+        TANDEM_CHECK(index >= committed_);
+        bytes_.truncate(end_of(index));
+        while (last() > index) slots_.pop_back();
+        durable_ = std::min(durable_, index);
+    }
+
+    void note_synced(WriteNumber through) {
+        while (durable_ < last() && slot(durable_ + 1).write <= through) durable_ = durable_ + 1;
+    }
+
+    void commit_through(LogIndex index) {
+        TANDEM_CHECK(index >= committed_ && index <= durable_);
+        committed_ = index;
+    }
+
+    void forget_committed() {
+        const std::size_t size = end_of(committed_);
+        const Position base{epoch_at(committed_), committed_};
+        for (auto count = committed_ - base_.index; count > 0; --count) slots_.pop_front();
+        bytes_.consume(size);
+        forgotten_bytes_ += size;
+        base_ = base;
+    }
+
+private:
+    struct Slot {
+        std::uint64_t end = 0;
+        WriteNumber write = 0;
+        Epoch epoch{};
+    };
+
+    [[nodiscard]] const Slot& slot(LogIndex index) const {
+        TANDEM_CHECK(index > base_.index && index <= last());
+        return slots_[index - base_.index - 1];
+    }
+    [[nodiscard]] std::size_t end_of(LogIndex index) const {
+        return index == base_.index ? 0 : slot(index).end - forgotten_bytes_;
+    }
+
+    Position base_;
+    LogIndex committed_{};
+    LogIndex durable_{};
+    WallTime latest_time_;
+    std::uint64_t forgotten_bytes_ = 0;
+    Buffer bytes_;
+    Fifo<Slot> slots_;
+};
+
+}  // namespace tandem

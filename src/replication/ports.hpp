@@ -1,0 +1,27 @@
+// Where a lane's effects go. The daemon puts sockets behind these buffers and the simulator a seeded network.
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.hpp"
+#include "base/ids.hpp"
+
+namespace tandem {
+
+// State transfer has links of its own, so that the log never queues behind it.
+enum class Traffic : std::uint8_t { log, bulk };
+
+class Ports {
+public:
+    virtual ~Ports() = default;
+
+    // The shell empties each of these between turns, as one packet. A packet may be lost, repeated or overtaken.
+    virtual Buffer& peer_outbox(Endpoint peer, Traffic traffic) = 0;
+    // Frames of to_node::Any. Reliable and in order until the node restarts.
+    virtual Buffer& node_outbox(NodeId node) = 0;
+    // Frames of to_gateway::Any.
+    virtual Buffer& gateway_outbox() = 0;
+    virtual std::uint64_t random_seed() = 0;
+};
+
+}  // namespace tandem

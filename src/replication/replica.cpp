@@ -1,0 +1,166 @@
+#include "replication/replica.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "replication/chain.hpp"
+
+namespace tandem {
+
+bool Replica::has_verdict_on(Step step) const {
+    return std::ranges::find(verdicts_, step, &event::Park::step) != verdicts_.end();
+}
+
+void Replica::append(const Entry& entry, ByteView bytes) {
+    const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
+    if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
+    lane_.figures.journal_bytes += bytes.size();
+    log_.append(entry, bytes, write);
+    if (auto park = park_in(entry)) uncommitted_parks_.emplace_back(entry.position.index, std::move(*park));
+    if (ahead_) feed();
+}
+
+void Replica::cut_after(LogIndex index) {
+    TANDEM_RARE("log cut");
+    log_.cut_after(index);
+    std::erase_if(uncommitted_parks_, [&](const auto& park) { return park.first > index; });
+    if (fed_ > index) {
+        TANDEM_RARE("former primary discards its state");
+        reload();
+    }
+}
+
+void Replica::commit_through(LogIndex index) {
+    log_.commit_through(index);
+    bool new_verdict = false;
+    while (!uncommitted_parks_.empty() && uncommitted_parks_.front().first <= index) {
+        verdicts_.push_back(std::move(uncommitted_parks_.front().second));
+        uncommitted_parks_.erase(uncommitted_parks_.begin());
+        new_verdict = true;
+    }
+    if (new_verdict) reload();
+    feed();
+    // While the node cannot take entries they wait in memory, and beyond a bound only on disk.
+    const bool spill = state_ != State::reading && log_.bytes() > lane_.tuning.tail_that_stops;
+    if (state_ == State::live || spill) log_.forget_committed();
+}
+
+void Replica::start_empty() {
+    load({}, {});
+}
+
+void Replica::execute_ahead(bool ahead) {
+    ahead_ = ahead;
+    feed();
+}
+
+void Replica::load(Position position, ByteView snapshot) {
+    state_ = State::live;
+    load_generation_ = ++lane_.last_generation;
+    fed_ = executed_ = awaited_ = position.index;
+    lane_.order(node_, to_node::Load{shard_, load_generation_, position, snapshot, verdicts_});
+}
+
+void Replica::feed() {
+    if (state_ != State::live) return;
+    for (const LogIndex limit = ahead_ ? log_.last() : log_.committed(); fed_ < limit; fed_ = fed_ + 1) {
+        lane_.order(node_, to_node::Execute{log_.between(fed_, fed_ + 1)});
+    }
+    await_node();
+}
+
+void Replica::await_node() {
+    if (executed_ < awaited_) return;
+    awaited_ = fed_;
+    awaited_since_ = lane_.now;
+}
+
+void Replica::reload() {
+    if (state_ == State::empty || state_ == State::damaged) return;
+    state_ = State::reading;
+    load_generation_ = ++lane_.last_generation;
+    fed_ = executed_ = awaited_ = {};
+    fault_.reset();
+    taken_.reset();
+    snapshot_requested_ = false;
+    read_ticket_ = ++lane_.last_ticket;
+    lane_.store.read(shard_, read_ticket_);
+}
+
+void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {
+    if (state_ != State::reading || ticket != read_ticket_) return;
+    const bool snapshot_reaches_log = holdings.snapshot_position.index >= log_.base().index;
+    const auto chain = chain_to({&holdings, 1}, snapshot_reaches_log ? holdings.snapshot_position : log_.base());
+    if (!chain || chain->end.index > log_.committed()) return mark_damaged("its snapshot or journal is damaged");
+    load(chain->start, chain->snapshot);
+    for (const ByteView entry : chain->entries) lane_.order(node_, to_node::Execute{entry});
+    fed_ = chain->end.index;
+    feed();
+    log_.forget_committed();
+}
+
+void Replica::mark_damaged(std::string_view why) {
+    if (state_ == State::damaged) return;
+    TANDEM_RARE("copy damaged");
+    state_ = State::damaged;
+    load_generation_ = ++lane_.last_generation;
+    fault_.reset();
+    taken_.reset();
+    lane_.new_petition = true;
+    lane_.alert(fmt::format("the copy of shard {} joins again: {}", shard_, why));
+}
+
+void Replica::on(const from_node::Executed& executed) {
+    executed_ = executed.index;
+    await_node();
+}
+
+void Replica::on(const from_node::Faulted& faulted) {
+    TANDEM_RARE("handler faulted");
+    state_ = State::faulted;
+    fault_ = event::Park{faulted.step, std::string(faulted.reason)};
+}
+
+void Replica::install(const ShardSnapshot& snapshot) {
+    installing_ = snapshot.position;
+    lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    if (snapshot.position.index < log_.base().index) {
+        TANDEM_RARE("joiner catches up from its journal");
+        state_ = State::reading;
+        return reload();
+    }
+    load(snapshot.position, *snapshot.state);
+    feed();
+    log_.forget_committed();
+}
+
+void Replica::on_snapshot_saved(Position position) {
+    if (installing_ == position) {
+        installing_.reset();
+        lane_.new_petition = true;
+    }
+    if (position.index > log_.committed()) return;  // Saved for an earlier copy of the shard on this box.
+    std::erase_if(verdicts_, [&](const event::Park& park) { return park.step.index <= position.index; });
+}
+
+void Replica::request_snapshot(bool to_save) {
+    if (state_ != State::live) return;
+    snapshot_to_save_ |= to_save;
+    if (!std::exchange(snapshot_requested_, true)) lane_.order(node_, to_node::TakeSnapshot{shard_});
+}
+
+void Replica::on(const from_node::Snapshot& snapshot) {
+    taken_ = ShardSnapshot{snapshot.position, std::make_shared<const std::string>(snapshot.state)};
+}
+
+ShardSnapshot Replica::take_snapshot() {
+    TANDEM_CHECK(taken_.has_value());
+    ShardSnapshot snapshot = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
+    snapshot_requested_ = false;
+    if (std::exchange(snapshot_to_save_, false)) lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    return snapshot;
+}
+
+}  // namespace tandem

@@ -1,0 +1,94 @@
+// One copy of a shard on this box, whatever its role: keeps the log, the disk and the node in step.
+// The node's state is only ever a cache of snapshot and log, so every doubt about it has one cure: load it again.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/context.hpp"
+#include "replication/log.hpp"
+
+namespace tandem {
+
+struct ShardSnapshot {
+    Position position;
+    Blob state;
+};
+
+class Replica {
+public:
+    enum class State : std::uint8_t {
+        empty,    // A joiner without a snapshot yet.
+        reading,  // Waiting for the disk, to load the node again.
+        live,
+        faulted,  // A handler failed. Waiting for the primary's verdict.
+        damaged,  // Diverged or unreadable. Waiting to be made a joiner.
+    };
+
+    Replica(LaneContext& lane, ShardId shard, NodeId node) : lane_(lane), shard_(shard), node_(node) {}
+
+    [[nodiscard]] ShardId shard() const { return shard_; }
+    [[nodiscard]] NodeId node() const { return node_; }
+    [[nodiscard]] State state() const { return state_; }
+    [[nodiscard]] const Log& log() const { return log_; }
+    [[nodiscard]] LogIndex executed() const { return executed_; }
+    [[nodiscard]] Generation load_generation() const { return load_generation_; }
+    [[nodiscard]] const std::optional<event::Park>& fault() const { return fault_; }
+    [[nodiscard]] bool has_verdict_on(Step step) const;
+    // About how long ago the node was given the oldest entry that it has not run.
+    [[nodiscard]] Duration lag() const { return executed_ < awaited_ ? lane_.now - awaited_since_ : Duration{}; }
+
+    // The log.
+    void start_log_after(Position base) { log_.start_after(base); }
+    void append(const Entry& entry, ByteView bytes);
+    void cut_after(LogIndex index);
+    void note_synced(WriteNumber through) { log_.note_synced(through); }
+    void commit_through(LogIndex index);
+
+    // The node. A primary executes ahead of the commit point; a backup never does.
+    void start_empty();
+    void execute_ahead(bool ahead);
+    void reload();
+    void mark_damaged(std::string_view why);
+    void on_read(std::uint64_t ticket, const Holdings& holdings);
+    void on(const from_node::Executed& executed);
+    void on(const from_node::Faulted& faulted);
+    void on(const from_node::Snapshot& snapshot);
+
+    // Snapshots. One that came from another box is saved and loaded; `installed` tells when it is on disk.
+    void install(const ShardSnapshot& snapshot);
+    void on_snapshot_saved(Position position);
+    [[nodiscard]] bool installed() const { return state_ != State::empty && !installing_; }
+    void request_snapshot(bool to_save);
+    // Hands over a requested snapshot, once its last entry is committed.
+    [[nodiscard]] bool has_snapshot_ready() const { return taken_ && taken_->position.index <= log_.committed(); }
+    ShardSnapshot take_snapshot();
+
+private:
+    void load(Position position, ByteView snapshot);
+    void feed();
+    void await_node();
+
+    LaneContext& lane_;
+    ShardId shard_;
+    NodeId node_;
+    State state_ = State::empty;
+    bool ahead_ = false;
+    bool snapshot_requested_ = false;
+    bool snapshot_to_save_ = false;
+    Generation load_generation_ = 0;
+    Log log_;
+    WriteNumber last_write_ = 0;
+    LogIndex fed_{};
+    LogIndex executed_{};
+    LogIndex awaited_{};
+    Instant awaited_since_;
+    std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
+    std::optional<ShardSnapshot> taken_;
+    std::optional<Position> installing_;
+    std::uint64_t read_ticket_ = 0;
+    std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
+    std::optional<event::Park> fault_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,93 @@
+#include "replication/transfer.hpp"
+
+#include "base/hash.hpp"
+#include "base/rare.hpp"
+
+namespace tandem {
+
+void Download::fetch(Duration patience) {
+    patience_ = std::min(patience, lane_.tuning.longest_retry);
+    retry_at_ = lane_.now + patience_;
+    lane_.send(source_, peer::Fetch{shard_, epoch_, received_.size()}, Traffic::bulk);
+}
+
+void Download::retry_if_overdue() {
+    if (lane_.now >= retry_at_) fetch(2 * patience_);
+}
+
+std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) {
+    if (from != source_ || chunk.epoch != epoch_) return std::nullopt;
+    if (std::exchange(checksum_, chunk.checksum) != chunk.checksum) received_.clear();
+    if (chunk.offset != received_.size()) return std::nullopt;
+    received_.append(chunk.bytes);
+    lane_.figures.bytes_copied += chunk.bytes.size();
+
+    if (received_.size() >= chunk.total) {
+        if (wire::Fixed64{hash64(received_)} == checksum_) {
+            lane_.send(source_, peer::Fetched{shard_, epoch_}, Traffic::bulk);
+            return ShardSnapshot{chunk.position, std::make_shared<const std::string>(std::move(received_))};
+        }
+        TANDEM_RARE("transfer failed its checksum");
+        received_.clear();
+    }
+    fetch(lane_.tuning.fetch_retry_after);
+    return std::nullopt;
+}
+
+void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica* replica) {
+    const Key key{fetch.shard, from};
+    Upload& upload = uploads_[key];
+    if (upload.epoch != fetch.epoch) upload = Upload{.epoch = fetch.epoch};
+    upload.asked_at = lane_.now;
+    if (upload.content.state) return send_chunk(key, upload, fetch.offset);
+    if (replica != nullptr) return replica->request_snapshot(false);
+    if (upload.read_ticket != 0) return;
+    upload.read_ticket = ++lane_.last_ticket;
+    lane_.store.read(fetch.shard, upload.read_ticket);
+}
+
+void Uploads::on(BoxId from, const peer::Fetched& fetched) {
+    const auto found = uploads_.find({fetched.shard, from});
+    if (found != uploads_.end() && found->second.epoch == fetched.epoch) uploads_.erase(found);
+}
+
+void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
+    for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
+        // A snapshot from an earlier epoch might end before the joiner's log begins.
+        Upload& upload = at->second;
+        if (!upload.content.state && upload.epoch == snapshot.position.epoch) begin(at->first, upload, snapshot);
+    }
+}
+
+void Uploads::on_read(std::uint64_t ticket, const Holdings& holdings) {
+    for (auto& [key, upload] : uploads_) {
+        if (upload.read_ticket != ticket) continue;
+        begin(key, upload, {Position{}, std::make_shared<const std::string>(wire::encode(holdings))});
+    }
+}
+
+void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
+    upload.content = content;
+    upload.checksum = wire::Fixed64{hash64(*content.state)};
+    send_chunk(key, upload, 0);
+}
+
+void Uploads::send_chunk(Key key, const Upload& upload, std::uint64_t offset) {
+    const ByteView whole = *upload.content.state;
+    if (offset > whole.size()) offset = 0;
+    const ByteView bytes = whole.substr(offset, lane_.tuning.chunk_bytes);
+    lane_.send(
+        key.second,
+        peer::Chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.checksum, offset, bytes},
+        Traffic::bulk);
+}
+
+void Uploads::forget_stale() {
+    std::erase_if(uploads_, [&](const auto& item) {
+        const auto& [key, upload] = item;
+        return upload.epoch != lane_.map->shards[key.first].epoch ||
+               lane_.now - upload.asked_at > lane_.tuning.upload_lifetime;
+    });
+}
+
+}  // namespace tandem

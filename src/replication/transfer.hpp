@@ -1,0 +1,65 @@
+// Moves something large from one box to another in chunks. The receiver asks for each, which paces the sender,
+// carries on after a broken link and starts again if the whole fails its checksum.
+#pragma once
+
+#include <map>
+
+#include "replication/replica.hpp"
+
+namespace tandem {
+
+class Download {
+public:
+    Download(LaneContext& lane, ShardId shard, Epoch epoch, BoxId source)
+        : lane_(lane), shard_(shard), epoch_(epoch), source_(source) {
+        fetch(lane.tuning.fetch_retry_after);
+    }
+
+    [[nodiscard]] BoxId source() const { return source_; }
+    // Returns the whole with its last chunk.
+    std::optional<ShardSnapshot> on(BoxId from, const peer::Chunk& chunk);
+    void retry_if_overdue();
+
+private:
+    void fetch(Duration patience);
+
+    LaneContext& lane_;
+    ShardId shard_;
+    Epoch epoch_;
+    BoxId source_;
+    std::string received_;
+    wire::Fixed64 checksum_{};
+    Duration patience_{};
+    Instant retry_at_;
+};
+
+// What this lane is handing out: a snapshot to each joiner, or its holdings to a box that recovers a shard.
+class Uploads {
+public:
+    explicit Uploads(LaneContext& lane) : lane_(lane) {}
+
+    // `replica` is the primary's, or null for a shard that is recovering.
+    void on(BoxId from, const peer::Fetch& fetch, Replica* replica);
+    void on(BoxId from, const peer::Fetched& fetched);
+    void offer(ShardId shard, const ShardSnapshot& snapshot);
+    void on_read(std::uint64_t ticket, const Holdings& holdings);
+    void forget_stale();
+
+private:
+    using Key = std::pair<ShardId, BoxId>;
+    struct Upload {
+        Epoch epoch{};
+        Instant asked_at;
+        std::uint64_t read_ticket = 0;
+        ShardSnapshot content;  // Its state is null until it is ready.
+        wire::Fixed64 checksum{};
+    };
+
+    void begin(Key key, Upload& upload, const ShardSnapshot& content);
+    void send_chunk(Key key, const Upload& upload, std::uint64_t offset);
+
+    LaneContext& lane_;
+    std::map<Key, Upload> uploads_;
+};
+
+}  // namespace tandem
