@@ -1,1 +1,1 @@
-tandem_library(pipe tandem_base)
+tandem_library(pipe tandem_os)

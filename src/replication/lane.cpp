@@ -296,14 +296,14 @@ LaneFigures Lane::take_figures() {
     return figures;
 }
 
-Duration Lane::node_lag(NodeId node) const {
-    Duration longest{};
+std::vector<Duration> Lane::node_lags() const {
+    std::vector<Duration> lags(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) {
         const Replica& replica = membership->replica;
-        if (replica.node() == node && replica.state() == Replica::State::live)
-            longest = std::max(longest, replica.lag());
+        if (replica.state() == Replica::State::live)
+            lags[replica.node()] = std::max(lags[replica.node()], replica.lag());
     }
-    return longest;
+    return lags;
 }
 
 }  // namespace tandem

@@ -40,8 +40,8 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
-    // How long the node has owed the results of some entry.
-    [[nodiscard]] Duration node_lag(NodeId node) const;
+    // How long each node has owed the results of some entry.
+    [[nodiscard]] std::vector<Duration> node_lags() const;
 
 private:
     Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }

@@ -1,0 +1,1 @@
+tandem_test(replication tandem_replication)
