@@ -1,0 +1,1 @@
+tandem_library(net tandem_os OpenSSL::SSL spdlog::spdlog)

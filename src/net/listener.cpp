@@ -1,0 +1,15 @@
+#include "net/listener.hpp"
+
+#include "net/switchboard.hpp"
+
+namespace tandem::net {
+
+Listener::Listener(const BoxConfig& config) : switchboard_(std::make_unique<Switchboard>(config)) {}
+
+Listener::~Listener() = default;
+
+void Listener::set_address(BoxId box, const BoxAddress& address) {
+    switchboard_->set_address(box, address);
+}
+
+}  // namespace tandem::net

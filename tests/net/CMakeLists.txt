@@ -1,0 +1,1 @@
+tandem_test(net tandem_net tandem_config)

@@ -1,0 +1,1 @@
+tandem_test(os tandem_os)
