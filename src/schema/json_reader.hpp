@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "schema/schema.hpp"
+
 namespace tandem::schema {
 
 // Thrown by any JsonReader call. The text says what is wrong and at which byte.
@@ -22,8 +24,8 @@ std::string_view describe(JsonKind kind);
 
 class JsonReader {
 public:
-    // Skips a byte-order mark.
-    explicit JsonReader(std::string_view text);
+    // Skips a byte-order mark. The default depth leaves room for an envelope around the deepest message.
+    explicit JsonReader(std::string_view text, std::size_t max_depth = max_input_depth + 1);
 
     [[nodiscard]] bool at_end();  // Only white space is left.
     void expect_end();
@@ -71,6 +73,7 @@ private:
     std::string_view text_;
     std::size_t at_ = 0;
     std::size_t depth_ = 0;
+    std::size_t max_depth_;
     std::string unescaped_;
 };
 

@@ -1,0 +1,1 @@
+tandem_library(schema tandem_base)
