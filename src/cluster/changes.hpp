@@ -42,7 +42,7 @@ struct RevokeToken {
     std::string name;
 };
 
-// Makes the module known and `deploying`, in place of any other deploy.
+// Makes the module known and `deploying`, unless another is.
 struct BeginDeploy {
     std::string module;
 };
@@ -57,7 +57,7 @@ using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeT
 
 }  // namespace change
 
-// Returns why the change is refused, in which case the map is untouched. The caller raises the version.
+// Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
 
 // Among the boxes that have not been removed.

@@ -72,6 +72,7 @@ struct Box {
 
 // Modules are named by the hash of their file.
 struct Modules {
+    std::string first;               // What every shard began with. Empty if the cluster was founded without code.
     std::string current;             // Empty if the cluster has no code yet.
     std::string deploying;           // Empty unless shards are switching to it.
     std::vector<std::string> known;  // Every module that a log may name, oldest first. Each box keeps them all.

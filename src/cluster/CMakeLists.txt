@@ -1,0 +1,1 @@
+tandem_library(cluster tandem_base zstd)

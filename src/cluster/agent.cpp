@@ -1,0 +1,275 @@
+#include "cluster/agent.hpp"
+
+#include "cluster/cluster_clock.hpp"
+#include "cluster/coordinator.hpp"
+#include "cluster/detector.hpp"
+#include "cluster/map_codec.hpp"
+#include "cluster/map_holder.hpp"
+#include "cluster/reporter.hpp"
+#include "cluster/requester.hpp"
+#include "cluster/roster.hpp"
+
+namespace tandem {
+namespace {
+
+// Up to this many boxes get a new map straight from its proposer. Beyond that it spreads between neighbours.
+constexpr std::size_t direct_pushes = 32;
+constexpr std::chrono::hours latest_credible_clock{24 * 365 * 1000};
+
+}  // namespace
+
+class Agent::Parts {
+public:
+    Parts(const AgentConfig& config, AgentShell& shell, Instant now)
+        : config_(config),
+          post_(config.self, shell),
+          roster_(config.self, config.known_boxes, config.tuning.out_of_touch),
+          detector_(config.tuning),
+          maps_(config, post_, shell),
+          reporter_(config, post_),
+          requester_(config, post_, shell),
+          coordinator_(config, roster_, post_, shell, now),
+          next_beat_(now),
+          wake_(now),
+          scout_(config.self) {}
+
+    void on_frames(BoxId from, ByteView frames, Instant now) {
+        if (from >= roster_.size()) return;
+        notice_own_stall(now);
+        wire::for_each_frame<agent_frame::Any>(frames, [&](const auto& frame) { on(from, frame, now); });
+    }
+
+    bool on_stored_map(ByteView bytes, Instant now) {
+        MapPtr map = decode_map(bytes);
+        if (!map) return false;
+        if (!take_map(std::move(map), bytes, now)) return true;
+        for (const BoxId box : is_small() ? roster_.boxes() : neighbours()) {
+            if (box != config_.self && roster_.hears_of(box, now)) maps_.push_to(box);
+        }
+        return true;
+    }
+
+    Instant tick(Instant now, WallTime wall) {
+        notice_own_stall(now);
+        wall_offset_ = wall.time_since_epoch() - now.time_since_epoch();
+        clock_.take_reading(config_.self, wall, now);
+        if (now >= next_beat_) beat(now);
+        wake_ = next_beat_;
+        requester_.tick(council_, maps_.version(), now);
+        if (!maps_.newest()) return wake_;
+        council_ = council_of(*maps_.newest(), roster_, now);
+        do {
+            report(now);
+            on_frames(config_.self, post_.take_own().view(), now);
+            wake_ = std::min(wake_, coordinator_.tick(*maps_.newest(), council_, now, clock_.time(now)));
+        } while (post_.has_own());
+        return wake_;
+    }
+
+private:
+    friend class Agent;
+
+    [[nodiscard]] const std::vector<BoxId>& neighbours() const { return roster_.neighbours(config_.self); }
+    [[nodiscard]] bool is_neighbour(BoxId box) const { return std::ranges::count(neighbours(), box) > 0; }
+    [[nodiscard]] bool is_small() const { return roster_.boxes().size() <= direct_pushes; }
+    [[nodiscard]] const Box* own_entry() const {
+        const MapPtr& map = maps_.newest();
+        return map && config_.self < map->boxes.size() ? &map->boxes[config_.self] : nullptr;
+    }
+    // With no shards it has no stalls either, so it must try every link to show that the trouble is over.
+    [[nodiscard]] bool must_probe() const {
+        const Box* own = own_entry();
+        return own != nullptr && own->state == BoxState::down && own->fault == BoxFault::unreachable;
+    }
+
+    void notice_own_stall(Instant now) {
+        const Duration late = now - wake_;
+        if (late < config_.tuning.heartbeat / 2) return;
+        wake_ = now;
+        detector_.excuse(late, now);
+        reporter_.excuse(late, now);
+        if (late >= config_.tuning.silence) coordinator_.on_own_stall(now);
+    }
+
+    void beat(Instant now) {
+        // On whole multiples, so that the boxes of one machine wake together.
+        const Duration gap = config_.tuning.heartbeat;
+        next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
+        const std::string ages = roster_.ages(now);
+        for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, ages, true, now);
+        const auto answering =
+            std::ranges::count_if(neighbours(), [&](BoxId box) { return detector_.answers(box, now); });
+        if (std::cmp_less_equal(2 * answering, neighbours().size())) scout(ages, now);
+    }
+
+    // With most of its neighbours gone, a box looks for the rest of the cluster through any box that answers.
+    void scout(ByteView ages, Instant now) {
+        const std::vector<BoxId>& boxes = roster_.boxes();
+        if (boxes.empty()) return;
+        const BoxId current = boxes[scout_ % boxes.size()];
+        if (!is_neighbour(current)) send_heartbeat(current, ages, true, now);
+        if (is_neighbour(current) || !detector_.answers(current, now)) ++scout_;
+    }
+
+    void send_heartbeat(BoxId to, ByteView ages, bool wants_answer, Instant now) {
+        if (to == config_.self) return;
+        post_.send(to, agent_frame::Heartbeat{.sent = now,
+                                              .echo = detector_.echo_for(to, now),
+                                              .wants_answer = wants_answer,
+                                              .wall = WallTime(now.time_since_epoch() + wall_offset_),
+                                              .map_version = maps_.version(),
+                                              .ages = ages});
+    }
+
+    void report(Instant now) {
+        const Box* own = own_entry();
+        if (own == nullptr) return;
+        agent_frame::Report seen{.recorded = own->incarnation,
+                                 .in_touch = roster_.in_touch(now),
+                                 .reaches_all = !must_probe() || reaches_all(now),
+                                 .disk_stall = maps_.journal_stall(now)};
+        for (const BoxId box : neighbours()) {
+            const Instant deadline = detector_.deadline(box);
+            if (deadline <= now) {
+                seen.accused.push_back(box);
+            } else {
+                wake_ = std::min(wake_, deadline);
+            }
+        }
+        wake_ = std::min(wake_, reporter_.tick(std::move(seen), council_, now));
+    }
+
+    bool reaches_all(Instant now) {
+        return std::ranges::all_of(roster_.boxes(), [&](BoxId box) {
+            const bool expected =
+                box != config_.self && maps_.newest()->boxes[box].serves() && roster_.hears_of(box, now);
+            return !expected || detector_.answers(box, now);
+        });
+    }
+
+    bool take_map(MapPtr map, ByteView bytes, Instant now) {
+        const MapPtr before = maps_.newest();
+        if (!maps_.offer(std::move(map), bytes, now)) return false;
+        const Map& newest = *maps_.newest();
+        const std::vector<BoxId> watched = neighbours();
+        if (roster_.follow(newest)) {
+            for (const BoxId box : watched) {
+                if (!is_neighbour(box)) clock_.forget(box);
+            }
+            for (const BoxId box : neighbours()) {
+                if (std::ranges::count(watched, box) == 0) detector_.start_watching(box);
+            }
+        }
+        coordinator_.on_new_map(before.get(), newest, now);
+        requester_.on_new_map(newest);
+        if (!is_small()) next_beat_ = now;
+        return true;
+    }
+
+    void on(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
+        if (const auto written = detector_.on_heartbeat(from, heartbeat, now)) roster_.merge(heartbeat.ages, *written);
+        maps_.on_version_seen(from, heartbeat.map_version, now);
+        if (is_neighbour(from)) {
+            const bool credible = heartbeat.wall > WallTime{} && heartbeat.wall < WallTime(latest_credible_clock);
+            if (credible) clock_.take_reading(from, heartbeat.wall, now);
+        } else if (heartbeat.wants_answer) {
+            send_heartbeat(from, roster_.ages(now), false, now);
+        }
+    }
+    void on(BoxId from, const agent_frame::Report& report, Instant now) { coordinator_.on_report(from, report, now); }
+    void on(BoxId from, agent_frame::RollCall /*call*/, Instant /*now*/) {
+        if (own_entry() != nullptr) reporter_.on_roll_call(from);
+    }
+    void on(BoxId from, const agent_frame::FetchMap& fetch, Instant /*now*/) {
+        if (maps_.version() > fetch.newer_than) maps_.push_to(from);
+    }
+    void on(BoxId /*from*/, const agent_frame::PushMap& push, Instant now) {
+        if (push.version <= maps_.version()) return;
+        if (MapPtr map = decode_map(push.bytes)) take_map(std::move(map), push.bytes, now);
+    }
+    void on(BoxId from, const agent_frame::RequestChange& request, Instant now) {
+        coordinator_.on_request(from, request, now);
+    }
+    void on(BoxId /*from*/, const agent_frame::RefuseChange& refusal, Instant /*now*/) {
+        requester_.on_refusal(refusal);
+    }
+
+    AgentConfig config_;
+    Post post_;
+    Roster roster_;
+    Detector detector_;
+    ClusterClock clock_;
+    MapHolder maps_;
+    Reporter reporter_;
+    Requester requester_;
+    Coordinator coordinator_;
+    std::vector<BoxId> council_;
+    Duration wall_offset_{};
+    Instant next_beat_;
+    Instant wake_;  // When the shell was asked to call again. A much later call shows that this box was stalled.
+    std::size_t scout_;
+};
+
+Agent::Agent(const AgentConfig& config, AgentShell& shell, Instant now)
+    : parts_(std::make_unique<Parts>(config, shell, now)) {}
+
+Agent::~Agent() = default;
+
+void Agent::on_frame(BoxId from, ByteView frame, Instant now) {
+    parts_->on_frames(from, frame, now);
+}
+
+void Agent::on_link_broke(BoxId box, Instant /*now*/) {
+    parts_->detector_.on_link_broke(box);
+}
+
+void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {
+    parts_->reporter_.on_lane_report(lane, std::move(report), now);
+}
+
+bool Agent::on_map(ByteView bytes, Instant now) {
+    return parts_->on_stored_map(bytes, now);
+}
+
+void Agent::on_journaled(Instant now) {
+    parts_->maps_.on_journaled(now);
+}
+
+std::uint64_t Agent::request(const change::Any& change, Instant now) {
+    return parts_->requester_.request(change, now);
+}
+
+void Agent::fence(std::uint32_t founding) {
+    parts_->maps_.fence(founding);
+}
+
+Instant Agent::tick(Instant now, WallTime wall) {
+    return parts_->tick(now, wall);
+}
+
+const MapPtr& Agent::newest() const {
+    return parts_->maps_.newest();
+}
+
+const Blob& Agent::newest_bytes() const {
+    return parts_->maps_.bytes();
+}
+
+Duration Agent::clock_offset() const {
+    return parts_->clock_.offset();
+}
+
+bool Agent::in_touch(Instant now) const {
+    return parts_->roster_.in_touch(now);
+}
+
+bool Agent::hears_of(BoxId box, Instant now) const {
+    return parts_->roster_.hears_of(box, now);
+}
+
+std::optional<BoxId> Agent::coordinator() const {
+    if (parts_->council_.empty()) return std::nullopt;
+    return parts_->council_.front();
+}
+
+}  // namespace tandem

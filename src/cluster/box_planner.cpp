@@ -1,0 +1,95 @@
+#include "cluster/box_planner.hpp"
+
+#include <fmt/core.h>
+
+#include "base/rare.hpp"
+#include "cluster/health.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::uint8_t most_strikes = 16;
+
+class BoxPlanner {
+public:
+    BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time)
+        : draft_(draft), tuning_(tuning), time_(time) {}
+
+    void plan(BoxId id, const Standing& standing) {
+        if (box(id).state == BoxState::removed) return;
+        const agent_frame::Report* report = standing.report;
+        if (report != nullptr && report->incarnation != box(id).incarnation &&
+            report->recorded == box(id).incarnation) {
+            record_restart(id, report->incarnation);
+        }
+        if (box(id).serves() && standing.fault != BoxFault::none) take_down(id, standing.fault);
+        const bool ready = standing.well && report != nullptr && report->incarnation == box(id).incarnation;
+        if (box(id).state == BoxState::down && ready && (standing.well_for >= probation(id) || is_needed(id))) {
+            set_state(id, BoxState::up).fault = BoxFault::none;
+        }
+        if (box(id).state == BoxState::draining && !holds_copies(id)) set_state(id, BoxState::drained);
+    }
+
+private:
+    [[nodiscard]] const Box& box(BoxId id) const { return draft_.map().boxes[id]; }
+
+    Box& set_state(BoxId id, BoxState state) {
+        Box& edited = draft_.edit().boxes[id];
+        edited.state = state;
+        edited.since = time_;
+        if (state != BoxState::down) draft_.note(fmt::format("box {} is {}", edited.name, name_of(state)));
+        return edited;
+    }
+
+    void record_restart(BoxId id, std::uint64_t incarnation) {
+        if (box(id).serves()) take_down(id, BoxFault::restarted);
+        if (box(id).state == BoxState::drained) set_state(id, BoxState::down).strikes = 0;
+        draft_.edit().boxes[id].incarnation = incarnation;
+    }
+
+    void take_down(BoxId id, BoxFault fault) {
+        const int strikes = time_ - box(id).since > tuning_.forgiveness ? 0 : box(id).strikes;
+        Box& edited = set_state(id, BoxState::down);
+        edited.fault = fault;
+        edited.strikes = static_cast<std::uint8_t>(std::min<int>(strikes + 1, most_strikes));
+        ++draft_.edit().failovers;
+        draft_.note(fmt::format("box {} is down: {}", edited.name, name_of(fault)));
+    }
+
+    // A box that was merely absent once may return at once. One that was slow must show that this is over.
+    [[nodiscard]] Duration probation(BoxId id) const {
+        const bool was_absent = box(id).fault <= BoxFault::restarted;
+        if (was_absent && box(id).strikes <= 1) return {};
+        const unsigned doublings = std::min(box(id).strikes, most_strikes) + (was_absent ? 0U : 1U);
+        return std::min(tuning_.longest_probation, tuning_.probation * (1U << doublings) / 2);
+    }
+
+    // Whether shards stand still for want of it.
+    [[nodiscard]] bool is_needed(BoxId id) const {
+        const Map& map = draft_.map();
+        const bool needed =
+            std::cmp_less(std::ranges::count_if(map.boxes, &Box::serves), copies_per_shard) ||
+            std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) { return plan.find(id) != nullptr; });
+        if (!needed || draft_.base().boxes[id].serves()) return false;
+        TANDEM_RARE("map: a box is needed before its probation ends");
+        return true;
+    }
+
+    [[nodiscard]] bool holds_copies(BoxId id) const {
+        return std::ranges::any_of(
+            draft_.map().shards, [&](const ShardPlan& plan) { return plan.find(id) != nullptr || plan.is_keeper(id); });
+    }
+
+    Draft& draft_;
+    const ClusterTuning& tuning_;
+    WallTime time_;
+};
+
+}  // namespace
+
+void plan_boxes(Draft& draft, const std::vector<Standing>& standings, const ClusterTuning& tuning, WallTime time) {
+    BoxPlanner planner(draft, tuning, time);
+    for (BoxId box = 0; box < standings.size(); ++box) planner.plan(box, standings[box]);
+}
+
+}  // namespace tandem

@@ -1,0 +1,63 @@
+#include "cluster/detector.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr int noise_fade = 128;  // By this fraction for each heartbeat, so that it halves in a few seconds.
+
+}  // namespace
+
+Detector::Link& Detector::link_to(BoxId box) {
+    if (box >= links_.size()) links_.resize(std::size_t{box} + 1);
+    return links_[box];
+}
+
+std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
+    Link& link = link_to(from);
+    learn_noise(link, now - link.heard);
+    link.their_sent = heartbeat.sent;
+    link.received = link.heard = now;
+    link.broke = false;
+    // An echo from the future is meant for an earlier run of this machine.
+    if (!heartbeat.echo || heartbeat.echo->sent > now || heartbeat.echo->sent < long_ago) return std::nullopt;
+    const auto [sent, held] = *heartbeat.echo;
+    if (sent > link.our_sent) {
+        link.our_sent = sent;
+        link.echoed = now;
+    }
+    // A box that has stopped hearing this one holds its echo for ever, and that must not pass for contact.
+    return sent + std::clamp(held, Duration::zero(), std::min(now - sent, tuning_.heartbeat));
+}
+
+// A much longer gap was an outage. Learning from it would only slow the detection of the next.
+void Detector::learn_noise(Link& link, Duration gap) const {
+    link.noise -= link.noise / noise_fade;
+    if (gap < tuning_.silence * 3 / 2) link.noise = std::max(link.noise, gap);
+}
+
+void Detector::excuse(Duration own_stall, Instant now) {
+    for (Link& link : links_) {
+        if (link.heard != long_ago) link.heard = std::min(now, link.heard + own_stall);
+        if (link.echoed != long_ago) link.echoed = std::min(now, link.echoed + own_stall);
+    }
+}
+
+std::optional<agent_frame::Heartbeat::Echo> Detector::echo_for(BoxId box, Instant now) {
+    const Link& link = link_to(box);
+    if (link.received == long_ago) return std::nullopt;
+    return agent_frame::Heartbeat::Echo{link.their_sent, now - link.received};
+}
+
+Instant Detector::deadline(BoxId box) {
+    const Link& link = link_to(box);
+    if (link.broke) return long_ago;
+    if (link.echoed == long_ago) return far_ahead;
+    // An echo waits for the other box's next heartbeat, and a delay in either direction holds it up.
+    return std::min(link.heard, link.echoed + 2 * tuning_.heartbeat) + std::max(tuning_.silence, link.noise * 4 / 3);
+}
+
+bool Detector::answers(BoxId box, Instant now) {
+    return now - link_to(box).echoed < tuning_.stall;
+}
+
+}  // namespace tandem

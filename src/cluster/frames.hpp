@@ -1,0 +1,67 @@
+// What the agents of two boxes say to each other. Every frame is repeated until it has had its effect.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/wire.hpp"
+#include "cluster/lane_report.hpp"
+
+namespace tandem::agent_frame {
+
+struct Heartbeat {
+    // The receiver's own last `sent`, and for how long the sender has held it. It proves that the link works both ways.
+    struct Echo {
+        Instant sent;
+        Duration held{};
+    };
+    Instant sent;
+    std::optional<Echo> echo;
+    bool wants_answer = false;
+    WallTime wall;
+    std::uint64_t map_version = 0;
+    ByteView ages;  // A byte for each box: how long ago the sender heard of it.
+};
+
+// From every box to the council: the first few boxes in line to be coordinator.
+struct Report {
+    std::uint64_t incarnation = 0;
+    std::uint64_t sequence = 0;
+    // The sender's incarnation as its map has it. It keeps a late report from before a restart from being recorded.
+    std::uint64_t recorded = 0;
+    bool in_touch = false;
+    bool reaches_all = false;  // False while a box that was taken down as unreachable still misses another.
+    std::vector<BoxId> accused;
+    std::vector<Stall> stalls;
+    Duration disk_stall{};
+    Duration lane_stall{};
+    std::vector<Petition> petitions;
+};
+
+// Asks for a Report at once.
+struct RollCall {};
+
+struct FetchMap {
+    std::uint64_t newer_than = 0;
+};
+
+struct PushMap {
+    std::uint64_t version = 0;
+    ByteView bytes;
+};
+
+struct RequestChange {
+    std::uint64_t id = 0;
+    std::uint64_t map_version = 0;  // It must not be judged by an older map than its sender has seen.
+    ByteView change;                // A frame of change::Any.
+};
+
+struct RefuseChange {
+    std::uint64_t id = 0;
+    ByteView reason;
+};
+
+using Any = std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange>;
+
+}  // namespace tandem::agent_frame

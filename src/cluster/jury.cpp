@@ -1,0 +1,164 @@
+#include "cluster/jury.hpp"
+
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "base/rare.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::size_t fewest_accusers = 2;
+constexpr std::size_t enough_accusers = 3;  // More than the two boxes that may be sick at once.
+constexpr std::size_t few_slow = 2;
+constexpr int reports_missed = 3;
+
+// Pairs of boxes of which one waits for the other. Either may be to blame.
+class StallGraph {
+public:
+    void add(BoxId waiting, const Stall& stall) { edges_.push_back({waiting, stall.box, stall.length}); }
+
+    // Removes and returns the box that has such stalls with most others, if it has them with `partners` or more.
+    std::optional<BoxId> take_worst(const Map& map, Duration length, std::size_t partners) {
+        std::map<BoxId, Blame> blames;
+        for (const Edge& edge : edges_) {
+            if (edge.length < length) continue;
+            blames[edge.waiting].partners.insert(edge.awaited);
+            blames[edge.awaited].partners.insert(edge.waiting);
+            ++blames[edge.awaited].accusers;
+        }
+        const auto worst = std::ranges::max_element(blames, {}, [&](const auto& entry) {
+            const auto& [box, blame] = entry;
+            return std::tuple(blame.partners.size(), blame.accusers, map.boxes[box].strikes, box);
+        });
+        if (worst == blames.end() || worst->second.partners.size() < partners) return std::nullopt;
+        remove(worst->first);
+        return worst->first;
+    }
+
+    void remove(BoxId box) {
+        std::erase_if(edges_, [&](const Edge& edge) { return edge.waiting == box || edge.awaited == box; });
+    }
+
+private:
+    struct Edge {
+        BoxId waiting = 0;
+        BoxId awaited = 0;
+        Duration length{};
+    };
+    struct Blame {
+        std::set<BoxId> partners;
+        std::size_t accusers = 0;
+    };
+    std::vector<Edge> edges_;
+};
+
+}  // namespace
+
+bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
+    if (from >= witnesses_.size()) witnesses_.resize(std::size_t{from} + 1);
+    Witness& witness = witnesses_[from];
+    const agent_frame::Report& last = witness.report;
+    if (report.incarnation == last.incarnation && report.sequence <= last.sequence) return false;
+    if (report.incarnation != last.incarnation || now - witness.received > reports_missed * tuning_.report) {
+        witness.well_since = far_ahead;
+    }
+    const bool news = report.accused != last.accused || report.petitions != last.petitions ||
+                      report.in_touch != last.in_touch || report.incarnation != report.recorded;
+    witness.report = std::move(report);
+    witness.received = now;
+    return news;
+}
+
+bool Jury::hears_majority(Instant now) const {
+    const auto count = std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
+        return box < witnesses_.size() && now - witnesses_[box].received < tuning_.silence / 2;
+    });
+    return roster_.is_majority(static_cast<std::size_t>(count));
+}
+
+std::vector<Standing> Jury::judge(const Map& map, Instant now) {
+    witnesses_.resize(std::max(witnesses_.size(), map.boxes.size()));
+    std::vector<Standing> standings(map.boxes.size());
+    for (const BoxId box : roster_.boxes()) {
+        const Witness& witness = witnesses_[box];
+        if (now - witness.received <= reports_missed * tuning_.report) standings[box].report = &witness.report;
+    }
+    for (const BoxId box : roster_.boxes()) {
+        if (is_silent(box, standings, now)) standings[box].fault = BoxFault::silent;
+    }
+    judge_slowness(map, standings, now);
+    for (const BoxId box : roster_.boxes()) {
+        Standing& standing = standings[box];
+        const agent_frame::Report* report = standing.report;
+        standing.well = standing.fault == BoxFault::none && report != nullptr && report->in_touch &&
+                        report->reaches_all && std::max(report->disk_stall, report->lane_stall) < tuning_.stall;
+        Instant& since = witnesses_[box].well_since;
+        since = standing.well ? std::min(since, now) : far_ahead;
+        standing.well_for = now - since;
+    }
+    return standings;
+}
+
+bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const {
+    // This catches a box whose observers are gone with it.
+    if (!roster_.hears_of(box, now) && now - calm_since_ > tuning_.out_of_touch) return true;
+    std::size_t observers = 0;
+    std::size_t accusers = 0;
+    for (const BoxId neighbour : roster_.neighbours(box)) {
+        if (!roster_.hears_of(neighbour, now)) continue;
+        ++observers;
+        const agent_frame::Report* report = standings[neighbour].report;
+        if (report != nullptr && report->in_touch && std::ranges::count(report->accused, box) > 0) ++accusers;
+    }
+    return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers);
+}
+
+// The fewest boxes, found greedily, that explain every stall beyond the limits.
+std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits) {
+    const auto at_work = [&](BoxId box) {
+        return box < standings.size() && map.boxes[box].serves() && standings[box].fault == BoxFault::none;
+    };
+    std::vector<Slow> slow;
+    StallGraph graph;
+    for (BoxId box = 0; box < standings.size(); ++box) {
+        const agent_frame::Report* report = standings[box].report;
+        if (report == nullptr || !at_work(box)) continue;
+        if (report->disk_stall >= limits.shared) {
+            slow.push_back({box, BoxFault::stuck_disk});
+        } else if (report->lane_stall >= limits.shared) {
+            slow.push_back({box, BoxFault::stuck_lane});
+        }
+        for (const Stall& stall : report->stalls) {
+            if (stall.box != box && at_work(stall.box)) graph.add(box, stall);
+        }
+    }
+    for (const Slow& stuck : slow) graph.remove(stuck.box);
+    while (const auto box = graph.take_worst(map, limits.shared, 2)) slow.push_back({*box, BoxFault::unreachable});
+    while (const auto box = graph.take_worst(map, limits.lone, 1)) slow.push_back({*box, BoxFault::unreachable});
+    return slow;
+}
+
+void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now) {
+    const std::size_t lagging = find_slow(map, standings, {tuning_.stall / 2, tuning_.stall / 2}).size();
+    if (lagging == 0) return;
+    if (lagging > few_slow) {
+        TANDEM_RARE("jury: many boxes are slow at once");
+        widely_slow_at_ = now;
+    }
+    // A stall that began while many were slow, or before the last upset, proves nothing until it has outlasted that.
+    const Duration clear_for = now - std::max(calm_since_, widely_slow_at_);
+    const auto limit = [&](Duration usual) { return clear_for >= usual ? usual : tuning_.wide_stall; };
+    if (now - calm_since_ < tuning_.stall) return;
+    const std::vector<Slow> slow = find_slow(map, standings, {limit(tuning_.stall), limit(tuning_.lone_stall)});
+    std::size_t serving = 0;
+    for (const BoxId box : roster_.boxes()) {
+        serving += map.boxes[box].serves() && standings[box].fault == BoxFault::none ? 1 : 0;
+    }
+    // A slow box is better than too few.
+    if (2 * slow.size() >= serving || serving - slow.size() < copies_per_shard) return;
+    for (const Slow& found : slow) standings[found.box].fault = found.fault;
+}
+
+}  // namespace tandem

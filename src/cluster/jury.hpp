@@ -1,0 +1,61 @@
+// Weighs the boxes' reports and says which boxes are at fault and which are fit for work. No one box's word condemns
+// another for silence, and where many boxes look slow at once it suspects a common cause and holds back.
+#pragma once
+
+#include <vector>
+
+#include "cluster/frames.hpp"
+#include "cluster/post.hpp"
+#include "cluster/roster.hpp"
+#include "cluster/tuning.hpp"
+
+namespace tandem {
+
+struct Standing {
+    BoxFault fault = BoxFault::none;              // Why it should stop serving.
+    bool well = false;                            // It reports, is in touch, and nothing counts against it.
+    Duration well_for{};                          // How long that has been so.
+    const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until the jury takes another.
+};
+
+class Jury {
+public:
+    Jury(const ClusterTuning& tuning, const Roster& roster) : tuning_(tuning), roster_(roster) {}
+
+    // True if the report has anything in it that may call for a new map soon.
+    bool take(BoxId from, agent_frame::Report report, Instant now);
+    // Stalls and absences count only from now: they may stem from this box's own pause, or a box just taken down.
+    void start_afresh(Instant now) { calm_since_ = now; }
+
+    // By BoxId.
+    std::vector<Standing> judge(const Map& map, Instant now);
+    // Whether a majority has reported so lately that it cannot be beyond a partition that silenced the accused.
+    [[nodiscard]] bool hears_majority(Instant now) const;
+
+private:
+    struct Witness {
+        agent_frame::Report report;
+        Instant received = long_ago;
+        Instant well_since = far_ahead;
+    };
+    struct Slow {
+        BoxId box = 0;
+        BoxFault fault = BoxFault::none;
+    };
+    struct Limits {
+        Duration shared;  // For a box that is stuck itself, or stalls with several others.
+        Duration lone;
+    };
+
+    [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
+    void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
+    static std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits);
+
+    ClusterTuning tuning_;
+    const Roster& roster_;
+    std::vector<Witness> witnesses_;
+    Instant calm_since_ = long_ago;
+    Instant widely_slow_at_ = long_ago;
+};
+
+}  // namespace tandem

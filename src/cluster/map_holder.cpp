@@ -1,0 +1,36 @@
+#include "cluster/map_holder.hpp"
+
+#include "base/check.hpp"
+
+namespace tandem {
+
+bool MapHolder::offer(MapPtr map, ByteView bytes, Instant now) {
+    if (map->version <= version() || map->founding < founding_) return false;
+    newest_ = std::move(map);
+    bytes_ = std::make_shared<const std::string>(bytes);
+    fetched_ = long_ago;
+    if (!journaling_) journal_newest(now);
+    return true;
+}
+
+void MapHolder::journal_newest(Instant now) {
+    journaling_ = newest_;
+    journal_began_ = now;
+    shell_.journal(bytes_);
+}
+
+void MapHolder::on_journaled(Instant now) {
+    TANDEM_CHECK(journaling_ != nullptr);
+    const MapPtr map = std::exchange(journaling_, nullptr);
+    if (config_.self < map->boxes.size() && map->boxes[config_.self].incarnation == config_.incarnation)
+        shell_.adopt(map);
+    if (map != newest_) journal_newest(now);
+}
+
+void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {
+    if (version <= this->version() || now - fetched_ < config_.tuning.heartbeat) return;
+    fetched_ = now;
+    post_.send(at, agent_frame::FetchMap{this->version()});
+}
+
+}  // namespace tandem

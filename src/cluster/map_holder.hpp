@@ -1,0 +1,41 @@
+// Holds the newest map, passes it to boxes that lack it, and has each map journaled before this box acts on it.
+// It needs no map store, so boxes catch up with each other while that is down.
+#pragma once
+
+#include "cluster/post.hpp"
+
+namespace tandem {
+
+class MapHolder {
+public:
+    MapHolder(const AgentConfig& config, Post& post, AgentShell& shell) : config_(config), post_(post), shell_(shell) {}
+
+    [[nodiscard]] const MapPtr& newest() const { return newest_; }
+    [[nodiscard]] const Blob& bytes() const { return bytes_; }
+    [[nodiscard]] std::uint64_t version() const { return newest_ ? newest_->version : 0; }
+    [[nodiscard]] Duration journal_stall(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
+
+    // True if it is now the newest.
+    bool offer(MapPtr map, ByteView bytes, Instant now);
+    void on_journaled(Instant now);
+    void fence(std::uint32_t founding) { founding_ = founding; }
+
+    void push_to(BoxId box) { post_.send(box, agent_frame::PushMap{version(), *bytes_}); }
+    // Fetches from one box at a time, so that each map crosses the network about once for each box.
+    void on_version_seen(BoxId at, std::uint64_t version, Instant now);
+
+private:
+    void journal_newest(Instant now);
+
+    AgentConfig config_;
+    Post& post_;
+    AgentShell& shell_;
+    MapPtr newest_;
+    Blob bytes_;
+    MapPtr journaling_;
+    Instant journal_began_;
+    Instant fetched_ = long_ago;
+    std::uint32_t founding_ = 0;
+};
+
+}  // namespace tandem
