@@ -1,8 +1,20 @@
 # tandem_add_module(NAME SOURCE...): builds NAME.so, which `tandem up --module` and `tandem deploy` take.
+# The build fails if the code could behave differently on two boxes.
 function(tandem_add_module name)
+    tandem_add_unchecked_module(${name} ${ARGN})
+    add_custom_command(TARGET ${name} POST_BUILD COMMAND Tandem::check_module $<TARGET_FILE:${name}> VERBATIM)
+endfunction()
+
+# The same file without the check at build time. A cluster checks it all the same.
+function(tandem_add_unchecked_module name)
+    set(exports ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/module.exports)
     add_library(${name} MODULE ${ARGN})
-    target_link_libraries(${name} PRIVATE Tandem::sdk)
     set_target_properties(${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+    target_link_libraries(${name} PRIVATE Tandem::sdk Tandem::math)
+    # Debug information tells the check which globals are const. A sanitizer's runtime would be a forbidden import.
+    target_compile_options(${name} PRIVATE -g2 -gz -ffp-contract=off -fno-sanitize=all
+                           $<$<STREQUAL:$<CONFIG>,>:-O2> $<$<CXX_COMPILER_ID:GNU>:-fno-var-tracking>)
+    target_link_options(${name} PRIVATE -gz -fno-sanitize=all LINKER:--version-script=${exports},--gc-sections,-z,defs)
 endfunction()
 
 # tandem_add_static_module(NAME SOURCE...): the same code as a library for tests. In place of the usual entry it defines
@@ -10,5 +22,6 @@ endfunction()
 function(tandem_add_static_module name)
     add_library(${name} STATIC ${ARGN})
     target_link_libraries(${name} PUBLIC Tandem::sdk)
+    target_compile_options(${name} PRIVATE -ffp-contract=off)
     target_compile_definitions(${name} PRIVATE TANDEM_MODULE_ENTRY=${name})
 endfunction()

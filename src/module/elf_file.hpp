@@ -1,0 +1,54 @@
+// Reads an x86-64 shared library from memory, without running any of it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+struct Elf;
+
+namespace tandem {
+
+struct ElfSymbol {
+    std::string name;  // Mangled.
+    std::uint64_t address = 0;
+    std::uint64_t size = 0;
+    bool defined = false;
+    bool is_function = false;
+    bool is_thread_local = false;
+    bool is_writable_data = false;  // Still writable once the library has been relocated.
+};
+
+struct ElfCode {
+    std::uint64_t address = 0;
+    std::string_view bytes;
+};
+
+class ElfFile {
+public:
+    // Throws std::runtime_error if the bytes are anything else.
+    explicit ElfFile(std::string_view content);
+    ElfFile(const ElfFile&) = delete;
+    ElfFile& operator=(const ElfFile&) = delete;
+    ~ElfFile() = default;
+
+    [[nodiscard]] std::vector<ElfSymbol> dynamic_symbols() const;  // Imports and exports.
+    [[nodiscard]] std::vector<ElfSymbol> all_symbols() const;      // Empty if the file was stripped.
+    [[nodiscard]] std::vector<std::string> needed_libraries() const;
+    [[nodiscard]] std::vector<ElfCode> code() const;
+    // The addresses of the variables that were declared const. Only debug information knows; empty without it.
+    [[nodiscard]] std::optional<std::set<std::uint64_t>> constants() const;
+
+private:
+    [[nodiscard]] std::vector<ElfSymbol> symbols_in(std::uint32_t section_type) const;
+
+    std::string content_;  // A copy, because libelf may write to it.
+    std::unique_ptr<Elf, int (*)(Elf*)> elf_;
+};
+
+std::string demangle(const std::string& symbol);
+
+}  // namespace tandem

@@ -1,0 +1,114 @@
+#include "module/module_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <sstream>
+#include <tandem/abi.hpp>
+
+#include "base/hash.hpp"
+#include "module/elf_file.hpp"
+#include "module/imports.hpp"
+#include "module/instructions.hpp"
+
+namespace tandem {
+namespace {
+
+using Offences = std::set<std::string>;
+
+template <std::size_t Count>
+bool starts_with_any(std::string_view name, const std::array<std::string_view, Count>& prefixes) {
+    return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+void check_imports(const ElfFile& file, Offences& offences) {
+    bool has_entry = false;
+    for (const ElfSymbol& symbol : file.dynamic_symbols()) {
+        if (symbol.defined) {
+            has_entry = has_entry || symbol.name == abi::entry_symbol;
+        } else if (const auto objection = objection_to_import(symbol.name)) {
+            offences.insert(fmt::format("{} {}", demangle(symbol.name), *objection));
+        }
+    }
+    if (!has_entry) throw std::runtime_error("it has no TANDEM_MODULE");
+    constexpr std::array<std::string_view, 5> everywhere{"libstdc++.so", "libm.so", "libgcc_s.so", "libc.so",
+                                                         "ld-linux"};
+    for (const std::string& library : file.needed_libraries()) {
+        if (starts_with_any(library, everywhere)) continue;
+        offences.insert(fmt::format("{} may differ from box to box. Link it statically", library));
+    }
+}
+
+// Written once by the compiler's support code, the standard library or the SDK, or never read by a handler.
+bool is_harmless_variable(const ElfSymbol& symbol) {
+    constexpr std::array<std::string_view, 5> support{"completed.", "DW.ref.", "__dso_handle", "signgam", "__signgam"};
+    // A static's guard is judged with the static, and a temporary with the reference that keeps it.
+    constexpr std::array<std::string_view, 2> guards_and_temporaries{"_ZGV", "_ZGR"};
+    constexpr std::array<std::string_view, 5> libraries{"_ZStL8__ioinit", "_ZZNSt", "_ZZNKSt", "_ZN6tandem6detail",
+                                                        "_ZZN6tandem12module_entry"};
+    return symbol.size == 0 || starts_with_any(symbol.name, support) ||
+           starts_with_any(symbol.name, guards_and_temporaries) || starts_with_any(symbol.name, libraries);
+}
+
+void check_variables(const ElfFile& file, const std::vector<ElfSymbol>& symbols, Offences& offences) {
+    std::vector<ElfSymbol> suspects;
+    std::ranges::copy_if(symbols, std::back_inserter(suspects), [](const ElfSymbol& symbol) {
+        return (symbol.is_writable_data || symbol.is_thread_local) && symbol.defined && !is_harmless_variable(symbol);
+    });
+    if (suspects.empty()) return;
+    // A const std::string lies in writable memory too, because its constructor fills it in.
+    const auto constants = file.constants();
+    for (const ElfSymbol& symbol : suspects) {
+        if (constants && !symbol.is_thread_local && constants->contains(symbol.address)) continue;
+        offences.insert(fmt::format(
+            "{} is a mutable global or static, which no snapshot would save. Make it a field of a process, or const{}",
+            demangle(symbol.name), constants ? "" : " and build with -g, as tandem_add_module does"));
+    }
+}
+
+void check_instructions(const ElfFile& file, const std::vector<ElfSymbol>& symbols, Offences& offences) {
+    for (const ElfCode& code : file.code()) {
+        for (const ForbiddenInstruction& instruction : find_forbidden_instructions(code)) {
+            const auto function = std::ranges::find_if(symbols, [&](const ElfSymbol& symbol) {
+                return symbol.is_function && instruction.address - symbol.address < symbol.size;
+            });
+            offences.insert(fmt::format("the instruction {} in {} {}", instruction.mnemonic,
+                                        function == symbols.end() ? "the module" : demangle(function->name),
+                                        instruction.advice));
+        }
+    }
+}
+
+}  // namespace
+
+std::string module_hash(ByteView file_content) {
+    return fmt::format("{:016x}", hash64(file_content));
+}
+
+schema::Problem check_module(ByteView file_content) {
+    Offences offences;
+    try {
+        const ElfFile file(file_content);
+        check_imports(file, offences);
+        const std::vector<ElfSymbol> symbols = file.all_symbols();
+        if (symbols.empty()) offences.insert("its symbols were stripped, so its globals cannot be checked. Keep them");
+        check_variables(file, symbols, offences);
+        check_instructions(file, symbols, offences);
+    } catch (const std::runtime_error& error) {
+        offences = {error.what()};
+    }
+    if (offences.empty()) return std::nullopt;
+    return fmt::format("  {}.", fmt::join(offences, ".\n  "));
+}
+
+std::string read_module_file(const std::filesystem::path& file) {
+    std::ifstream stream(file, std::ios::binary);
+    if (!stream) throw std::system_error(errno, std::generic_category(), "cannot read " + file.string());
+    std::ostringstream content;
+    content << stream.rdbuf();
+    return std::move(content).str();
+}
+
+}  // namespace tandem

@@ -1,0 +1,2 @@
+tandem_add_module(ordinary_module modules/ordinary.cpp)
+tandem_add_unchecked_module(careless_module modules/careless.cpp)
