@@ -91,7 +91,8 @@ void read_cluster(const Section& cluster, BoxConfig& config) {
         const Section box(node, {"name", "address", "port"});
         config.boxes.push_back({box.text("name"), box.text("address"), box.number<std::uint16_t>("port", 1)});
     }
-    cluster.check("boxes", [&] { check_boxes(config.boxes); });
+    // One by one, because a later box may reuse the name or the ports of one that was removed.
+    for (const BoxAddress& box : config.boxes) cluster.check("boxes", [&] { check_boxes({box}); });
     config.founders = cluster.number<std::uint16_t>("founders", 1, std::ssize(config.boxes));
     config.lanes = cluster.number<LaneId>("lanes", 1, most_lanes);
     config.shards = cluster.number<std::uint32_t>("shards", config.lanes, most_shards);
@@ -109,9 +110,9 @@ void read_secrets(const Section& secrets, BoxConfig& config) {
 
 void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
     const std::string name = top.text("name");
-    const auto self = std::ranges::find(config.boxes, name, &BoxAddress::name);
-    if (self == config.boxes.end()) refuse(top.at("name").source(), fmt::format("'{}' is not in cluster.boxes", name));
-    config.self = static_cast<BoxId>(self - config.boxes.begin());
+    const auto self = std::ranges::find(config.boxes.rbegin(), config.boxes.rend(), name, &BoxAddress::name);
+    if (self == config.boxes.rend()) refuse(top.at("name").source(), fmt::format("'{}' is not in cluster.boxes", name));
+    config.self = static_cast<BoxId>(config.boxes.rend() - self - 1);
     config.nodes = top.number<std::uint16_t>("nodes", config.lanes, most_nodes);
     if (top.has("module")) config.module = (folder / top.text("module")).lexically_normal();
     if (top.has("journal_bytes")) {

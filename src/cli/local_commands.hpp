@@ -1,0 +1,24 @@
+// The commands that work on a cluster's folder on this machine. Each returns the exit status or throws.
+#pragma once
+
+#include <filesystem>
+
+#include "config/founding.hpp"
+
+namespace tandem::cli {
+
+int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json);
+
+struct UpOptions {
+    ClusterSpec spec;  // Used only if the folder holds no cluster yet.
+    bool detach = false;
+    bool json = false;
+};
+
+// If the cluster is up already, starts those of its boxes that are not running.
+int up(const ClusterFolder& folder, const UpOptions& options);
+
+// Returns once every process of the cluster is gone.
+int down(const ClusterFolder& folder, bool json);
+
+}  // namespace tandem::cli

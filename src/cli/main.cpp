@@ -1,0 +1,30 @@
+// The one program behind every command, every host and every node.
+#include <cstdlib>
+#include <exception>
+#include <string_view>
+
+#include "cli/command_line.hpp"
+#include "cli/terminal.hpp"
+#ifdef HAVE_bench
+#include "bench/bench.hpp"
+#endif
+#ifdef HAVE_node
+#include "node/node.hpp"
+#endif
+
+int main(int argc, char** argv) {
+    try {
+        // A machine may run a thousand nodes, so they do not pay for building the command line's parser.
+        [[maybe_unused]] const std::string_view command = argc > 1 ? argv[1] : "";
+#ifdef HAVE_node
+        if (command == "node") return tandem::run_node(argc - 1, argv + 1);
+#endif
+#ifdef HAVE_bench
+        if (command == "bench") return tandem::bench::run(argc - 1, argv + 1);
+#endif
+        return tandem::cli::run_command_line(argc, argv);
+    } catch (const std::exception& error) {
+        tandem::cli::complain(error.what());
+        return EXIT_FAILURE;
+    }
+}

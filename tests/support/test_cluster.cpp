@@ -1,0 +1,99 @@
+#include "support/test_cluster.hpp"
+
+#include <gtest/gtest.h>
+
+#include <iostream>
+
+#include "os/file.hpp"
+
+namespace tandem::support {
+namespace {
+
+namespace json = boost::json;
+
+LocalCluster::Options options_for(const ClusterShape& shape, const ClusterGround& ground) {
+    return {.folder = ground.scratch.path(),
+            .spec = {.boxes = loopback_boxes(shape.boxes, ground.ports.first()),
+                     .nodes = shape.nodes,
+                     .shards = shape.shards,
+                     .lanes = shape.lanes,
+                     .module = shape.module,
+                     .journal_bytes = shape.journal_bytes},
+            .program = tandem_program()};
+}
+
+// A crash in a handler is some tests' very purpose, so SEGV and stack overflow are not among these.
+bool has_sanitizer_report(const std::string& log) {
+    const auto is_in_log = [&](const char* words) { return log.find(words) != std::string::npos; };
+    return std::ranges::any_of(
+        std::array{"-use-after-", "-buffer-overflow", "double-free", "ERROR: LeakSanitizer", ": runtime error: "},
+        is_in_log);
+}
+
+}  // namespace
+
+TestCluster::TestCluster(const ClusterShape& shape)
+    : ClusterGround(shape.boxes), LocalCluster(options_for(shape, *this)), client_(cluster_file(), patience) {
+    start_all();
+    wait_healthy(patience);
+}
+
+TestCluster::~TestCluster() {
+    for (const BoxId box : boxes()) {
+        if (const auto exit = unexpected_exit(box)) ADD_FAILURE() << name(box) << " ended by itself, with " << *exit;
+    }
+    stop_all();
+    for (const BoxId box : boxes()) {
+        const std::string text = std::filesystem::exists(log(box)) ? os::read_file(log(box)) : "";
+        EXPECT_FALSE(has_sanitizer_report(text)) << text;
+    }
+    if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) return;
+    for (const BoxId box : boxes()) std::cerr << "--- the end of " << name(box) << "'s log\n" << log_tail(box);
+}
+
+void TestCluster::kill_silently(BoxId box) {
+    freeze(box);
+    const auto is_down = [&] { return status().at("boxes").at(box).at("state") == "down"; };
+    EXPECT_TRUE(eventually(is_down)) << name(box) << " was never missed";
+    kill(box);
+}
+
+json::value TestCluster::send(std::string_view process, std::string_view message, std::string body) {
+    return client_.ask({"POST",
+                        fmt::format("{}/inputs/{}", rest::process_path(process), message),
+                        std::move(body),
+                        {{"Idempotency-Key", fmt::format("test-{}", ++inputs_sent_)}}});
+}
+
+std::vector<BoxId> TestCluster::boxes_of(std::string_view process) {
+    const json::value answer = client_.get(rest::process_path(process) + "?state=false");
+    std::vector<BoxId> ids;
+    for (const json::value& box : answer.at("boxes").as_array()) ids.push_back(box_named(box.as_string()));
+    return ids;
+}
+
+rest::OutputReader TestCluster::output(std::string_view process, std::optional<std::uint64_t> after) const {
+    return {cluster_file(), process, after};
+}
+
+std::vector<json::value> TestCluster::records(std::string_view process, std::size_t count) const {
+    rest::OutputReader reader = output(process);
+    std::vector<json::value> records;
+    while (records.size() < count) {
+        const auto event = reader.next(patience);
+        if (!event) break;
+        records.push_back(rest::parse_json(event->data));
+    }
+    return records;
+}
+
+rest::Response TestCluster::call(BoxId box, const rest::Request& request, Duration timeout) const {
+    return rest::Connection(cluster_file(), endpoint(box), timeout).call(request, timeout);
+}
+
+Outcome TestCluster::tandem(std::vector<std::string> arguments, const std::string& input) const {
+    arguments.insert(arguments.end(), {"--cluster", folder().cluster_file()});
+    return run_tandem(std::move(arguments), input);
+}
+
+}  // namespace tandem::support
