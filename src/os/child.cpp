@@ -19,6 +19,7 @@ struct Launch {
     std::vector<char*> arguments;
     std::vector<char*> environment;
     std::vector<Command::Descriptor> descriptors;
+    bool own_process_group = false;
     int first_unused_fd = STDERR_FILENO + 1;
     pid_t parent = ::getpid();
     int error = 0;
@@ -35,6 +36,7 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
 Launch prepare(const Command& command) {
     Launch launch{.arguments = pointers_to(command.arguments), .descriptors = command.descriptors};
     launch.arguments.insert(launch.arguments.begin(), const_cast<char*>(command.program.c_str()));
+    launch.own_process_group = command.own_process_group;
     if (command.environment) launch.environment = pointers_to(*command.environment);
     for (const auto& passed : command.descriptors) {
         launch.first_unused_fd = std::max(launch.first_unused_fd, passed.in_child + 1);
@@ -57,6 +59,7 @@ int become_program(void* argument) {
     sigset_t none;
     ::sigemptyset(&none);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
+    if (launch.own_process_group) ::setpgid(0, 0);
     // The parent may have died before the request took effect.
     if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == launch.parent && pass_descriptors(launch)) {
         ::execvpe(launch.arguments[0], launch.arguments.data(),

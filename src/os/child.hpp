@@ -1,4 +1,4 @@
-// A child process that cannot outlive its owner. It stays in the parent's process group.
+// A child process that cannot outlive its owner.
 #pragma once
 
 #include <sys/types.h>
@@ -21,6 +21,7 @@ struct Command {
     std::vector<std::string> arguments;                   // Without the program's name.
     std::vector<Descriptor> descriptors;                  // The child has these and the standard three, and no others.
     std::optional<std::vector<std::string>> environment;  // "NAME=value"; by default the parent's.
+    bool own_process_group = false;
 };
 
 class Child {
