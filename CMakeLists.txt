@@ -6,8 +6,10 @@ include(cmake/Components.cmake)
 
 # Every folder with a CMakeLists.txt is a component. Each names the components that it depends on.
 tandem_add_folders(src/* examples/* bench)
+tandem_product()
 if(TANDEM_TESTS)
     enable_testing()
     find_package(GTest REQUIRED)
+    include(GoogleTest)
     tandem_add_folders(tests/*)
 endif()

@@ -1,0 +1,1 @@
+tandem_test(config tandem_config tandem_support)

@@ -1,0 +1,89 @@
+#include "config/founding.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "os/file.hpp"
+#include "support/temp_folder.hpp"
+
+namespace tandem {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(Founding, ChoosesFourShardsForEachNode) {
+    const BoxConfig config = found_cluster({.boxes = loopback_boxes(25, 7400), .nodes = 40}).configs.back();
+    EXPECT_EQ(config.shards, 4000);
+    EXPECT_EQ(config.founders, 25);
+    EXPECT_EQ(config.self, 24);
+}
+
+TEST(Founding, RefusesShapesThatCannotCommit) {
+    EXPECT_THROW(found_cluster({.boxes = loopback_boxes(2, 7400)}), std::runtime_error);
+    EXPECT_THROW(found_cluster({.boxes = loopback_boxes(3, 7400), .nodes = 1, .lanes = 2}), std::runtime_error);
+    EXPECT_THROW(loopback_boxes(5, 65530), std::runtime_error);
+}
+
+TEST(Founding, ServesPlainHttpOnLoopbackOnly) {
+    const NewCluster cluster = found_cluster(
+        {.boxes = {{"a", "127.0.0.2", 10}, {"b", "10.0.0.1", 10}, {"c", "fd00::1", 10}, {"d", "127.example", 10}}});
+    EXPECT_THAT(cluster.cluster_file.endpoints, ElementsAre("http://127.0.0.2:10", "https://10.0.0.1:10",
+                                                            "https://[fd00::1]:10", "https://127.example:10"));
+    for (const BoxConfig& config : cluster.configs) EXPECT_NO_THROW(check_keys(config.keys, config.boxes[config.self]));
+}
+
+class Folder : public testing::Test {
+protected:
+    Folder() {
+        std::ofstream(scratch / "code.so") << "code";
+        folder.init({.boxes = loopback_boxes(3, 7400), .module = scratch / "code.so"});
+    }
+
+    support::TempFolder scratch;
+    ClusterFolder folder{scratch / "cluster"};
+};
+
+TEST_F(Folder, CanBeMoved) {
+    fs::remove(scratch / "code.so");
+    fs::rename(folder.path(), scratch / "moved");
+    const std::vector<BoxConfig> configs = ClusterFolder(scratch / "moved").load_configs();
+    ASSERT_EQ(configs.size(), 3);
+    EXPECT_EQ(os::read_file(configs[2].module), "code");
+}
+
+TEST_F(Folder, HoldsOnlyFilesThatOthersCannotRead) {
+    for (const auto& entry : fs::directory_iterator(folder.path())) {
+        EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry.path();
+    }
+}
+
+TEST_F(Folder, KeepsTheAuthoritysKeyFromTheBoxes) {
+    EXPECT_THAT(os::read_file(folder.config("b0")), Not(HasSubstr(os::read_file(folder.authority_key()))));
+}
+
+TEST_F(Folder, IsNeverOverwritten) {
+    const ClusterFile before = load_cluster_file(folder.cluster_file());
+    EXPECT_THROW(folder.init({.boxes = loopback_boxes(5, 7400)}), std::runtime_error);
+    EXPECT_EQ(load_cluster_file(folder.cluster_file()), before);
+}
+
+TEST_F(Folder, ClusterFileMayBeEditedByHand) {
+    const auto load = [&](const char* text) {
+        std::ofstream(folder.cluster_file()) << text;
+        return load_cluster_file(folder.cluster_file());
+    };
+    const auto refuses_with = [](const char* words) { return ThrowsMessage<std::runtime_error>(HasSubstr(words)); };
+    EXPECT_EQ(load("\xEF\xBB\xBF{\r\n\"endpoints\": [\"http://127.0.0.1:1\"],\r\n\"token\": \"t\"}\r\n\r\n"),
+              (ClusterFile{{"http://127.0.0.1:1"}, "t"}));
+    EXPECT_THAT([&] { load(R"({"endpoint": []})"); }, refuses_with("unknown key 'endpoint'"));
+    EXPECT_THAT([&] { load(R"({"endpoints": [], "token": "t"})"); }, refuses_with("at least one box"));
+    EXPECT_THAT([&] { load(R"({"endpoints": ["127.0.0.1:1"], "token": "t"})"); }, refuses_with("must start with"));
+    EXPECT_THAT([&] { load("{"); }, refuses_with("cluster.json: not valid JSON"));
+}
+
+}  // namespace
+}  // namespace tandem
