@@ -1,0 +1,204 @@
+// A program's connection to a cluster. Each input is applied exactly once and in the order sent to its process, and
+// each reader sees each record once and in order, whichever boxes fail meanwhile. The client numbers, retries, changes
+// boxes and resumes by itself.
+//
+// A Client belongs to one thread and starts none. Its work, callbacks included, happens inside `poll` and the calls
+// that wait. Link with Tandem::client.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "tandem/describer.hpp"
+
+namespace tandem {
+
+class ClientError : public std::runtime_error {
+public:
+    using std::runtime_error::runtime_error;
+};
+
+namespace client {
+
+class Catalogue;
+class Session;
+
+// A C++ message type, as the parts that are not templates see it.
+struct LocalType {
+    std::uint32_t fingerprint = 0;
+    std::string (*describe)() = nullptr;
+};
+
+template <class T>
+std::string describe() {
+    detail::Describer describer;
+    describer.message<T>();
+    return encode_value(describer.module());
+}
+
+template <class T>
+inline constexpr LocalType local_type{fingerprint_of<T>, &describe<T>};
+
+template <class T>
+T decode(std::string_view bytes) {
+    T value{};
+    if (!decode_value(bytes, value)) throw ClientError("the cluster sent a malformed " + std::string(name_of<T>));
+    return value;
+}
+
+}  // namespace client
+
+// What cluster.json holds.
+struct Access {
+    std::vector<std::string> endpoints;
+    std::string token;
+    std::string ca;  // In PEM. Needed for https endpoints only.
+};
+Access load_access(const std::filesystem::path& cluster_file);
+
+struct ClientOptions {
+    // The inputs that may await their outcome, and their total size. They are kept in memory to be sent again.
+    std::size_t window = 100'000;
+    std::size_t window_bytes = std::size_t{64} << 20U;
+    // A box that says nothing for this long is left. A healthy one speaks every 50 ms.
+    std::chrono::milliseconds silence{150};
+    // A call that waits throws ClientError when nothing has been answered for this long. No input is given up.
+    std::chrono::milliseconds patience{30'000};
+    std::optional<std::size_t> first_endpoint;  // By default a random one.
+};
+
+// A reply or record from the cluster. Valid only during the callback that receives it.
+class Received {
+public:
+    Received(std::string_view message, client::Catalogue& catalogue) : message_(message), catalogue_(&catalogue) {}
+
+    // The struct's name without its namespace. Empty if there is no message, as when a handler did not reply.
+    [[nodiscard]] std::string_view type() const;
+
+    // Empty unless the message's type has T's name. Fields are matched by name too, so T may be an older or newer
+    // version. Throws ClientError if one of its fields cannot hold the value.
+    template <class T>
+    [[nodiscard]] std::optional<T> as() const {
+        if (auto same = decode_message<T>(message_)) return same;
+        if (type() != name_of<T>) return std::nullopt;
+        return client::decode<T>(converted(client::local_type<T>));
+    }
+
+private:
+    friend class Client;
+    [[nodiscard]] std::string converted(const client::LocalType& wanted) const;
+
+    std::string_view message_;
+    client::Catalogue* catalogue_;
+};
+
+// What became of one input. Valid only during the callback.
+struct Outcome {
+    enum class Status : std::uint8_t {
+        saved,    // Applied once, and on three disks.
+        refused,  // Not applied. Later inputs carry on.
+        // This client can no longer number inputs to that process safely, and turns down all later ones. `detail` says
+        // why, and whether this input may have been applied. A new Client starts afresh.
+        abandoned,
+    };
+    Status status = Status::saved;
+    std::string_view detail;
+    // A failover can lose the reply, though never the input, if a later input to the same process was already sent.
+    Received reply;
+
+    [[nodiscard]] bool saved() const { return status == Status::saved; }
+};
+
+struct Record {
+    std::uint64_t number = 0;
+    std::uint64_t missed = 0;  // How many records just before this one were no longer kept.
+    Received body;
+};
+
+enum class ReaderId : std::uint64_t {};
+
+// Callbacks may send, follow and unfollow, but must not poll or wait.
+class Client {
+public:
+    using OnOutcome = std::function<void(const Outcome&)>;
+    using OnRecord = std::function<void(const Record&)>;
+
+    // Connects in the background of later calls. Throws ClientError if an endpoint or the authority is malformed.
+    explicit Client(const Access& access, const ClientOptions& options = {});
+    Client(Client&& other) noexcept;
+    Client& operator=(Client&& other) noexcept;
+    // Inputs that have no outcome yet may or may not be applied: call `flush` first.
+    ~Client();
+
+    // Queues an input, after waiting for room in the window. From a callback it takes the input without waiting.
+    // Outcomes for one process come in the order sent. With no callback, any outcome but `saved` makes a later call
+    // throw ClientError.
+    template <class Message>
+    void send(std::string_view process, const Message& message, OnOutcome done = {}) {
+        detail::Scratch encoded;
+        detail::put_message(encoded, message);
+        submit(process, client::local_type<Message>, encoded.view(), std::move(done));
+    }
+
+    // Whether `send` would return at once.
+    [[nodiscard]] bool has_room() const;
+    [[nodiscard]] std::size_t pending() const;  // Inputs that have no outcome yet.
+
+    // Sends an input and waits until it is saved. Throws ClientError if it is not.
+    template <class Message>
+    void call(std::string_view process, const Message& message) {
+        exchange(process, client::local_type<Message>, encode_message(message));
+    }
+
+    // The same, and returns the handler's reply. Throws ClientError if that is not a Reply.
+    template <class Reply, class Message>
+    Reply ask(std::string_view process, const Message& message) {
+        const std::string reply = exchange(process, client::local_type<Message>, encode_message(message));
+        if (auto value = received(reply).as<Reply>()) return std::move(*value);
+        throw ClientError(std::string(process) + " saved the input but did not reply with a " +
+                          std::string(name_of<Reply>));
+    }
+
+    // The process's state, or nothing if it is not running. State needs only the fields that are wanted.
+    template <class State>
+    std::optional<State> read(std::string_view process) {
+        const std::optional<std::string> state = fetch_state(process, client::local_type<State>);
+        if (!state) return std::nullopt;
+        return client::decode<State>(*state);
+    }
+
+    // Reads the process's output after the given record or, with none, from when the cluster gets this request.
+    ReaderId follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record);
+    void unfollow(ReaderId reader);
+
+    // Sends what is queued and handles what has arrived. If nothing has, waits up to `wait` for something.
+    // Inputs travel in batches, one for each poll, so poll after a burst of sends rather than after each.
+    // Throws ClientError if the cluster turns down the token or a reader.
+    void poll(std::chrono::microseconds wait = {});
+    // Waits until every input has its outcome and every reader its starting position.
+    void flush();
+
+    // For a program with its own event loop: call `poll` when this is readable, and at least every 50 ms.
+    // It can change with each poll, and is -1 between connections.
+    [[nodiscard]] int descriptor() const;
+    [[nodiscard]] std::size_t endpoint() const;  // The place in Access::endpoints of the box in use.
+    [[nodiscard]] std::uint64_t moves() const;   // How often it has left a box that had been serving it.
+    // Random for each Client. The cluster remembers its numbers until DELETE /v1/producers/NAME.
+    [[nodiscard]] const std::string& producer() const;
+
+private:
+    void submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done);
+    std::string exchange(std::string_view process, const client::LocalType& type, std::string_view message);
+    std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
+    Received received(std::string_view message);
+
+    std::unique_ptr<client::Session> session_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,64 @@
+#include "client/catalogue.hpp"
+
+#include <fmt/core.h>
+
+#include "schema/evolution.hpp"
+
+namespace tandem::client {
+
+const schema::Schema& Catalogue::schema_of(const LocalType& type) {
+    const auto known = local_.find(type.fingerprint);
+    return known != local_.end() ? known->second : local_.emplace(type.fingerprint, type.describe()).first->second;
+}
+
+void Catalogue::use(const LocalType& type, Outbox* outbox) {
+    if (sent_.contains(type.fingerprint)) return;
+    const ByteView description = sent_[type.fingerprint] = schema_of(type).encoded();
+    if (outbox != nullptr) outbox->put(from_client::Describe{description});
+}
+
+void Catalogue::attach(Outbox& outbox) {
+    described_.clear();
+    for (const auto& [fingerprint, description] : sent_) outbox.put(from_client::Describe{description});
+}
+
+void Catalogue::learn(ByteView description) {
+    const auto& learned = described_.emplace_back(std::make_shared<const schema::Schema>(description));
+    for (const schema::Message& message : learned->messages()) remote_.try_emplace(message.fingerprint, learned);
+}
+
+std::string_view Catalogue::type_name(ByteView message) const {
+    const auto known = remote_.find(schema::fingerprint_in(message));
+    if (known == remote_.end()) return {};
+    return known->second->find_message(known->first)->name;
+}
+
+std::string Catalogue::convert(ByteView message, const LocalType& wanted) {
+    const auto known = remote_.find(schema::fingerprint_in(message));
+    if (known == remote_.end()) throw ClientError("there is no message, or the cluster did not describe its type");
+    const schema::TypeId type = known->second->find_message(known->first)->type;
+    return transcode(*known->second, type, message.substr(schema::fingerprint_size), wanted);
+}
+
+std::string Catalogue::convert_state(std::string_view process, const to_client::State& state, const LocalType& wanted) {
+    const schema::Schema* const from =
+        state.described < described_.size() ? described_[state.described].get() : nullptr;
+    const schema::Process* const type =
+        from == nullptr ? nullptr : from->find_process(process.substr(0, process.find('/')));
+    if (type == nullptr) throw ClientError(fmt::format("the cluster did not describe the state of {}", process));
+    return transcode(*from, type->state, state.state, wanted);
+}
+
+std::string Catalogue::transcode(const schema::Schema& from, schema::TypeId type, ByteView value,
+                                 const LocalType& wanted) {
+    const schema::Schema& local = schema_of(wanted);
+    const schema::Message& to = *local.find_message(wanted.fingerprint);
+    Buffer converted;
+    if (const auto problem = schema::transcode(from, type, value, local, to.type, converted)) {
+        throw ClientError(
+            fmt::format("cannot read the cluster's {} as a {}: {}", from.type(type).name, to.name, *problem));
+    }
+    return std::string(converted.view());
+}
+
+}  // namespace tandem::client

@@ -1,0 +1,108 @@
+#include <fmt/core.h>
+
+#include <tandem/client.hpp>
+
+#include "client/session.hpp"
+#include "config/cluster_file.hpp"
+
+namespace tandem {
+
+Access load_access(const std::filesystem::path& cluster_file) {
+    ClusterFile file = load_cluster_file(cluster_file);
+    return {std::move(file.endpoints), std::move(file.token), std::move(file.ca)};
+}
+
+std::string_view Received::type() const {
+    return catalogue_->type_name(message_);
+}
+
+std::string Received::converted(const client::LocalType& wanted) const {
+    return catalogue_->convert(message_, wanted);
+}
+
+Client::Client(const Access& access, const ClientOptions& options)
+    : session_(std::make_unique<client::Session>(access, options)) {}
+Client::Client(Client&& other) noexcept = default;
+Client& Client::operator=(Client&& other) noexcept = default;
+Client::~Client() = default;
+
+void Client::submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done) {
+    session_->submit(process, type, message, std::move(done));
+}
+
+// The result is shared with the callback, which lives on if the wait throws.
+std::string Client::exchange(std::string_view process, const client::LocalType& type, std::string_view message) {
+    struct Result {
+        std::optional<Outcome::Status> status;
+        std::string bytes;
+    };
+    const auto result = std::make_shared<Result>();
+    submit(process, type, message, [result](const Outcome& outcome) {
+        *result = {outcome.status, std::string(outcome.saved() ? outcome.reply.message_ : outcome.detail)};
+    });
+    session_->wait_until([&] { return result->status.has_value(); });
+    if (result->status == Outcome::Status::saved) return result->bytes;
+    throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->bytes));
+}
+
+std::optional<std::string> Client::fetch_state(std::string_view process, const client::LocalType& type) {
+    std::optional<std::string> state;
+    bool is_answered = false;
+    const CallId id = session_->queries().read(process, [&](const to_client::State* answer) {
+        if (answer != nullptr) state = session_->catalogue().convert_state(process, *answer, type);
+        is_answered = true;
+    });
+    try {
+        session_->wait_until([&] { return is_answered; });
+    } catch (...) {
+        session_->queries().cancel(id);
+        throw;
+    }
+    return state;
+}
+
+Received Client::received(std::string_view message) {
+    return {message, session_->catalogue()};
+}
+
+ReaderId Client::follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record) {
+    return ReaderId{session_->queries().follow(process, after, std::move(on_record))};
+}
+
+void Client::unfollow(ReaderId reader) {
+    session_->queries().cancel(static_cast<CallId>(reader));
+}
+
+void Client::poll(std::chrono::microseconds wait) {
+    session_->poll(wait);
+}
+
+void Client::flush() {
+    session_->wait_until([this] { return pending() == 0 && session_->queries().all_placed(); });
+}
+
+bool Client::has_room() const {
+    return session_->has_room();
+}
+
+std::size_t Client::pending() const {
+    return session_->inputs().size();
+}
+
+int Client::descriptor() const {
+    return session_->descriptor();
+}
+
+std::size_t Client::endpoint() const {
+    return session_->endpoint();
+}
+
+std::uint64_t Client::moves() const {
+    return session_->moves();
+}
+
+const std::string& Client::producer() const {
+    return session_->producer();
+}
+
+}  // namespace tandem

@@ -1,0 +1,51 @@
+#include "client/connection.hpp"
+
+#include <limits>
+
+namespace tandem::client {
+
+Connection::Connection(const Target& target, const from_client::Hello& hello, Duration silence_limit, Instant now)
+    : socket_(target), silence_limit_(silence_limit), listened_(now) {
+    socket_.outgoing().append(client_preamble);
+    outbox_.put(hello);
+}
+
+void Connection::send() {
+    outbox_.seal();
+    socket_.send();
+}
+
+pollfd Connection::interest() const {
+    pollfd wanted{.fd = socket_.fd(), .events = POLLIN};
+    if (socket_.is_blocked()) wanted.events |= POLLOUT;
+    return wanted;
+}
+
+bool Connection::listen(Instant now) {
+    const bool heard = socket_.receive(incoming_);
+    // A long gap between two looks is this program's own stall, perhaps in mid-handshake, and accuses nobody.
+    const Duration gap = std::min(now - std::exchange(listened_, now), client_heartbeat_interval);
+    silence_ = heard ? Duration{} : silence_ + gap;
+    if (silence_ >= silence_limit_ && failure().empty()) fail("it fell silent");
+    return heard;
+}
+
+std::optional<ByteView> Connection::next_frames() {
+    incoming_.consume(std::exchange(handled_, 0));
+    if (!failure_.empty()) return std::nullopt;
+    const NextBatch batch = next_batch(incoming_.view(), std::numeric_limits<std::int32_t>::max());
+    if (batch.state == NextBatch::State::whole) {
+        handled_ = batch.bytes_taken();
+        return batch.frames;
+    }
+    if (batch.state != NextBatch::State::incomplete) fail("it sent a damaged batch");
+    return std::nullopt;
+}
+
+void wait_for(std::span<pollfd> descriptors, Duration longest) {
+    const auto nanoseconds = std::chrono::nanoseconds(std::max(longest, Duration{})).count();
+    const timespec timeout{.tv_sec = nanoseconds / std::nano::den, .tv_nsec = nanoseconds % std::nano::den};
+    ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
+}
+
+}  // namespace tandem::client

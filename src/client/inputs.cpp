@@ -1,0 +1,199 @@
+#include "client/inputs.hpp"
+
+#include <fmt/core.h>
+
+namespace tandem::client {
+namespace {
+
+using Status = Outcome::Status;
+
+constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
+constexpr std::size_t largest_kept_buffer = 256;
+
+constexpr const char* numbers_lost =
+    "the cluster no longer knows this client's earlier inputs to the process, so this one may or may not be applied";
+constexpr const char* hole_in_failover =
+    "not applied, because an earlier input to the process was refused while the ones behind it were lost in a failure";
+
+}  // namespace
+
+Inputs::Process& Inputs::process_named(std::string_view name) {
+    if (const auto known = by_name_.find(name); known != by_name_.end()) return *known->second;
+    Process& process = processes_.emplace_back(Process{.name = std::string(name)});
+    by_name_.emplace(process.name, &process);
+    return process;
+}
+
+void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome done) {
+    if (free_.empty()) free_.push_back(&calls_.emplace_back(Call{.id = static_cast<std::uint32_t>(calls_.size())}));
+    Call& call = *free_.back();
+    free_.pop_back();
+    Process& to = process_named(process);
+    call.to = &to;
+    call.seq = ++to.numbered;
+    call.next = nullptr;
+    call.status.reset();
+    call.adrift = false;
+    call.bytes = message;
+    call.done = std::move(done);
+    bytes_ += message.size();
+
+    (to.first == nullptr ? to.first : to.last->next) = &call;
+    to.last = &call;
+    if (to.unsent == nullptr) to.unsent = &call;
+    if (to.abandoned != nullptr) return retry_soon(to);
+    if (to.burst == 0) transmit(to, everything);
+}
+
+void Inputs::transmit(Process& process, std::size_t most) {
+    if (outbox_ == nullptr || process.has_hole || process.abandoned != nullptr) return;
+    for (; process.unsent != nullptr && most > 0; process.unsent = process.unsent->next, --most) {
+        Call& call = *process.unsent;
+        if (call.status) continue;
+        outbox_->put(from_client::Input{call.id, process.name, call.seq, call.bytes});
+        call.sent_first = &call == process.first;
+        ++call.copies;
+        ++process.copies;
+    }
+}
+
+void Inputs::attach(Outbox& outbox) {
+    outbox_ = &outbox;
+    for (const Call& call : calls_) {
+        if (call.to != nullptr && call.to->first == &call) transmit(*call.to, everything);
+    }
+}
+
+void Inputs::detach() {
+    if (std::exchange(outbox_, nullptr) == nullptr) return;
+    for (Call& call : calls_) {
+        if (call.to == nullptr) continue;
+        if (std::exchange(call.copies, 0) != 0) call.adrift = true;
+        Process& process = *call.to;
+        if (process.first != &call) continue;
+        process.copies = 0;
+        process.unsent = &call;
+        if (call.status || process.has_hole) retry_soon(process);  // No answer will come to settle it.
+    }
+}
+
+Inputs::Call* Inputs::take_answered(CallId id) {
+    if (id >= calls_.size() || calls_[id].copies == 0) return nullptr;
+    Call& call = calls_[id];
+    --call.copies;
+    --call.to->copies;
+    return &call;
+}
+
+void Inputs::on_saved(CallId id, ByteView reply) {
+    Call* const call = take_answered(id);
+    if (call == nullptr) return;
+    if (!call->status || (call->status == Status::saved && !reply.empty())) conclude(*call, Status::saved, reply);
+    settle(*call->to);
+}
+
+// Only the answer to a call's last copy decides what to do next: the earlier ones have been acted on already.
+void Inputs::on_gap(CallId id, std::uint64_t expected) {
+    Call* const call = take_answered(id);
+    if (call == nullptr) return;
+    Process& process = *call->to;
+    const bool is_news = process.unsent == nullptr || call->seq < process.unsent->seq;
+    if (call->copies == 0 && !call->status && is_news) {
+        if (call->sent_first && !process.has_hole) process.abandoned = numbers_lost;
+        Call* from = process.first;
+        while (from != call && from->seq < expected) from = from->next;
+        go_back(*from);
+    }
+    settle(process);
+}
+
+void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
+    Call* const call = take_answered(id);
+    if (call == nullptr) return;
+    if (fault == to_client::Fault::unknown) call->adrift = true;
+    if (call->copies == 0 && !call->status) {
+        if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
+            go_back(*call);
+        } else {
+            conclude(*call, Status::refused, detail);
+            call->to->has_hole = true;
+        }
+    }
+    settle(*call->to);
+}
+
+// All behind a call that was not taken will meet a gap, so they are sent again with it.
+void Inputs::go_back(Call& call) {
+    Process& process = *call.to;
+    if (process.unsent != nullptr && process.unsent->seq <= call.seq) return;
+    process.unsent = &call;
+    retry_soon(process);
+}
+
+void Inputs::retry_soon(Process& process) {
+    if (process.burst == 0) retrying_.push_back(&process);
+    process.burst = first_burst;
+}
+
+// A backlog goes out in doubling bursts, so that a process that is still busy turns down only a little of it.
+void Inputs::retry() {
+    constexpr std::uint32_t largest_burst = 1U << 20U;
+    for (std::size_t turns = retrying_.size(); turns > 0; --turns) {
+        Process& process = *retrying_.front();
+        settle(process);
+        transmit(process, process.burst);
+        retrying_.pop_front();
+        process.burst = process.unsent == nullptr ? 0 : std::min(2 * process.burst, largest_burst);
+        if (process.burst != 0) retrying_.push_back(&process);
+    }
+}
+
+void Inputs::conclude(Call& call, Status status, ByteView bytes) {
+    call.status = status;
+    bytes_ = bytes_ - call.bytes.size() + bytes.size();
+    call.bytes = bytes;
+}
+
+void Inputs::close_holes(Process& process) {
+    process.has_hole = false;
+    process.numbered = process.saved;
+    process.unsent = process.first;
+    for (Call* call = process.first; call != nullptr; call = call->next) {
+        if (call->status != Status::refused) ++process.numbered;
+        const bool moves = call->seq != process.numbered && !call->status;
+        if (moves && call->adrift) process.abandoned = hole_in_failover;
+        call->seq = process.numbered;
+    }
+    retry_soon(process);
+}
+
+void Inputs::settle(Process& process) {
+    if (process.has_hole && process.copies == 0) close_holes(process);
+    while (process.first != nullptr && process.first->copies == 0) {
+        Call& call = *process.first;
+        if (!call.status && process.abandoned != nullptr) conclude(call, Status::abandoned, process.abandoned);
+        if (!call.status) return;
+        report_first(process);
+    }
+}
+
+// The call is freed first, because the callback may send another input, or throw.
+void Inputs::report_first(Process& process) {
+    Call& call = *process.first;
+    process.first = call.next;
+    if (process.unsent == &call) process.unsent = call.next;
+    const Status status = call.status.value_or(Status::abandoned);
+    if (status == Status::saved) process.saved = call.seq;
+    const Client::OnOutcome done = std::exchange(call.done, nullptr);
+    reported_ = call.bytes;
+    bytes_ -= call.bytes.size();
+    if (call.bytes.capacity() > largest_kept_buffer) std::string().swap(call.bytes);
+    call.to = nullptr;
+    free_.push_back(&call);
+
+    const bool saved = status == Status::saved;
+    if (done) return done({status, saved ? ByteView{} : reported_, {saved ? reported_ : ByteView{}, catalogue_}});
+    if (!saved) throw ClientError(fmt::format("an input to {} was not saved: {}", process.name, reported_));
+}
+
+}  // namespace tandem::client

@@ -1,0 +1,90 @@
+// Numbers the inputs to each process and sends each until it has an outcome. Does no I/O.
+//
+// The cluster applies a number once, so sending again is always safe. Changing an input's number is not: an old copy
+// that turned up later would be applied a second time. Yet a refused input uses up no number, so those behind it must
+// move down. They do so only once every copy of theirs has been answered.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <limits>
+
+#include "client/catalogue.hpp"
+
+namespace tandem::client {
+
+class Inputs {
+public:
+    explicit Inputs(Catalogue& catalogue) : catalogue_(catalogue) {}
+
+    [[nodiscard]] std::size_t size() const { return calls_.size() - free_.size(); }
+    [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+    void add(std::string_view process, ByteView message, Client::OnOutcome done);
+
+    // Sends everything that has no outcome to a new gateway.
+    void attach(Outbox& outbox);
+    // The gateway is gone. What it was sent may still reach the cluster.
+    void detach();
+
+    // `id` counts from zero. One that is not awaited is ignored.
+    void on_saved(CallId id, ByteView reply);
+    void on_gap(CallId id, std::uint64_t expected);
+    void on_failed(CallId id, to_client::Fault fault, ByteView detail);
+
+    // While this is true, call `retry` every few milliseconds.
+    [[nodiscard]] bool has_retries() const { return !retrying_.empty(); }
+    void retry();
+
+private:
+    static constexpr std::uint32_t first_burst = 64;
+    struct Process;
+
+    struct Call {
+        std::uint32_t id = 0;
+        std::uint32_t copies = 0;  // Sent to this gateway and not yet answered.
+        std::uint64_t seq = 0;
+        Process* to = nullptr;  // Null while the call is free.
+        Call* next = nullptr;
+        std::optional<Outcome::Status> status;
+        bool adrift = false;      // A copy was never answered for certain, so it may still arrive.
+        bool sent_first = false;  // All before it were saved when its latest copy was sent.
+        std::string bytes;        // The message; once there is a status, the reply or the detail.
+        Client::OnOutcome done;
+    };
+
+    struct Process {
+        std::string name;
+        Call* first = nullptr;
+        Call* last = nullptr;
+        Call* unsent = nullptr;   // This call and those after it wait to be sent, or sent again.
+        std::uint64_t saved = 0;  // The number of the last call that left the list as saved.
+        std::uint64_t numbered = 0;
+        std::uint32_t copies = 0;
+        std::uint32_t burst = 0;          // How many the next retry sends. Zero unless the process is in `retrying_`.
+        bool has_hole = false;            // An input was refused and those behind it have not moved down yet.
+        const char* abandoned = nullptr;  // Why.
+    };
+
+    Process& process_named(std::string_view name);
+    Call* take_answered(CallId id);
+    void transmit(Process& process, std::size_t most);
+    void go_back(Call& call);
+    void retry_soon(Process& process);
+    void conclude(Call& call, Outcome::Status status, ByteView bytes);
+    void close_holes(Process& process);
+    void settle(Process& process);
+    void report_first(Process& process);
+
+    Catalogue& catalogue_;
+    Outbox* outbox_ = nullptr;
+    std::deque<Call> calls_;  // By id. Freed calls keep their memory, so a steady stream allocates nothing.
+    std::vector<Call*> free_;
+    std::deque<Process> processes_;
+    boost::unordered_flat_map<std::string_view, Process*, std::hash<std::string_view>> by_name_;
+    std::deque<Process*> retrying_;
+    std::size_t bytes_ = 0;
+    std::string reported_;
+};
+
+}  // namespace tandem::client

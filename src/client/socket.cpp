@@ -1,0 +1,147 @@
+#include "client/socket.hpp"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <boost/url/parse.hpp>
+#include <system_error>
+
+namespace tandem::client {
+namespace {
+
+std::shared_ptr<SSL_CTX> trust(const std::string& authority) {
+    const std::unique_ptr<BIO, decltype(&BIO_free)> pem(BIO_new_mem_buf(authority.c_str(), -1), BIO_free);
+    const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+        PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr), X509_free);
+    if (!certificate) throw ClientError("an https endpoint needs the cluster's certificate authority, in PEM, as `ca`");
+    std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+    X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), certificate.get());
+    SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+    return context;
+}
+
+}  // namespace
+
+std::vector<Target> targets_of(const Access& access) {
+    if (access.endpoints.empty()) throw ClientError("a client needs at least one endpoint");
+    std::vector<Target> targets;
+    std::shared_ptr<SSL_CTX> tls;
+    for (const std::string& endpoint : access.endpoints) {
+        const auto url = boost::urls::parse_uri(endpoint);
+        if (!url || (url->scheme() != "http" && url->scheme() != "https") || !url->has_port()) {
+            throw ClientError(fmt::format("the endpoint \"{}\" is not like https://10.0.0.1:7400", endpoint));
+        }
+        const bool secure = url->scheme() == "https";
+        if (secure && !tls) tls = trust(access.ca);
+        targets.push_back({endpoint, url->host_address(), std::string(url->port()), secure ? tls : nullptr});
+    }
+    return targets;
+}
+
+void Socket::FreeTls::operator()(SSL* tls) const {
+    SSL_free(tls);
+}
+
+Socket::Socket(const Target& target) {
+    connect(target);
+    if (target.tls && failure_.empty()) start_tls(target);
+}
+
+void Socket::connect(const Target& target) {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    addrinfo* found = nullptr;
+    if (const int error = ::getaddrinfo(target.host.c_str(), target.port.c_str(), &hints, &found); error != 0) {
+        failure_ = ::gai_strerror(error);
+        return;
+    }
+    const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(found, freeaddrinfo);
+    fd_.reset(::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (!fd_) return check_errno();
+    const int on = 1;
+    ::setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    if (::connect(fd(), address->ai_addr, address->ai_addrlen) < 0) check_errno();
+}
+
+// OpenSSL writes into memory, because its own writes to a broken socket would raise SIGPIPE in the user's program.
+void Socket::start_tls(const Target& target) {
+    tls_.reset(SSL_new(target.tls.get()));
+    SSL_set_bio(tls_.get(), BIO_new_socket(fd(), BIO_NOCLOSE), BIO_new(BIO_s_mem()));
+    SSL_set1_host(tls_.get(), target.host.c_str());
+    SSL_set_connect_state(tls_.get());
+}
+
+void Socket::send() {
+    if (tls_ && failure_.empty()) encrypt();
+    if (wire_.empty() || !failure_.empty()) return;
+    const ssize_t sent = ::send(fd(), wire_.data(), wire_.size(), MSG_NOSIGNAL);
+    if (sent < 0) return check_errno();
+    wire_.consume(static_cast<std::size_t>(sent));
+}
+
+void Socket::encrypt() {
+    ERR_clear_error();
+    if (SSL_is_init_finished(tls_.get()) == 0) check_tls(SSL_do_handshake(tls_.get()));
+    std::size_t count = 0;
+    if (SSL_is_init_finished(tls_.get()) != 0 && !plain_.empty()) {
+        check_tls(SSL_write_ex(tls_.get(), plain_.data(), plain_.size(), &count));
+        plain_.consume(count);
+    }
+    BIO* const encrypted = SSL_get_wbio(tls_.get());
+    const std::size_t waiting = BIO_ctrl_pending(encrypted);
+    if (waiting != 0 && BIO_read_ex(encrypted, wire_.reserve(waiting), waiting, &count) == 1) wire_.grow(count);
+}
+
+bool Socket::receive(Buffer& into) {
+    constexpr std::size_t room = std::size_t{64} << 10U;
+    constexpr std::size_t most = std::size_t{4} << 20U;
+    std::size_t total = 0;
+    while (failure_.empty() && total < most) {
+        const std::size_t count = tls_ ? read_tls(into.reserve(room), room) : read_plain(into.reserve(room), room);
+        into.grow(count);
+        total += count;
+        // A short read has emptied a plain socket, which saves asking again. TLS gives one record at a time.
+        if (count == 0 || (!tls_ && count < room)) break;
+    }
+    return total != 0;
+}
+
+std::size_t Socket::read_plain(char* into, std::size_t room) {
+    const ssize_t count = ::recv(fd(), into, room, 0);
+    if (count > 0) return static_cast<std::size_t>(count);
+    if (count == 0) failure_ = "the box closed the connection";
+    if (count < 0) check_errno();
+    return 0;
+}
+
+std::size_t Socket::read_tls(char* into, std::size_t room) {
+    ERR_clear_error();
+    std::size_t count = 0;
+    check_tls(SSL_read_ex(tls_.get(), into, room, &count));
+    return count;
+}
+
+void Socket::check_tls(int result) {
+    const int error = SSL_get_error(tls_.get(), result);
+    if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return;
+    const auto verdict = SSL_get_verify_result(tls_.get());
+    const char* const reason = ERR_reason_error_string(ERR_peek_last_error());
+    if (verdict != X509_V_OK) {
+        failure_ = fmt::format("its certificate is not trusted: {}", X509_verify_cert_error_string(verdict));
+    } else if (error == SSL_ERROR_SYSCALL && errno != 0) {
+        failure_ = std::generic_category().message(errno);
+    } else {
+        failure_ = fmt::format("TLS ended: {}", reason == nullptr ? "the box closed the connection" : reason);
+    }
+}
+
+void Socket::check_errno() {
+    if (errno != EAGAIN && errno != EINTR && errno != EINPROGRESS) failure_ = std::generic_category().message(errno);
+}
+
+}  // namespace tandem::client

@@ -1,0 +1,63 @@
+// A connection to one endpoint that never blocks, except to look up a host name. Over https the box must prove, with a
+// certificate from the cluster's authority, that it has the endpoint's address. Trouble is a state, not an exception.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+#include <tandem/client.hpp>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "os/fd.hpp"
+
+namespace tandem::client {
+
+struct Target {
+    std::string url;
+    std::string host;
+    std::string port;
+    std::shared_ptr<SSL_CTX> tls;  // Null for http.
+};
+
+// One for each endpoint. Throws ClientError if there is none, or if one or the authority is malformed.
+std::vector<Target> targets_of(const Access& access);
+
+class Socket {
+public:
+    explicit Socket(const Target& target);
+
+    [[nodiscard]] int fd() const { return fd_.get(); }
+    // Empty while all is well. A socket that has failed does nothing more.
+    [[nodiscard]] const std::string& failure() const { return failure_; }
+    // Whether bytes wait for the socket to become writable.
+    [[nodiscard]] bool is_blocked() const { return !wire_.empty(); }
+
+    // Append here, then call `send`.
+    Buffer& outgoing() { return tls_ ? plain_ : wire_; }
+    void send();
+    // Appends what has arrived, up to a few megabytes. Returns whether anything had.
+    bool receive(Buffer& into);
+
+private:
+    void connect(const Target& target);
+    void start_tls(const Target& target);
+    void encrypt();
+    std::size_t read_plain(char* into, std::size_t room);
+    std::size_t read_tls(char* into, std::size_t room);
+    void check_tls(int result);
+    void check_errno();
+
+    struct FreeTls {
+        void operator()(SSL* tls) const;
+    };
+
+    os::Fd fd_;
+    std::unique_ptr<SSL, FreeTls> tls_;
+    Buffer plain_;
+    Buffer wire_;
+    std::string failure_;
+};
+
+}  // namespace tandem::client
