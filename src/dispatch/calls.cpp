@@ -182,6 +182,19 @@ void Calls::resend_all(ShardId shard) {
     }
 }
 
+void Calls::give_up_inputs() {
+    std::vector<Slot> inputs;
+    for (const ShardId shard : waiting_shards_) {
+        for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].later) {
+            if (slots_[slot].series != 0) inputs.push_back(slot);
+        }
+    }
+    for (const Slot slot : inputs) {
+        const std::uint64_t tag = slots_[slot].tag;
+        release(slot)->on_failure(tag, Failure::unknown);
+    }
+}
+
 void Calls::tick() {
     // By index, because a caller that is told of a failure may make new calls.
     for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)

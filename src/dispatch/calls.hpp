@@ -65,6 +65,8 @@ public:
     void set_map(MapPtr map);
     // Whatever was on its way to or from the shard may be lost.
     void resend_all(ShardId shard);
+    // Fails every pending input as unknown, so that its client can try another box without waiting.
+    void give_up_inputs();
     void set_time(Instant now) { now_ = now; }
     // Acts on timeouts. Call it about every 20 ms while anything is pending.
     void tick();

@@ -1,0 +1,114 @@
+#include "gateway/catalog.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "gateway/limits.hpp"
+#include "gateway/refusal.hpp"
+#include "gateway/text.hpp"
+#include "schema/evolution.hpp"
+#include "schema/json.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using schema::Problem;
+using schema::Process;
+using schema::Schema;
+
+void check_size(std::size_t bytes) {
+    if (bytes <= limits::message_bytes) return;
+    throw Refusal(fmt::format("a message may have {} bytes, and this has {}", limits::message_bytes, bytes),
+                  Status::payload_too_large);
+}
+
+}  // namespace
+
+ModuleHash hash_of_module(std::string_view name) {
+    std::uint64_t hash = 0;
+    std::from_chars(name.begin(), name.end(), hash, 16);
+    return ModuleHash{hash};
+}
+
+void Catalog::add(const std::string& name, ByteView description) {
+    const ModuleHash hash = hash_of_module(name);
+    if (find(hash) != nullptr) return;
+    const Schema& added = known_.emplace_back(Known{hash, Schema(description)}).schema;
+    for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
+}
+
+void Catalog::set_modules(const Modules& modules) {
+    current_ = find(hash_of_module(modules.current));
+    deploying_ = find(hash_of_module(modules.deploying));
+    if (current_ == nullptr) std::swap(current_, deploying_);
+}
+
+const Schema* Catalog::find(ModuleHash module) const {
+    const auto found = std::ranges::find(known_, module, &Known::hash);
+    return found == known_.end() ? nullptr : &found->schema;
+}
+
+const Schema* Catalog::schema_of(ByteView message) const {
+    const auto found = by_fingerprint_.find(schema::fingerprint_in(message));
+    return found == by_fingerprint_.end() ? nullptr : found->second;
+}
+
+// Every shard can read the current module's messages, switched or not. The module being deployed is a second choice,
+// because its deploy can have returned through another box before this box's map says so.
+template <class Convert>
+void Catalog::convert_input(std::string_view process, Convert convert) {
+    const std::string_view type_name = checked_type_of(process);
+    if (current_ == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE");
+    const auto attempt = [&](const Schema& schema) -> Problem {
+        converted_.clear();
+        const Process* receiver = schema.find_process(type_name);
+        if (receiver == nullptr) return schema::explain_unknown_process(schema, type_name);
+        return convert(schema, *receiver);
+    };
+    const Problem problem = attempt(*current_);
+    if (problem && (deploying_ == nullptr || attempt(*deploying_))) throw Refusal(*problem);
+    check_size(converted_.size());
+}
+
+ByteView Catalog::input_from_json(std::string_view process, std::string_view message_name, std::string_view json) {
+    check_size(json.size());
+    convert_input(process, [&](const Schema& schema, const Process& receiver) -> Problem {
+        const schema::Message* message = schema::find_accepted(receiver, message_name);
+        if (message == nullptr) return schema::explain_unaccepted(receiver, message_name);
+        return schema::message_from_json(schema, *message, json, converted_);
+    });
+    return converted_.view();
+}
+
+ByteView Catalog::input_from_binary(std::string_view process, ByteView message, const Schema* senders) {
+    check_size(message.size());
+    convert_input(process, [&](const Schema& schema, const Process& receiver) -> Problem {
+        if (senders == nullptr || schema::find_accepted(receiver, schema::fingerprint_in(message)) != nullptr) {
+            return schema::validate_input(schema, receiver, message);
+        }
+        if (Problem problem = schema::transcode_message(*senders, message, schema, receiver, converted_))
+            return problem;
+        return schema::validate_input(schema, receiver, converted_.view());
+    });
+    return converted_.empty() ? message : converted_.view();
+}
+
+void Catalog::append_json(ByteView message, Buffer& out) const {
+    const Schema* schema = schema_of(message);
+    const Problem problem = schema == nullptr ? Problem("no deployed module describes this message")
+                                              : schema::message_to_json(*schema, message, out);
+    if (problem) out.append(fmt::format(R"({{"type":null,"body":null,"detail":{}}})", json_string(*problem)));
+}
+
+void Catalog::append_reply(ByteView reply, Buffer& out) const {
+    const Schema* schema = reply.empty() ? nullptr : schema_of(reply);
+    if (schema == nullptr) return;
+    const schema::Message& type = *schema->find_message(schema::fingerprint_in(reply));
+    out.append(R"(,"reply":)");
+    if (schema::value_to_json(*schema, type.type, reply.substr(schema::fingerprint_size), out)) out.append("null");
+    out.append(R"(,"reply_type":)");
+    schema::append_json_string(type.name, out);
+}
+
+}  // namespace tandem::gateway

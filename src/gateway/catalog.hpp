@@ -1,0 +1,54 @@
+// The schemas of every module that the cluster has run. It lets only valid inputs through to a log, and can describe
+// any record, reply or state, however old the code that wrote it.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "cluster/map.hpp"
+#include "protocol/requests.hpp"
+#include "schema/schema.hpp"
+
+namespace tandem::gateway {
+
+// `name` is a module's, as the map has it.
+ModuleHash hash_of_module(std::string_view name);
+
+class Catalog {
+public:
+    // Does nothing if it has that module already. Schemas are never dropped, so pointers to them last.
+    void add(const std::string& name, ByteView description);
+    void set_modules(const Modules& modules);
+
+    // Each is null if there is none.
+    [[nodiscard]] const schema::Schema* current() const { return current_; }
+    [[nodiscard]] const schema::Schema* find(ModuleHash module) const;
+    [[nodiscard]] const schema::Schema* schema_of(ByteView message) const;
+
+    // These two return the message to log, which lasts until the next call, or throw a Refusal.
+    ByteView input_from_json(std::string_view process, std::string_view message_name, std::string_view json);
+    // `senders` is the client's own description of the message, if it gave one.
+    ByteView input_from_binary(std::string_view process, ByteView message, const schema::Schema* senders);
+
+    // Appends {"type":...,"body":...}. The type is null if no module explains the message.
+    void append_json(ByteView message, Buffer& out) const;
+    // Appends `,"reply":...,"reply_type":...` unless the reply is empty.
+    void append_reply(ByteView reply, Buffer& out) const;
+
+private:
+    struct Known {
+        ModuleHash hash;
+        schema::Schema schema;
+    };
+
+    template <class Convert>
+    void convert_input(std::string_view process, Convert convert);
+
+    std::deque<Known> known_;
+    boost::unordered_flat_map<std::uint32_t, const schema::Schema*> by_fingerprint_;
+    const schema::Schema* current_ = nullptr;
+    const schema::Schema* deploying_ = nullptr;
+    Buffer converted_;
+};
+
+}  // namespace tandem::gateway

@@ -1,0 +1,112 @@
+#include "gateway/client_port.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "gateway/limits.hpp"
+#include "gateway/socket_connection.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using ReusePort = asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>;
+
+constexpr std::size_t connections_to_refuse_politely = 32;
+
+// Clients may use half of the host's descriptors, so that they can never starve the journal or the links.
+std::size_t connection_limit(LaneId lanes) {
+    rlimit files{};
+    ::getrlimit(RLIMIT_NOFILE, &files);
+    files.rlim_cur = files.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &files);
+    return std::min<std::size_t>(limits::connections, files.rlim_max / 2 / lanes);
+}
+
+asio::ssl::context server_tls_context(const Keys& keys) {
+    asio::ssl::context tls(asio::ssl::context::tls_server);
+    SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+    tls.use_certificate_chain(asio::buffer(keys.certificate));
+    tls.use_private_key(asio::buffer(keys.private_key), asio::ssl::context::pem);
+    return tls;
+}
+
+tcp::acceptor listen_on(asio::io_context& io, const BoxAddress& box) try {
+    const std::string port = std::to_string(box.port + client_port);
+    const tcp::endpoint endpoint = *tcp::resolver(io).resolve(box.address, port, tcp::resolver::passive).begin();
+    tcp::acceptor acceptor(io, endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    acceptor.set_option(ReusePort(true));
+    // Accepted sockets inherit these two.
+    acceptor.set_option(tcp::no_delay(true));
+    acceptor.set_option(tcp::acceptor::keep_alive(true));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
+} catch (const boost::system::system_error& error) {
+    throw std::runtime_error(
+        fmt::format("cannot listen for clients on {}:{}: {}", box.address, box.port, error.code().message()));
+}
+
+}  // namespace
+
+ClientPort::ClientPort(asio::io_context& io, Services& services)
+    : services_(services),
+      most_connections_(connection_limit(services.config.lanes)),
+      acceptor_(listen_on(io, services.config.boxes.at(services.config.self))),
+      pause_(io) {
+    const BoxConfig& config = services.config;
+    if (!is_loopback(config.boxes.at(config.self).address)) tls_.emplace(server_tls_context(config.keys));
+    accept();
+}
+
+ClientPort::~ClientPort() {
+    while (!connections_.empty()) connections_.front()->close();
+}
+
+void ClientPort::accept() {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
+        if (error == asio::error::operation_aborted) return;
+        if (!error) {
+            admit(std::move(socket));
+            return accept();
+        }
+        spdlog::warn("cannot accept a client: {}", error.message());
+        pause_.expires_after(std::chrono::milliseconds(100));
+        pause_.async_wait([this](boost::system::error_code cancelled) {
+            if (!cancelled) accept();
+        });
+    });
+}
+
+void ClientPort::admit(tcp::socket socket) {
+    if (size() >= most_connections_) close_an_idle_connection();
+    if (size() >= most_connections_ + connections_to_refuse_politely) return;
+    const bool over_limit = size() >= most_connections_;
+    connections_.push_back(
+        std::make_shared<SocketConnection>(*this, std::move(socket), tls_ ? &*tls_ : nullptr, over_limit));
+    connections_.back()->start(std::prev(connections_.end()));
+}
+
+// Those passed over go to the back, so the search resumes where it left off and meets the newest connections last.
+void ClientPort::close_an_idle_connection() {
+    for (std::size_t left = size(); left > 0; --left) {
+        if (connections_.front()->is_idle()) return connections_.front()->close();
+        connections_.splice(connections_.end(), connections_, connections_.begin());
+    }
+}
+
+void ClientPort::flush() {
+    while (!to_flush_.empty()) {
+        const auto connection = std::move(to_flush_.back());
+        to_flush_.pop_back();
+        connection->flush();
+    }
+}
+
+void ClientPort::on_cluster_change() {
+    for (const auto& connection : connections_) connection->on_cluster_change();
+}
+
+}  // namespace tandem::gateway

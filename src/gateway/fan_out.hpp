@@ -1,0 +1,17 @@
+// Puts one request to many shards at once.
+#pragma once
+
+#include <functional>
+
+#include "dispatch/calls.hpp"
+
+namespace tandem::gateway {
+
+std::vector<ShardId> every_shard(const Calls& calls);
+
+// Calls `on_answer` for each shard that answers, and then `on_done`, once, with the shards that did not.
+void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
+                std::function<void(ShardId, const answer::Any&)> on_answer,
+                std::function<void(std::vector<ShardId> silent)> on_done);
+
+}  // namespace tandem::gateway

@@ -1,0 +1,211 @@
+#include "gateway/gateway.hpp"
+
+#include <pthread.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "gateway/client_port.hpp"
+#include "gateway/deploy.hpp"
+#include "gateway/metrics.hpp"
+
+namespace tandem {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr Duration deploy_check_interval = std::chrono::milliseconds(250);
+
+RequestId random_first_id() {
+    std::random_device random;
+    return std::uniform_int_distribution<RequestId>(0, RequestId{1} << 34U)(random);
+}
+
+}  // namespace
+
+// A turn is one handler: a read from one client, all that the lane has delivered, or a timer. It ends by passing on
+// whatever it produced, in one hand-over to the lane and one write to each client.
+class Gateway::Thread {
+public:
+    Thread(const BoxConfig& config, LaneId lane, Control& control, std::function<void()> wake_lane)
+        : wake_lane_(std::move(wake_lane)),
+          services_{config,
+                    control,
+                    Dispatcher(config.shards, random_first_id()),
+                    gateway::Access(config.admin_token),
+                    [this](std::function<void()> work) { post(std::move(work)); },
+                    gateway::register_figures()},
+          port_(io_, services_) {
+        if (lane == 0) deploy_finisher_.emplace(services_);
+        thread_ = std::thread([this] { run(); });
+    }
+
+    ~Thread() {
+        io_.stop();
+        thread_.join();
+    }
+    Thread(const Thread&) = delete;
+    Thread& operator=(const Thread&) = delete;
+
+    void deliver(ByteView frames, MapPtr map) {
+        bool was_empty = false;
+        {
+            const std::lock_guard lock(inbox_mutex_);
+            was_empty = inbox_.frames.empty() && inbox_.maps.empty();
+            inbox_.frames.append(frames);
+            if (map) inbox_.maps.emplace_back(inbox_.frames.size(), std::move(map));
+        }
+        if (was_empty) post([this] { take_inbox(); });
+    }
+
+    void take_requests(Buffer& frames) {
+        if (!has_requests_.load()) return;
+        const std::lock_guard lock(requests_mutex_);
+        has_requests_ = false;
+        move_to_end(requests_, frames);
+    }
+
+private:
+    struct Inbox {
+        Buffer frames;
+        std::vector<std::pair<std::size_t, MapPtr>> maps;  // Each with the number of bytes that came before it.
+    };
+
+    static void move_to_end(Buffer& from, Buffer& to) {
+        if (to.empty()) return to.swap(from);
+        to.append(from.view());
+        from.clear();
+    }
+
+    template <class Work>
+    void post(Work work) {
+        asio::post(io_, [this, work = std::move(work)] {
+            services_.dispatcher.set_time(steady_now());
+            work();
+        });
+    }
+
+    void run() {
+        ::pthread_setname_np(::pthread_self(), "gateway");
+        while (io_.run_one() > 0) {
+            port_.flush();
+            pass_on_requests();
+            schedule_tick();
+            publish_figures();
+        }
+    }
+
+    void take_inbox() {
+        {
+            const std::lock_guard lock(inbox_mutex_);
+            std::swap(inbox_, taken_);
+        }
+        std::size_t delivered = 0;
+        for (auto& [offset, map] : taken_.maps) {
+            services_.dispatcher.deliver(taken_.frames.view().substr(delivered, offset - delivered));
+            delivered = offset;
+            adopt(std::move(map));
+        }
+        services_.dispatcher.deliver(taken_.frames.view().substr(delivered));
+        taken_.frames.clear();
+        taken_.maps.clear();
+    }
+
+    void adopt(MapPtr map) {
+        const MapPtr before = services_.dispatcher.map();
+        if (!before || before->modules != map->modules) {
+            for (const std::string& name : map->modules.known) {
+                if (const auto module = services_.control.module(name))
+                    services_.catalog.add(name, module->description);
+            }
+            services_.catalog.set_modules(map->modules);
+        }
+        services_.access.set_map(map);
+        services_.dispatcher.set_map(std::move(map));
+        if (before && before->tokens != services_.map().tokens) port_.on_cluster_change();
+        if (deploy_finisher_) deploy_finisher_->tick();
+    }
+
+    void pass_on_requests() {
+        Buffer& outbox = services_.dispatcher.outbox();
+        if (outbox.empty()) return;
+        bool had_requests = false;
+        {
+            const std::lock_guard lock(requests_mutex_);
+            move_to_end(outbox, requests_);
+            had_requests = has_requests_.exchange(true);
+        }
+        if (!had_requests) wake_lane_();
+    }
+
+    void schedule_tick() {
+        std::optional<Duration> interval = services_.dispatcher.tick_interval();
+        const MapPtr& map = services_.dispatcher.map();
+        if (!interval && deploy_finisher_ && map && !map->modules.deploying.empty()) interval = deploy_check_interval;
+        if (!interval || (next_tick_ && *next_tick_ <= services_.now() + *interval)) return;
+        next_tick_ = services_.now() + *interval;
+        ticker_.expires_at(*next_tick_);
+        ticker_.async_wait([this](boost::system::error_code cancelled) {
+            if (!cancelled) tick();
+        });
+    }
+
+    void tick() {
+        next_tick_.reset();
+        services_.dispatcher.set_time(steady_now());
+        services_.dispatcher.tick();
+        if (!services_.is_serving()) {
+            port_.on_cluster_change();
+            services_.calls().give_up_inputs();
+        } else if (deploy_finisher_) {
+            deploy_finisher_->tick();
+        }
+    }
+
+    void publish_figures() {
+        gateway::Figures& figures = *services_.figures;
+        figures.connections.store(port_.size(), std::memory_order_relaxed);
+        figures.subscriptions.store(services_.feeds().subscriptions(), std::memory_order_relaxed);
+        figures.pending_calls.store(services_.calls().pending(), std::memory_order_relaxed);
+        figures.resends.store(services_.calls().resends(), std::memory_order_relaxed);
+    }
+
+    std::mutex inbox_mutex_;
+    Inbox inbox_;
+    std::mutex requests_mutex_;
+    Buffer requests_;
+    std::atomic<bool> has_requests_ = false;
+
+    // The rest belongs to the gateway's thread.
+    std::function<void()> wake_lane_;
+    asio::io_context io_{1};
+    gateway::Services services_;
+    gateway::ClientPort port_;
+    std::optional<gateway::DeployFinisher> deploy_finisher_;
+    Inbox taken_;
+    asio::steady_timer ticker_{io_};
+    std::optional<Instant> next_tick_;
+    std::thread thread_;
+};
+
+Gateway::Gateway(const BoxConfig& config, LaneId lane, Control& control, std::function<void()> wake_lane)
+    : thread_(std::make_unique<Thread>(config, lane, control, std::move(wake_lane))) {}
+
+Gateway::~Gateway() = default;
+
+void Gateway::deliver(ByteView frames) {
+    if (!frames.empty()) thread_->deliver(frames, nullptr);
+}
+
+void Gateway::set_map(MapPtr map) {
+    thread_->deliver({}, std::move(map));
+}
+
+void Gateway::take_requests(Buffer& frames) {
+    thread_->take_requests(frames);
+}
+
+}  // namespace tandem

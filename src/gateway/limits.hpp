@@ -1,0 +1,33 @@
+// What a gateway allows its clients. docs/http.md states each of these.
+#pragma once
+
+#include <cstddef>
+
+#include "base/ids.hpp"
+
+namespace tandem::gateway::limits {
+
+constexpr std::size_t message_bytes = std::size_t{1} << 20U;
+constexpr std::size_t batch_bytes = std::size_t{16} << 20U;
+constexpr std::size_t batch_lines = 10'000;
+constexpr std::size_t module_bytes = std::size_t{64} << 20U;
+constexpr std::size_t command_bytes = std::size_t{64} << 10U;  // The body of any other request.
+constexpr std::size_t header_bytes = std::size_t{16} << 10U;
+constexpr std::size_t key_bytes = 200;
+constexpr std::size_t listed_processes = 10'000;
+
+// For each gateway, so a box allows this many for each of its lanes.
+constexpr std::size_t connections = 50'000;
+constexpr std::size_t arriving_body_bytes = std::size_t{512} << 20U;
+
+// For each connection.
+constexpr std::size_t unsent_bytes = std::size_t{256} << 10U;  // Beyond this its requests and records wait.
+constexpr std::size_t subscriptions = 100'000;
+constexpr std::size_t pending_reads = 1024;
+constexpr std::size_t described_bytes = std::size_t{4} << 20U;
+
+constexpr Duration greeting_time = std::chrono::seconds(10);  // To send a request's headers, or a Hello.
+constexpr Duration idle_time = std::chrono::seconds(120);     // Between requests.
+constexpr Duration transfer_time = std::chrono::seconds(60);  // To send a request's body.
+
+}  // namespace tandem::gateway::limits

@@ -1,0 +1,94 @@
+// Reading and commanding one process, and forgetting a producer.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "gateway/fan_out.hpp"
+#include "gateway/json_fields.hpp"
+#include "gateway/process_json.hpp"
+#include "gateway/routes.hpp"
+#include "gateway/text.hpp"
+#include "schema/json.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+// Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
+ProducerId once_for(const Exchange& exchange) {
+    if (const auto key = exchange.header("Idempotency-Key")) return producer_id(*key);
+    std::random_device random;
+    return ProducerId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+void reply_not_running(const Reply& reply, std::string_view process) {
+    reply.problem(Status::not_found, fmt::format("{} is not running", process));
+}
+
+schema::Problem append_state(const Catalog& catalog, const answer::State& state, Buffer& out) {
+    const schema::Schema* schema = catalog.find(state.module);
+    const std::string_view name = state.process.name;
+    const schema::Process* type = schema == nullptr ? nullptr : schema->find_process(name.substr(0, name.find('/')));
+    if (type == nullptr) return "this box has not yet heard of the process's module: try again";
+    out.append(R"(,"state":)");
+    return schema::value_to_json(*schema, type->state, state.state, out);
+}
+
+void reply_with_state(const Services& services, const Reply& reply, const answer::State& state, bool with_state) {
+    Buffer body;
+    body.append("{");
+    append_process_members(services, state.process, body);
+    if (const auto problem = with_state ? append_state(services.catalog, state, body) : std::nullopt) {
+        return reply.problem(Status::service_unavailable, *problem);
+    }
+    body.append("}\n");
+    reply.send({.body = body.view()});
+}
+
+void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {
+    exchange.ask(process, request, [reply = exchange.reply, process, done](const answer::Any& answer) {
+        if (std::holds_alternative<answer::Done>(answer)) return reply.done(done);
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+            return reply.problem(Status::conflict, refused->detail);
+        }
+        reply_not_running(reply, process);
+    });
+}
+
+}  // namespace
+
+void get_process(Exchange& exchange) {
+    const std::string process = exchange.process();
+    const bool with_state = exchange.target.flag("state").value_or(true);
+    exchange.ask(
+        process, request::Read{process, with_state},
+        [&services = exchange.services, reply = exchange.reply, process, with_state](const answer::Any& answer) {
+            const auto* state = std::get_if<answer::State>(&answer);
+            if (state == nullptr) return reply_not_running(reply, process);
+            reply_with_state(services, reply, *state, with_state);
+        });
+}
+
+void kill_process(Exchange& exchange) {
+    const std::string process = exchange.process();
+    command(exchange, process, request::Kill{process, once_for(exchange)}, "killed");
+}
+
+void resume_process(Exchange& exchange) {
+    const std::string process = exchange.process();
+    bool skip = false;
+    read_json_fields(exchange.body, {{"skip", &skip, false}});
+    command(exchange, process, request::Resume{process, skip, once_for(exchange)}, "resumed");
+}
+
+void forget_producer(Exchange& exchange) {
+    Calls& calls = exchange.services.calls();
+    ask_shards(
+        calls, every_shard(calls), request::ForgetProducer{producer_id(exchange.target.segments().at(2))},
+        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
+        [reply = exchange.reply](const std::vector<ShardId>& silent) {
+            if (!silent.empty()) return reply.failure(Failure::unknown);
+            reply.done("forgotten");
+        });
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,23 @@
+// Why a request is turned down, in words for whoever made it. Thrown only before the request has had any effect.
+#pragma once
+
+#include <boost/beast/http/status.hpp>
+#include <stdexcept>
+#include <string>
+
+namespace tandem::gateway {
+
+using Status = boost::beast::http::status;
+
+class Refusal : public std::runtime_error {
+public:
+    explicit Refusal(const std::string& detail, Status status = Status::bad_request)
+        : std::runtime_error(detail), status_(status) {}
+
+    [[nodiscard]] Status status() const { return status_; }
+
+private:
+    Status status_;
+};
+
+}  // namespace tandem::gateway

@@ -1,0 +1,52 @@
+// What all the sessions of one gateway share. Only the gateway's thread touches it, except where it says otherwise.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "control/control.hpp"
+#include "dispatch/dispatcher.hpp"
+#include "gateway/access.hpp"
+#include "gateway/catalog.hpp"
+
+namespace tandem::gateway {
+
+// For metrics. A scrape can reach any gateway of a box, so each keeps its own and a scrape adds them up.
+struct Figures {
+    std::atomic<std::uint64_t> connections;
+    std::atomic<std::uint64_t> subscriptions;
+    std::atomic<std::uint64_t> pending_calls;
+    std::atomic<std::uint64_t> resends;
+    std::atomic<std::uint64_t> refusals;
+};
+
+struct Services {
+    const BoxConfig& config;
+    Control& control;
+    Dispatcher dispatcher;
+    Access access;
+    // From any thread: runs the function on the gateway's.
+    std::function<void(std::function<void()>)> post;
+    std::shared_ptr<Figures> figures;
+    Catalog catalog;
+    std::size_t arriving_body_bytes = 0;
+
+    Calls& calls() { return dispatcher.calls(); }
+    Feeds& feeds() { return dispatcher.feeds(); }
+    [[nodiscard]] Instant now() { return calls().now(); }
+    // Only while there is one, as there is when the gateway is serving.
+    [[nodiscard]] const Map& map() const { return *dispatcher.map(); }
+    [[nodiscard]] bool is_serving() const { return dispatcher.map() && control.in_touch(); }
+
+    // Turns a continuation into a callback for Control, which calls back on a thread of its own.
+    template <class Result, class Continuation>
+    std::function<void(Result)> back_here(Continuation continuation) {
+        return [this, continuation = std::move(continuation)](Result result) {
+            post([continuation, result = std::move(result)] { continuation(result); });
+        };
+    }
+};
+
+constexpr std::string_view not_serving = "this box is out of touch with the cluster: try another";
+
+}  // namespace tandem::gateway

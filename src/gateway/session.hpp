@@ -1,0 +1,65 @@
+// The line between a client's socket and the protocol spoken on it. Everything happens on the gateway's thread, and a
+// connection never calls its session from inside one of the session's own calls.
+#pragma once
+
+#include <memory>
+
+#include "base/buffer.hpp"
+#include "base/ids.hpp"
+
+namespace tandem::gateway {
+
+class Session;
+
+class Connection {
+public:
+    virtual ~Connection() = default;
+
+    // What is appended goes out in one write, at the end of the turn.
+    virtual Buffer& output() = 0;
+    [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
+    // It was accepted only to be told that the gateway has too many.
+    [[nodiscard]] virtual bool is_over_limit() const = 0;
+    // Replaces the earlier alarm. It may ring a few milliseconds early, together with other connections'.
+    virtual void set_alarm(Instant at) = 0;
+    virtual void hand_over(std::shared_ptr<Session> next) = 0;
+    // Ends the session, sends what is left and closes.
+    virtual void finish() = 0;
+};
+
+class Session {
+public:
+    explicit Session(Connection& connection) : connection_(&connection) {}
+    virtual ~Session() = default;
+    Session(const Session&) = delete;
+    Session& operator=(const Session&) = delete;
+
+    // Consumes what it can use. Called again after each write, and not at all while too much is unsent.
+    virtual void on_input(Buffer& input) = 0;
+    virtual void on_alarm() = 0;
+    // The last chance to add to this turn's write.
+    virtual void before_write() {}
+    virtual void on_all_sent() {}
+    // The map has changed, or the box is out of touch.
+    virtual void on_cluster_change() {}
+    // A client that has stopped sending is still answered.
+    [[nodiscard]] virtual bool owes_answer() const { return false; }
+    // Closing it costs a legitimate client at most a reconnection.
+    [[nodiscard]] virtual bool is_idle() const { return false; }
+
+    // A session can outlive its connection, until its pending calls have ended.
+    void detach() {
+        on_detach();
+        connection_ = nullptr;
+    }
+
+protected:
+    virtual void on_detach() {}
+    [[nodiscard]] bool attached() const { return connection_ != nullptr; }
+    [[nodiscard]] Connection& connection() const { return *connection_; }
+
+private:
+    Connection* connection_;
+};
+
+}  // namespace tandem::gateway

@@ -1,0 +1,188 @@
+#include "gateway/socket_connection.hpp"
+
+#include <boost/asio/write.hpp>
+
+#include "gateway/binary_session.hpp"
+#include "gateway/http_session.hpp"
+#include "gateway/limits.hpp"
+#include "protocol/client_frames.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+using namespace std::chrono_literals;
+
+constexpr std::size_t first_chunk_bytes = 2048;
+constexpr std::size_t largest_chunk_bytes = std::size_t{128} << 10U;
+constexpr std::size_t kept_buffer_bytes = std::size_t{1} << 20U;
+constexpr std::size_t most_unread_bytes = max_client_batch_bytes + sizeof(BatchHeader);
+constexpr Duration linger_time = 2s;
+// Alarms are rounded to this, so that thousands of them cost few wake-ups.
+using AlarmGrain = std::chrono::duration<std::int64_t, std::centi>;
+
+}  // namespace
+
+SocketConnection::SocketConnection(ClientPort& port, asio::ip::tcp::socket socket, asio::ssl::context* tls,
+                                   bool over_limit)
+    : port_(port),
+      socket_(std::move(socket)),
+      timer_(socket_.get_executor()),
+      chunk_(first_chunk_bytes),
+      over_limit_(over_limit) {
+    if (tls != nullptr) tls_.emplace(socket_, *tls);
+}
+
+// A completion handler that keeps the connection alive and begins a turn.
+template <class... Results>
+auto SocketConnection::then(void (SocketConnection::*step)(error_code, Results...)) {
+    return [self = shared_from_this(), step](error_code error, Results... results) {
+        if (self->stage_ == Stage::closed) return;
+        self->port_.services().dispatcher.set_time(steady_now());
+        (self.get()->*step)(error, results...);
+    };
+}
+
+void SocketConnection::start(ClientPort::Connections::iterator place) {
+    place_ = place;
+    set_alarm(steady_now() + limits::greeting_time);
+    if (tls_) return tls_->async_handshake(asio::ssl::stream_base::server, then(&SocketConnection::on_handshake));
+    read();
+}
+
+void SocketConnection::on_handshake(error_code error) {
+    if (error) return close();
+    read();
+}
+
+void SocketConnection::read() {
+    if (reading_ || input_ended_ || input_.size() >= most_unread_bytes) return;
+    reading_ = true;
+    if (tls_) return tls_->async_read_some(asio::buffer(chunk_), then(&SocketConnection::on_read));
+    socket_.async_read_some(asio::buffer(chunk_), then(&SocketConnection::on_read));
+}
+
+void SocketConnection::on_read(error_code error, std::size_t count) {
+    reading_ = false;
+    input_ended_ = error.failed();
+    if (error && (error != asio::error::eof || stage_ == Stage::lingering)) return close();
+    if (stage_ != Stage::open) return read();
+    input_.append({chunk_.data(), count});
+    if (count == chunk_.size() && count < largest_chunk_bytes) chunk_.resize(4 * count);
+    if (!session_ && !input_.empty()) {
+        const bool is_binary = input_.view().front() == client_preamble.front();
+        session_ = (is_binary ? make_binary_session : make_http_session)(*this, port_.services());
+    }
+    offer_input();
+}
+
+void SocketConnection::offer_input() {
+    if (const std::size_t offered = input_.size(); offered > 0 && unsent_bytes() <= limits::unsent_bytes) {
+        std::shared_ptr(session_)->on_input(input_);  // A copy, because it may hand the connection over.
+        if (input_.empty() && offered > kept_buffer_bytes) input_ = Buffer();
+    }
+    if (input_ended_ && unsent_bytes() == 0 && !(session_ && session_->owes_answer())) return finish();
+    read();
+}
+
+Buffer& SocketConnection::output() {
+    if (!flush_due_) {
+        flush_due_ = true;
+        port_.flush_later(shared_from_this());
+    }
+    return output_;
+}
+
+void SocketConnection::flush() {
+    if (session_ && stage_ != Stage::closed) session_->before_write();
+    flush_due_ = false;
+    if (stage_ == Stage::finishing) end_session();
+    if (!sending_.empty() || stage_ >= Stage::lingering) return;
+    if (output_.empty()) {
+        if (stage_ == Stage::finishing) linger();
+        return;
+    }
+    sending_.swap(output_);
+    const auto bytes = asio::buffer(sending_.view());
+    // Asio would otherwise write 64 KiB at a time.
+    const auto all = [](error_code error, std::size_t /*sent*/) { return error ? 0 : kept_buffer_bytes; };
+    if (tls_) return asio::async_write(*tls_, bytes, all, then(&SocketConnection::on_written));
+    asio::async_write(socket_, bytes, all, then(&SocketConnection::on_written));
+}
+
+void SocketConnection::on_written(error_code error, std::size_t count) {
+    if (error) return close();
+    sending_.clear();
+    if (count > kept_buffer_bytes) sending_ = Buffer();
+    if (!output_.empty() || stage_ == Stage::finishing) output();
+    if (stage_ != Stage::open) return;
+    if (output_.empty()) session_->on_all_sent();
+    offer_input();
+}
+
+void SocketConnection::set_alarm(Instant at) {
+    if (stage_ == Stage::closed) return;
+    alarm_ = std::chrono::floor<AlarmGrain>(at);
+    // Most alarms are pushed back before they ring. The timer is left to find that out, which saves resetting it.
+    if (!timer_running_ || alarm_ < timer_.expiry()) wait_for_alarm();
+}
+
+void SocketConnection::wait_for_alarm() {
+    timer_running_ = true;
+    timer_.expires_at(alarm_);
+    timer_.async_wait(then(&SocketConnection::on_timer));
+}
+
+void SocketConnection::on_timer(error_code error) {
+    if (error) return;
+    timer_running_ = false;
+    if (port_.services().now() < alarm_) return wait_for_alarm();
+    if (stage_ != Stage::open || !session_) return close();
+    session_->on_alarm();
+}
+
+void SocketConnection::hand_over(std::shared_ptr<Session> next) {
+    end_session();
+    session_ = std::move(next);
+}
+
+void SocketConnection::finish() {
+    if (stage_ != Stage::open) return;
+    stage_ = Stage::finishing;
+    set_alarm(port_.services().now() + limits::transfer_time);
+    output();
+}
+
+void SocketConnection::linger() {
+    if (input_ended_) return close();
+    stage_ = Stage::lingering;
+    error_code ignored;
+    socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+    set_alarm(port_.services().now() + linger_time);
+    input_.clear();
+    read();
+}
+
+void SocketConnection::close() {
+    if (std::exchange(stage_, Stage::closed) == Stage::closed) return;
+    end_session();
+    error_code ignored;
+    socket_.close(ignored);
+    timer_.cancel();
+    port_.forget(place_);
+}
+
+void SocketConnection::end_session() {
+    if (session_) std::exchange(session_, nullptr)->detach();
+}
+
+void SocketConnection::on_cluster_change() {
+    if (session_ && stage_ == Stage::open) session_->on_cluster_change();
+}
+
+bool SocketConnection::is_idle() const {
+    return !session_ || (session_->is_idle() && unsent_bytes() == 0);
+}
+
+}  // namespace tandem::gateway

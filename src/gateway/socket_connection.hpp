@@ -1,0 +1,70 @@
+// One client's socket, plain or TLS. Its first byte decides which protocol's session it gets. Its memory is bounded: a
+// client that does not read stops being read from.
+#pragma once
+
+#include <boost/asio/ssl/stream.hpp>
+
+#include "gateway/client_port.hpp"
+#include "gateway/session.hpp"
+
+namespace tandem::gateway {
+
+class SocketConnection final : public Connection, public std::enable_shared_from_this<SocketConnection> {
+public:
+    // `tls` is null for a plain connection.
+    SocketConnection(ClientPort& port, boost::asio::ip::tcp::socket socket, boost::asio::ssl::context* tls,
+                     bool over_limit);
+
+    void start(ClientPort::Connections::iterator place);
+    void flush();
+    void close();
+    void on_cluster_change();
+    [[nodiscard]] bool is_idle() const;
+
+    Buffer& output() override;
+    [[nodiscard]] std::size_t unsent_bytes() const override { return output_.size() + sending_.size(); }
+    [[nodiscard]] bool is_over_limit() const override { return over_limit_; }
+    void set_alarm(Instant at) override;
+    void hand_over(std::shared_ptr<Session> next) override;
+    void finish() override;
+
+private:
+    enum class Stage : std::uint8_t {
+        open,
+        finishing,  // Sending what is left.
+        lingering,  // Discarding input, because closing on unread bytes resets the connection and loses our last words.
+        closed,
+    };
+
+    template <class... Results>
+    auto then(void (SocketConnection::*step)(boost::system::error_code, Results...));
+    void on_handshake(boost::system::error_code error);
+    void read();
+    void on_read(boost::system::error_code error, std::size_t count);
+    void offer_input();
+    void on_written(boost::system::error_code error, std::size_t count);
+    void wait_for_alarm();
+    void on_timer(boost::system::error_code error);
+    void linger();
+    void end_session();
+
+    ClientPort& port_;
+    ClientPort::Connections::iterator place_;
+    boost::asio::ip::tcp::socket socket_;
+    std::optional<boost::asio::ssl::stream<boost::asio::ip::tcp::socket&>> tls_;
+    boost::asio::steady_timer timer_;
+    Instant alarm_;
+    std::shared_ptr<Session> session_;
+    std::vector<char> chunk_;  // What a read fills. It grows for a client that sends a lot.
+    Buffer input_;
+    Buffer output_;
+    Buffer sending_;
+    Stage stage_ = Stage::open;
+    bool over_limit_;
+    bool reading_ = false;
+    bool input_ended_ = false;
+    bool flush_due_ = false;
+    bool timer_running_ = false;
+};
+
+}  // namespace tandem::gateway
