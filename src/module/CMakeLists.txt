@@ -7,9 +7,9 @@ set_target_properties(tandem_check_module PROPERTIES OUTPUT_NAME tandem-check-mo
 
 add_library(tandem_sdk INTERFACE)
 add_library(Tandem::sdk ALIAS tandem_sdk)
-target_include_directories(tandem_sdk INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
-                                                $<INSTALL_INTERFACE:include>)
-target_compile_features(tandem_sdk INTERFACE cxx_std_20)
+target_include_directories(tandem_sdk INTERFACE ${PROJECT_SOURCE_DIR}/include)
 
 include(${PROJECT_SOURCE_DIR}/cmake/FixedMath.cmake)
 include(${PROJECT_SOURCE_DIR}/cmake/TandemModule.cmake)
+# Last of all, when every library that it exports has been defined.
+cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL include ${PROJECT_SOURCE_DIR}/cmake/Package.cmake)

@@ -1,2 +1,24 @@
 tandem_add_module(ordinary_module modules/ordinary.cpp)
 tandem_add_unchecked_module(careless_module modules/careless.cpp)
+
+tandem_test(module tandem_module)
+add_dependencies(module_test ordinary_module careless_module)
+target_compile_definitions(module_test PRIVATE ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
+                                               CARELESS_MODULE="$<TARGET_FILE:careless_module>")
+
+add_test(NAME module_on_older_processor COMMAND module_test --gtest_filter=ModuleCheck.MathGives*)
+set_tests_properties(module_on_older_processor PROPERTIES ENVIRONMENT GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA,-FMA4,-AVX)
+
+# Each mistake in mistakes.cpp.in must fail to compile, with words that explain it.
+function(expect_compile_error mistake words)
+    add_test(NAME compile_error_${mistake}
+             COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -I${PROJECT_SOURCE_DIR}/include -D${mistake}
+                     -x c++ ${CMAKE_CURRENT_SOURCE_DIR}/mistakes.cpp.in)
+    set_tests_properties(compile_error_${mistake} PROPERTIES PASS_REGULAR_EXPRESSION ${words})
+endfunction()
+expect_compile_error(MEMBER_LEFT_OUT "tandem_fields_must_list_every_member")
+expect_compile_error(NO_MEMBER_LISTED "TANDEM_FIELDS must list every member")
+expect_compile_error(POINTER "cannot save a pointer")
+expect_compile_error(UNORDERED "cannot save an unordered container")
+expect_compile_error(NO_FIELDS "Give a struct TANDEM_FIELDS")
+expect_compile_error(NO_HANDLER "for each message that it accepts")

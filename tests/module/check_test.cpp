@@ -1,0 +1,71 @@
+#include <random>
+
+#include "module/driven_process.hpp"
+#include "module/module_file.hpp"
+#include "module/modules/probe.hpp"
+
+namespace tandem {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+using testing::ThrowsMessage;
+
+Findings probe_ordinary_module() {
+    DrivenProcess prober(Module::load(ORDINARY_MODULE), "prober");
+    EXPECT_EQ(prober.handle(encode_message(Probe{100'000})), abi::Status::ok);
+    return decode_message<Findings>(prober.records.at(0)).value_or(Findings{});
+}
+
+TEST(ModuleCheck, OrdinaryCppLoadsAndRuns) {
+    EXPECT_EQ(probe_ordinary_module().text, "L1 19W 3.14 1 1");
+}
+
+// CTest runs this a second time with glibc's FMA and AVX2 code switched off, as on an older processor.
+TEST(ModuleCheck, MathGivesTheSameBitsOnEveryProcessor) {
+    EXPECT_EQ(probe_ordinary_module().math_hash, 1216640815983569952U);
+}
+
+TEST(ModuleCheck, RefusalNamesEachSymbolAndWhatToUse) {
+    const std::string refusal = check_module(read_module_file(CARELESS_MODULE)).value_or("");
+    for (const char* line :
+         {"system_clock::now\\(\\) reads the clock. Use ctx.now", "random_device[^\n]*Use ctx.random",
+          "std::thread[^\n]*ctx.send", "printf[^\n]*ctx.emit", "std::cout does input", "filebuf[^\n]*does input",
+          "getpid differs from box to box", "getuid is not known", "sinl gives different bits",
+          "global_total is a mutable global", "per_thread_total is a mutable", "cache is a mutable",
+          "::calls is a mutable", "rdtsc in cycles", "rdrand in hardware_random"}) {
+        EXPECT_THAT(refusal, ContainsRegex(line));
+    }
+    EXPECT_THAT(refusal, Not(HasSubstr("innocent_constant")));
+}
+
+TEST(ModuleCheck, LoadingChecksFirst) {
+    EXPECT_THAT([] { Module::load(CARELESS_MODULE); }, ThrowsMessage<std::runtime_error>(HasSubstr("is refused")));
+    EXPECT_THAT([] { Module::load("no-such.so"); }, ThrowsMessage<std::runtime_error>(HasSubstr("read no-such.so")));
+}
+
+TEST(ModuleCheck, OtherFilesAreRefused) {
+    const std::string module = read_module_file(ORDINARY_MODULE);
+    EXPECT_THAT(check_module("").value_or(""), HasSubstr("not an x86-64 shared library"));
+    EXPECT_THAT(check_module("int main() {}").value_or(""), HasSubstr("not an x86-64 shared library"));
+    EXPECT_THAT(check_module(module.substr(0, module.size() / 2)).value_or(""), HasSubstr("cut short"));
+    EXPECT_THAT(check_module(read_module_file("/proc/self/exe")).value_or(""), HasSubstr("no TANDEM_MODULE"));
+}
+
+TEST(ModuleCheck, DamagedTablesNeverCrashItOrHideEveryOffence) {
+    const std::string original = read_module_file(CARELESS_MODULE);
+    constexpr std::size_t tables = 4096;  // The headers lie at the file's two ends.
+    std::mt19937 random(1);
+    for (int round = 0; round < 100; ++round) {
+        std::string file = original;
+        for (int edit = 0; edit < 8; ++edit) {
+            const std::size_t offset = random() % tables;
+            file[edit % 2 == 0 ? offset : file.size() - 1 - offset] = static_cast<char>(random());
+        }
+        EXPECT_TRUE(check_module(file)) << round;
+    }
+}
+
+}  // namespace
+}  // namespace tandem

@@ -1,0 +1,1 @@
+tandem_test(schema tandem_schema Boost::json)
