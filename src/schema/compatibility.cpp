@@ -103,10 +103,6 @@ Problem check_upgrade(const Schema& running, const Schema& next) {
         if (const Process* process = next.find_process(earlier.name)) {
             check_state(running, earlier, next, *process, lines);
             check_messages(running, earlier, next, *process, lines);
-        } else {
-            lines.push_back(fmt::format(
-                "the process type \"{}\" is missing, so its processes would lose their state. Keep it in TANDEM_MODULE",
-                earlier.name));
         }
     }
     if (lines.empty()) return std::nullopt;

@@ -6,8 +6,9 @@
 
 namespace tandem::schema {
 
-// Whether `next` can take over from `running`: it has every process type, can read each one's state, and can read
-// every message of the same name. The problem lists everything that stands in the way, and what to do about it.
+// Whether `next` can read the state, and every message of the same name, of each process type that it shares with
+// `running`. The problem lists everything that stands in the way, and what to do about it. A type that `next` drops is
+// left to the runtime, which knows whether any such process is alive.
 [[nodiscard]] Problem check_upgrade(const Schema& running, const Schema& next);
 
 // The place in `process.upgrades_from` of the hook for this earlier state, if there is one.

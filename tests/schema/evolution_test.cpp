@@ -88,9 +88,9 @@ TEST(Evolution, EveryChangeThatCouldLoseDataIsExplained) {
               HasSubstr("upgrade_from"), HasSubstr("Sample.watts was int16 and is now uint16")));
 }
 
-TEST(Evolution, ProcessTypeMayNotVanish) {
+TEST(Evolution, DeployThatAddedAProcessTypeCanBeRolledBack) {
     const Schema renamed = schema_of<Nothing>([](detail::Describer&, Process& process) { process.name = "q"; });
-    EXPECT_THAT(check_upgrade(schema_of<Nothing>(), renamed).value_or(""), HasSubstr("\"p\" is missing"));
+    EXPECT_EQ(check_upgrade(renamed, schema_of<Nothing>()), std::nullopt);
 }
 
 void add_hook_for_v1(detail::Describer& describer, Process& process) {
