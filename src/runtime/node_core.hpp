@@ -2,6 +2,7 @@
 // pure function of its snapshot and entries, however calls to `receive` and `work` are interleaved.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -12,7 +13,7 @@ namespace tandem {
 
 class Module;
 
-// Throws if the module cannot be loaded. The copy that needed it then reports Diverged.
+// Throws std::runtime_error if the module cannot be loaded. The copy that needed it then reports Diverged.
 using ModuleSource = std::function<std::shared_ptr<const Module>(ModuleHash)>;
 
 struct NodeOptions {
@@ -21,9 +22,19 @@ struct NodeOptions {
     ModuleSource modules;
 };
 
+// Whose code the node is running, for signal handlers. The other fields hold only while `serial` is odd.
+struct Activity {
+    std::atomic<std::uint64_t> serial = 0;  // Raised when a step begins, and again when it ends.
+    ShardId shard = 0;
+    Generation generation = 0;
+    Step step;
+    std::string_view process;
+    std::string_view doing;  // Usually the message's type.
+};
+
 class NodeCore {
 public:
-    explicit NodeCore(NodeOptions options);
+    explicit NodeCore(const NodeOptions& options);
     NodeCore(const NodeCore&) = delete;
     NodeCore& operator=(const NodeCore&) = delete;
     ~NodeCore();
@@ -35,6 +46,8 @@ public:
     [[nodiscard]] bool has_backlog() const;
     // Gives each shard with queued orders one more share.
     void work(Buffer& out);
+
+    [[nodiscard]] const Activity& activity() const;
 
 private:
     class Shards;

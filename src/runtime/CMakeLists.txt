@@ -1,0 +1,1 @@
+tandem_library(runtime tandem_protocol tandem_module)

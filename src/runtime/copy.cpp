@@ -1,0 +1,141 @@
+#include "runtime/copy.hpp"
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "runtime/execution.hpp"
+#include "runtime/listing.hpp"
+#include "runtime/snapshot.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration proposal_interval = 100ms;
+constexpr Duration census_interval = 1s;
+// Reports that are due wait this long for an entry to ride on, so that a busy shard logs no Ticks for them.
+constexpr Duration patience = 200ms;
+
+}  // namespace
+
+Buffer& Reports::begin_entry(ShardId shard, Buffer& out) {
+    if (shard != pending_.shard) flush(out);
+    pending_.shard = shard;
+    return outputs_;
+}
+
+void Reports::executed(Generation generation, LogIndex index) {
+    pending_.generation = generation;
+    pending_.index = index;
+    whole_ = outputs_.size();
+}
+
+void Reports::flush(Buffer& out) {
+    if (pending_.index != LogIndex{}) {
+        pending_.outputs = outputs_.view().substr(0, whole_);
+        wire::put_frame<from_node::Any>(out, pending_);
+        pending_.index = {};
+    }
+    outputs_.clear();
+    whole_ = 0;
+}
+
+Copy::Copy(const to_node::Load& load, Workspace& workspace, Reports& reports, Buffer& out)
+    : workspace_(workspace), reports_(reports), generation_(load.generation), parks_(load.parks) {
+    reports_.flush(out);
+    state_.id = load.shard;
+    state_.position = load.position;
+    try {
+        load_snapshot(state_, load.snapshot, workspace_);
+    } catch (const std::runtime_error& error) {
+        stop_diverged(error.what(), out);
+    }
+}
+
+std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
+    if (stopped_) return 0;
+    if (entry.position.index != state_.position.index + 1) {
+        stop_diverged("an entry came out of order", out);
+        return 0;
+    }
+    Buffer& outputs = reports_.begin_entry(state_.id, out);
+    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_};
+    workspace_.activity.shard = state_.id;
+    workspace_.activity.generation = generation_;
+    try {
+        runtime::execute(turn, entry);
+    } catch (const Fault& fault) {
+        TANDEM_RARE("a handler threw");
+        stopped_ = true;
+        reports_.put(out, from_node::Faulted{state_.id, generation_, fault.step, fault.what()});
+    } catch (const std::runtime_error& error) {
+        stop_diverged(error.what(), out);
+    }
+    if (stopped_) return turn.steps;
+    reports_.executed(generation_, entry.position.index);
+    if (leading_) {
+        if (turn.ticked) wake_ = never;
+        if (turn.changed_census()) census_due_ = std::min(census_due_, state_.now + census_interval);
+        report_as_primary(out);
+    }
+    return turn.steps;
+}
+
+void Copy::lead(Generation generation, Buffer& out) {
+    generation_ = generation;
+    if (stopped_) return;
+    leading_ = true;
+    Buffer outputs;
+    state_.outbox.append_unconfirmed(outputs);
+    state_.subscriptions.append_reminders(outputs);
+    reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view()});
+    state_.digests.propose_again();
+    wake_ = proposal_due_ = never;
+    census_due_ = state_.now;
+    report_as_primary(out);
+}
+
+void Copy::take_snapshot(Buffer& out) {
+    if (stopped_) return;
+    reports_.put(out, from_node::Snapshot{state_.id, generation_, state_.position, {}});
+    out.truncate(out.size() - 1);  // The empty state's length, so that megabytes need not be copied in.
+    put_in_place(out, [&] { save_snapshot(state_, out); });
+}
+
+void Copy::report_as_primary(Buffer& out) {
+    if (proposal_due_ == never && state_.digests.has_unproposed()) proposal_due_ = state_.now + proposal_interval;
+    if (state_.now >= proposal_due_) {
+        proposal_due_ = never;
+        workspace_.encoded.clear();
+        state_.digests.propose(workspace_.encoded);
+        reports_.put(out, from_node::Propose{state_.id, generation_, workspace_.encoded.view()});
+    }
+    if (state_.now >= census_due_ || state_.parked.size() != parked_in_census_) report_census(out);
+    ask_for_tick(out);
+}
+
+void Copy::report_census(Buffer& out) {
+    census_due_ = never;
+    parked_in_census_ = state_.parked.size();
+    reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_)});
+}
+
+void Copy::ask_for_tick(Buffer& out) {
+    WallTime wanted = state_.timers.next_due();
+    if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
+        wanted = std::min(wanted, report + patience);
+    }
+    if (state_.has_leftover_work()) wanted = std::min({wanted, wake_, state_.now});
+    if (wanted == never || wanted == wake_) return;
+    wake_ = wanted;
+    reports_.put(out, from_node::Wake{state_.id, generation_, wanted});
+}
+
+void Copy::stop_diverged(std::string_view detail, Buffer& out) {
+    TANDEM_RARE("a copy diverged");
+    stopped_ = true;
+    reports_.put(out, from_node::Diverged{state_.id, generation_, detail});
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,60 @@
+// A node's copy of one shard: obeys the host's orders for it and makes the reports. What is kept here, unlike the
+// ShardState, depends on timing and on the copy's role, and never affects execution.
+#pragma once
+
+#include "runtime/turn.hpp"
+
+namespace tandem::runtime {
+
+// Gathers reports on consecutive entries of one shard into one from_node::Executed.
+class Reports {
+public:
+    // Where the next entry's outputs go. They are reported only if `executed` follows.
+    Buffer& begin_entry(ShardId shard, Buffer& out);
+    void executed(Generation generation, LogIndex index);
+    void flush(Buffer& out);
+
+    template <class Frame>
+    void put(Buffer& out, const Frame& frame) {
+        flush(out);
+        wire::put_frame<from_node::Any>(out, frame);
+    }
+
+private:
+    from_node::Executed pending_;  // Nothing is pending while its index is zero.
+    Buffer outputs_;
+    std::size_t whole_ = 0;  // How much of `outputs_` is from entries that ran to their end.
+};
+
+class Copy {
+public:
+    Copy(const to_node::Load& load, Workspace& workspace, Reports& reports, Buffer& out);
+
+    // Returns how many steps the entry took.
+    std::uint32_t execute(const Entry& entry, Buffer& out);
+    void lead(Generation generation, Buffer& out);
+    void follow() { leading_ = false; }
+    void take_snapshot(Buffer& out);
+
+private:
+    static constexpr WallTime never = WallTime::max();
+
+    void report_as_primary(Buffer& out);
+    void report_census(Buffer& out);
+    void ask_for_tick(Buffer& out);
+    void stop_diverged(std::string_view detail, Buffer& out);
+
+    Workspace& workspace_;
+    Reports& reports_;
+    Generation generation_;
+    bool leading_ = false;
+    bool stopped_ = false;  // Has faulted or diverged.
+    std::vector<event::Park> parks_;
+    WallTime wake_ = never;          // The Wake that the host holds.
+    WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
+    WallTime census_due_ = never;    // Never while the figures are unchanged.
+    std::size_t parked_in_census_ = 0;
+    ShardState state_;
+};
+
+}  // namespace tandem::runtime

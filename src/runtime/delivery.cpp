@@ -1,0 +1,254 @@
+#include "runtime/delivery.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "runtime/audit.hpp"
+#include "runtime/deploy.hpp"
+#include "runtime/handler.hpp"
+#include "runtime/pressure.hpp"
+#include "schema/evolution.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+[[gnu::cold]] void park_on(Turn& turn, Process& process, const Event& event, std::string reason) {
+    TANDEM_RARE("parked on an event");
+    park(turn, process, Parked::Why::event, std::move(reason));
+    keep_mail(turn, process, event, MailEnd::front);
+}
+
+// Starting is a step of its own, so a process whose first event fails parks with a state that can be shown.
+bool start(Turn& turn, Process& process, const Event& event) {
+    const ProcessType* const type = turn.shard.type_of(process.name);
+    if (type == nullptr) {  // The sender ran another version.
+        park_on(turn, process, event, explain_bad_name(turn.shard.program, process.name));
+        return false;
+    }
+    if (const event::Park* const park = turn.take_park()) {
+        park_on(turn, process, event, park->reason);
+        return false;
+    }
+    const RunningStep step(turn, process.name, "starting");
+    if (const schema::Problem problem = process.instance.start(*type)) step.fail("threw: " + *problem);
+    process.tally = tally_of(turn.shard, type->name);
+    ++turn.shard.tallies[process.tally].processes;
+    return true;
+}
+
+void forget_instance(Turn& turn, Process& process) {
+    turn.shard.timers.remove(process);
+    process.timers.reset();
+    process.events = 0;
+    process.rate = {};
+    process.audited_size = 0;
+    process.audit_shift = 0;
+    if (!process.ties) return;
+    for (const std::string& watcher : std::exchange(process.ties->watchers, {})) {
+        turn.post(letter::Exited{watcher, process.name});
+    }
+    for (const std::string& watched : std::exchange(process.ties->watching, {})) {
+        turn.post(letter::Watch{watched, process.name, false});
+    }
+}
+
+void account(Turn& turn, Process& process, const Event& event, const Handled& handled) {
+    ShardState& shard = turn.shard;
+    shard.digests.record(handled.digest, process.name, schema::fingerprint_in(event.message), shard.position.index);
+    shard.last_active = process.place + 1;
+    Tally& tally = shard.tallies[process.tally];
+    tally.inputs += event.cause == Cause::input ? 1 : 0;
+    tally.messages += event.cause == Cause::message ? 1 : 0;
+    ++process.events;
+    process.rate.count(shard.now);
+    if (handled.fed_congestion && event.cause == Cause::message) press_feeder(turn, process, event.sender);
+    if (handled.exits) {
+        --tally.processes;
+        forget_instance(turn, process);
+    } else if (is_audit_due(process)) {
+        audit(turn, process);
+    }
+}
+
+// False if the message is malformed. The process must not be parked.
+bool run(Turn& turn, Process& process, const Event& original) {
+    if (!process.instance && !start(turn, process, original)) return true;
+    const ProcessType& type = process.instance.type();
+    Event event = original;
+    const ProcessType::Accepted* accepted = type.find_accepted(event.message);
+    if (accepted == nullptr) [[unlikely]] {
+        if (schema::Problem problem = convert_message(turn, type, event.message)) {
+            park_on(turn, process, original, std::move(*problem));
+            return true;
+        }
+        event.message = turn.workspace.converted.view();
+        accepted = type.find_accepted(event.message);
+    }
+    if (const event::Park* const park = turn.take_park()) [[unlikely]] {
+        park_on(turn, process, original, park->reason);
+        return true;
+    }
+    const Handled handled = run_handler(turn, process, event, accepted->name);
+    if (!handled.malformed) account(turn, process, event, handled);
+    return !handled.malformed;
+}
+
+// For an event that has been accepted, and so cannot be turned down any more.
+void run_or_park(Turn& turn, Process& process, const Event& event) {
+    if (!run(turn, process, event)) park_on(turn, process, event, "the message cannot be decoded");
+}
+
+void on_message(Turn& turn, const letter::Message& letter) {
+    if (turn.shard.prepared != nullptr) switch_if_sender_has(turn, letter);
+    Process& process = turn.shard.processes.find_or_add(letter.to);
+    deliver(turn, process, {Cause::message, letter.from, letter.message});
+    turn.shard.processes.tidy(process);
+}
+
+void on_watch(Turn& turn, const letter::Watch& letter) {
+    Process& process = turn.shard.processes.find_or_add(letter.to);
+    Names& watchers = ensure(process.ties).watchers;
+    if (letter.begins) {
+        watchers.emplace(letter.from);
+    } else {
+        watchers.erase(std::string(letter.from));
+    }
+    turn.shard.processes.tidy(process);
+}
+
+// The watcher may have exited while the news was on its way, and must not be started again by it.
+void on_exited(Turn& turn, const letter::Exited& letter) {
+    Process* const watcher = turn.shard.processes.find(letter.to);
+    if (watcher == nullptr || !watcher->ties || watcher->ties->watching.erase(std::string(letter.from)) == 0) return;
+    deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from)});
+    turn.shard.processes.tidy(*watcher);
+}
+
+void receive_local_letter(Turn& turn) {
+    LocalLetters& local = turn.shard.local;
+    wire::Reader reader(local.letters.view());
+    read_author(reader);
+    const std::size_t size = local.letters.size() - reader.rest().size();
+    Buffer& letter = turn.workspace.letter;
+    letter.clear();
+    letter.append(local.letters.view().substr(0, size));
+    local.letters.consume(size);
+    if (local.charged != 0) {
+        local.charged -= size;
+        DebtChanges changes;
+        charge_author(changes, letter.view(), {-static_cast<std::int64_t>(size), 0});
+        apply_debts(turn, changes);
+    }
+    receive_letter(turn, letter.view());
+}
+
+// The client was told "saved" when its input was kept. A repeat can now get the reply as well.
+void remember_late_reply(Turn& turn, Process& process, const Mail& input) {
+    const ByteView reply = turn.workspace.reply.view();
+    if (input.seq != 0) {
+        const bool is_latest = process.producers.latest(input.producer).seq == input.seq;
+        if (is_latest) process.producers.record(input.producer, input.seq, reply);
+    } else if (std::string* const kept = turn.shard.keys.find(process.name, input.producer)) {
+        *kept = reply;
+    }
+}
+
+void work_off_mail(Turn& turn) {
+    Process& process = *turn.shard.draining.front();
+    turn.shard.draining.pop_front();
+    process.ties->draining = false;
+    if (!process.is_parked() && !process.ties->mail.empty()) {
+        const Mail mail = take_mail(process);
+        turn.workspace.reply.clear();
+        run_or_park(turn, process, {mail.cause, mail.sender, mail.message, mail.producer, mail.seq});
+        if (mail.cause == Cause::input) remember_late_reply(turn, process, mail);
+    }
+    reconsider(turn, process);
+    turn.shard.processes.tidy(process);
+}
+
+}  // namespace
+
+bool deliver(Turn& turn, Process& process, const Event& event) {
+    if (process.is_behind()) [[unlikely]] {
+        keep_mail(turn, process, event, MailEnd::back);
+    } else if (event.cause == Cause::input) {
+        return run(turn, process, event);
+    } else {
+        run_or_park(turn, process, event);
+    }
+    return true;
+}
+
+void receive_letter(Turn& turn, ByteView letter) {
+    wire::Reader reader(letter);
+    wire::read_frame<letter::Any>(reader, wire::Overloaded{
+                                              [&](const letter::Message& message) { on_message(turn, message); },
+                                              [&](const letter::Watch& watch) { on_watch(turn, watch); },
+                                              [&](const letter::Exited& exited) { on_exited(turn, exited); },
+                                              [&](const letter::Pressure& pressure) { on_pressure(turn, pressure); },
+                                          });
+}
+
+void fire_timers(Turn& turn) {
+    while (turn.budget > 0) {
+        Process* const process = turn.shard.timers.take_due(turn.shard.now);
+        if (process == nullptr) return;
+        const std::optional<TimerKey> due = process->timers->earliest();
+        if (!due || process->pressed || process->is_behind()) continue;  // `reconsider` queues it again.
+        --turn.budget;
+        const std::string message = process->timers->take(*due);
+        run_or_park(turn, *process, {Cause::timer, process->name, message});
+        turn.shard.timers.enqueue(*process);
+        turn.shard.processes.tidy(*process);
+    }
+}
+
+void do_leftover_work(Turn& turn) {
+    for (; turn.budget > 0 && turn.shard.has_leftover_work(); --turn.budget) {
+        if (!turn.shard.local.letters.empty()) receive_local_letter(turn);
+        if (!turn.shard.draining.empty()) work_off_mail(turn);
+    }
+}
+
+void charge_leftovers(Turn& turn) {
+    LocalLetters& local = turn.shard.local;
+    DebtChanges changes;
+    wire::Reader reader(local.letters.view().substr(local.charged));
+    while (!reader.done()) {
+        const ByteView letter = reader.rest();
+        read_author(reader);
+        charge_author(changes, letter, {std::ssize(letter) - std::ssize(reader.rest()), 0});
+    }
+    local.charged = local.letters.size();
+    apply_debts(turn, changes);
+}
+
+void end_process(Turn& turn, Process& process) {
+    if (process.instance) --turn.shard.tallies[process.tally].processes;
+    process.instance.reset();
+    turn.killed = true;
+    forget_instance(turn, process);
+}
+
+schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message) {
+    TANDEM_RARE("message of another version");
+    const Program* const from = program_knowing(turn.shard, turn.workspace.programs, schema::fingerprint_in(message));
+    if (from == nullptr) {
+        return fmt::format("no module that has run here has a message with the fingerprint {:08x}",
+                           schema::fingerprint_in(message));
+    }
+    Buffer& converted = turn.workspace.converted;
+    converted.clear();
+    return schema::transcode_message(from->schema(), message, type.program->schema(), *type.description, converted);
+}
+
+std::uint16_t tally_of(ShardState& shard, std::string_view type) {
+    auto found = std::ranges::find(shard.tallies, type, &Tally::type);
+    if (found == shard.tallies.end()) found = shard.tallies.insert(found, Tally{.type = std::string(type)});
+    return static_cast<std::uint16_t>(found - shard.tallies.begin());
+}
+
+}  // namespace tandem::runtime

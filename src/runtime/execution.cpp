@@ -1,0 +1,103 @@
+#include "runtime/execution.hpp"
+
+#include <fmt/format.h>
+
+#include "runtime/audit.hpp"
+#include "runtime/delivery.hpp"
+#include "runtime/handler.hpp"
+#include "runtime/pressure.hpp"
+#include "runtime/serving.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+std::string describe(const Turn& turn, const Mismatch& mismatch) {
+    if (mismatch.process.empty()) return "the primary ran events that this copy did not";
+    const std::string what =
+        mismatch.fingerprint == 0
+            ? fmt::format("the state of {}", mismatch.process)
+            : fmt::format("what {} did on {}", mismatch.process,
+                          name_of_message(turn.shard, turn.workspace.programs, mismatch.fingerprint));
+    return fmt::format("{}{} in entry {} differs from the primary's", what,
+                       mismatch.exact ? "" : ", or an event shortly before it,",
+                       static_cast<std::uint64_t>(mismatch.index));
+}
+
+class EventRunner {
+public:
+    explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
+
+    void operator()(const event::Begin& begin) {
+        shard_.random = static_cast<std::uint64_t>(begin.seed);
+        if (begin.after_loss) shard_.outbox.skip_numbers_to(static_cast<SendNumber>(shard_.position.epoch) << 40U);
+    }
+
+    void operator()(const event::Message& message) {
+        shard_.taken.note(message.from, message.number);
+        receive_letter(turn_, message.payload);
+        follow_up();
+    }
+
+    void operator()(const event::Request& request) {
+        serve(turn_, request);
+        follow_up();
+    }
+
+    // Timers and leftovers have a budget each, so that neither can starve the other.
+    void operator()(const event::Tick& /*tick*/) {
+        turn_.ticked = true;
+        turn_.budget = limits::steps_per_tick;
+        fire_timers(turn_);
+        turn_.budget = limits::steps_per_tick;
+        do_leftover_work(turn_);
+    }
+
+    void operator()(const event::Confirmed& confirmed) {
+        apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now));
+    }
+
+    void operator()(const event::Park& /*park*/) {}
+
+    void operator()(const event::Note& note) {
+        if (const std::optional<Mismatch> mismatch = shard_.digests.check(note.payload)) {
+            throw std::runtime_error(describe(turn_, *mismatch));
+        }
+        audit_sample(turn_);
+    }
+
+private:
+    void follow_up() {
+        turn_.budget += limits::steps_per_event;
+        if (shard_.has_leftover_work()) do_leftover_work(turn_);
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+};
+
+// Rides on whatever entry comes next, so that an idle shard never wakes for it.
+void sweep(ShardState& shard) {
+    shard.next_sweep = shard.now + limits::sweep_interval;
+    shard.keys.expire(shard.now);
+    shard.subscriptions.expire(shard.now, shard.processes);
+    for (const auto& process : shard.processes.all()) {
+        if (!process->output) continue;
+        const ProcessType* const type = shard.type_of(process->name);
+        process->output->log.trim(shard.now, type == nullptr ? Retention{} : type->retention);
+    }
+}
+
+}  // namespace
+
+void execute(Turn& turn, const Entry& entry) {
+    ShardState& shard = turn.shard;
+    shard.position = entry.position;
+    shard.now = std::max(shard.now, entry.time);
+    if (shard.now >= shard.next_sweep) sweep(shard);
+    if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) {
+        throw std::runtime_error(fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
+    }
+    if (!shard.local.letters.empty()) charge_leftovers(turn);
+}
+
+}  // namespace tandem::runtime

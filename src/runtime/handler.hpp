@@ -1,0 +1,27 @@
+// One run of a process's handler: the node's side of tandem::Context.
+#pragma once
+
+#include "runtime/turn.hpp"
+
+namespace tandem::runtime {
+
+struct Handled {
+    bool malformed = false;  // The message could not be decoded, so nothing ran.
+    bool exits = false;      // The handler called exit(). Its instance is already gone.
+    bool fed_congestion = false;
+    std::uint64_t digest = 0;  // Of everything that the handler did outside its own state.
+};
+
+// Takes the entry's next step. The process must be running and accept the message. A reply to an input is left in the
+// workspace. Throws Fault if the handler throws.
+Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type);
+
+// A tandem::Exited for that process.
+std::string exited_message(std::string_view process);
+
+// The name of the message's type in any module that the shard has run or prepared.
+std::string name_of_message(const ShardState& shard, Programs& programs, std::uint32_t fingerprint);
+// The module that knows this version of a message, or null.
+const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint);
+
+}  // namespace tandem::runtime

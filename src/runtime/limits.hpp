@@ -1,0 +1,42 @@
+// Every bound of the runtime. They decide what executing a log yields, so all copies must agree on them.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/ids.hpp"
+
+namespace tandem::runtime::limits {
+
+inline constexpr std::size_t kib = 1024;
+inline constexpr std::size_t mib = 1024 * kib;
+
+inline constexpr std::size_t key_bytes = 200;
+inline constexpr std::size_t message_bytes = 1 * mib + 4 * kib;  // A body of 1 MiB, with room for its encoding.
+inline constexpr std::size_t event_effect_bytes = 128 * mib;     // All that one event sends, emits and schedules.
+inline constexpr std::size_t state_bytes = 256 * mib;
+inline constexpr std::size_t timers_per_process = 1'000'000;
+
+// Work that no event of the log names one by one: messages within the shard, kept mail and timers.
+inline constexpr std::int64_t steps_per_event = 16;
+inline constexpr std::int64_t steps_per_tick = 1024;
+
+inline constexpr Duration output_age = std::chrono::minutes(5);
+inline constexpr std::uint64_t output_records = 1000;
+inline constexpr std::size_t output_bytes = 256 * mib;  // Overrides the two above.
+inline constexpr std::size_t backlog_answer_bytes = 256 * kib;
+inline constexpr std::uint32_t listed_processes = 10'000;
+
+inline constexpr Duration key_age = std::chrono::hours(24);
+inline constexpr Duration sweep_interval = std::chrono::seconds(30);
+
+// Back pressure. A process past a `press` limit takes no inputs or timers; past a `park` limit it does not run.
+inline constexpr Duration press_unconfirmed_age = std::chrono::seconds(1);
+inline constexpr std::uint64_t press_unsettled_bytes = 16 * mib;
+inline constexpr std::uint64_t park_unsettled_bytes = 128 * mib;
+inline constexpr std::uint64_t press_mail_bytes = 4 * mib;
+inline constexpr std::uint64_t park_senders_mail_bytes = 64 * mib;
+inline constexpr std::uint8_t pressure_hops = 4;
+
+}  // namespace tandem::runtime::limits

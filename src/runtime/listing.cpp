@@ -1,0 +1,69 @@
+#include "runtime/listing.hpp"
+
+#include <algorithm>
+
+#include "runtime/handler.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+Parking describe_parking(const Turn& turn, const Ties& ties, const Parked& parked, Detail detail) {
+    Parking parking{.reason = parked.reason, .since = parked.since, .kept = ties.mail.size()};
+    if (parked.why == Parked::Why::event && !ties.mail.empty()) {
+        const Mail& failed = ties.mail.front();
+        parking.sender = failed.sender;
+        parking.message_type =
+            name_of_message(turn.shard, turn.workspace.programs, schema::fingerprint_in(failed.message));
+        if (detail == Detail::full) parking.message = failed.message;
+    }
+    return parking;
+}
+
+}  // namespace
+
+ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail) {
+    ProcessSummary summary{.name = process.name,
+                           .events = process.events,
+                           .events_per_second = process.rate.per_second(turn.shard.now),
+                           .records = process.latest_record(),
+                           .timers = process.timers ? process.timers->size() : 0,
+                           .pressed = process.pressed};
+    if (const Ties* const ties = process.ties.get(); ties != nullptr && ties->parked) {
+        summary.parked = describe_parking(turn, *ties, *ties->parked, detail);
+    }
+    return summary;
+}
+
+answer::Processes list_processes(const Turn& turn, const request::List& list) {
+    answer::Processes page;
+    std::vector<const Process*> candidates;
+    for (const auto& process : turn.shard.processes.all()) {
+        if (!process->is_alive() || !process->name.starts_with(list.prefix)) continue;
+        if (list.parked_only && !process->is_parked()) continue;
+        ++page.matching;
+        if (process->name > list.after) candidates.push_back(process.get());
+    }
+    const auto rank = [&](const Process* process) {
+        const std::uint64_t rate = list.order == ProcessOrder::busiest ? process->rate.per_second(turn.shard.now) : 0;
+        const std::uint64_t events = list.order == ProcessOrder::name ? 0 : process->events;
+        return std::tuple(~rate, ~events, std::string_view(process->name));
+    };
+    const auto count = std::min<std::ptrdiff_t>({std::ssize(candidates), list.limit, limits::listed_processes});
+    std::ranges::partial_sort(candidates, candidates.begin() + count, {}, rank);
+    candidates.resize(static_cast<std::size_t>(count));
+    for (const Process* const process : candidates) page.processes.push_back(summarize(turn, *process, Detail::brief));
+    return page;
+}
+
+std::vector<Tally> take_census(const ShardState& shard) {
+    std::vector<Tally> tallies = shard.tallies;
+    for (const std::string& name : shard.parked) {
+        const std::string type = name.substr(0, name.find('/'));
+        auto found = std::ranges::find(tallies, type, &Tally::type);
+        if (found == tallies.end()) found = tallies.insert(found, Tally{.type = type});
+        ++found->parked;
+    }
+    return tallies;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,14 @@
+// What operators see of a shard's processes. Nothing here changes the shard.
+#pragma once
+
+#include "runtime/turn.hpp"
+
+namespace tandem::runtime {
+
+enum class Detail : std::uint8_t { brief, full };
+
+ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail);
+answer::Processes list_processes(const Turn& turn, const request::List& list);
+std::vector<Tally> take_census(const ShardState& shard);
+
+}  // namespace tandem::runtime

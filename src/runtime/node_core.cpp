@@ -1,0 +1,119 @@
+#include "runtime/node_core.hpp"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/rare.hpp"
+#include "runtime/copy.hpp"
+
+namespace tandem {
+namespace {
+
+// Steps and entries that one shard may take before the others get their turn.
+constexpr std::int64_t fair_share = 256;
+
+ShardId shard_in(const to_node::Execute& execute) {
+    return wire::Reader(execute.entry).get<ShardId>();
+}
+
+ShardId shard_in(const auto& order) {
+    return order.shard;
+}
+
+}  // namespace
+
+class NodeCore::Shards {
+public:
+    explicit Shards(const NodeOptions& options) : workspace_(options) {}
+
+    std::size_t receive(ByteView frames, Buffer& out) {
+        ++round_;
+        const ByteView cut_short = wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) {
+            const ShardId shard = shard_in(order);
+            Slot& slot = slots_[shard];
+            if (slot.backlog.empty() && has_share(slot)) return obey(slot, order, out);
+            TANDEM_RARE("a shard's orders wait for its turn");
+            if (slot.backlog.empty()) waiting_.push_back(shard);
+            wire::put_frame<to_node::Any>(slot.backlog, order);
+        });
+        reports_.flush(out);
+        return frames.size() - cut_short.size();
+    }
+
+    void work(Buffer& out) {
+        ++round_;
+        std::erase_if(waiting_, [&](ShardId shard) {
+            Slot& slot = slots_[shard];
+            wire::Reader orders(slot.backlog.view());
+            while (!orders.done() && has_share(slot)) {
+                wire::read_frame<to_node::Any>(orders, [&](const auto& order) { this->obey(slot, order, out); });
+            }
+            slot.backlog.consume(slot.backlog.size() - orders.rest().size());
+            if (slot.backlog.empty()) slot.backlog = Buffer();
+            return slot.backlog.empty();
+        });
+        reports_.flush(out);
+    }
+
+    [[nodiscard]] bool has_backlog() const { return !waiting_.empty(); }
+    [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
+
+private:
+    struct Slot {
+        std::unique_ptr<runtime::Copy> copy;  // Null before a Load and after a Drop.
+        std::uint64_t round = 0;              // In which `share_left` was last topped up.
+        std::int64_t share_left = 0;
+        Buffer backlog;  // Frames of to_node::Any.
+    };
+
+    bool has_share(Slot& slot) const {
+        if (std::exchange(slot.round, round_) != round_) slot.share_left = fair_share;
+        return slot.share_left > 0;
+    }
+
+    void obey(Slot& slot, const to_node::Load& load, Buffer& out) {
+        slot.copy.reset();  // First, so that the node never holds the shard twice.
+        slot.copy = std::make_unique<runtime::Copy>(load, workspace_, reports_, out);
+    }
+    static void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
+        // A malformed entry decodes as index zero, which the copy reports as out of order.
+        if (slot.copy) slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
+    }
+    static void obey(Slot& slot, const to_node::Lead& lead, Buffer& out) {
+        if (slot.copy) slot.copy->lead(lead.generation, out);
+    }
+    static void obey(Slot& slot, const to_node::Follow& /*follow*/, Buffer& /*out*/) {
+        if (slot.copy) slot.copy->follow();
+    }
+    static void obey(Slot& slot, const to_node::TakeSnapshot& /*take*/, Buffer& out) {
+        if (slot.copy) slot.copy->take_snapshot(out);
+    }
+    static void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& /*out*/) { slot.copy.reset(); }
+
+    runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
+    runtime::Reports reports_;
+    std::uint64_t round_ = 0;
+    boost::unordered_flat_map<ShardId, Slot> slots_;
+    std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
+};
+
+NodeCore::NodeCore(const NodeOptions& options) : shards_(std::make_unique<Shards>(options)) {}
+
+NodeCore::~NodeCore() = default;
+
+std::size_t NodeCore::receive(ByteView frames, Buffer& out) {
+    return shards_->receive(frames, out);
+}
+
+bool NodeCore::has_backlog() const {
+    return shards_->has_backlog();
+}
+
+void NodeCore::work(Buffer& out) {
+    shards_->work(out);
+}
+
+const Activity& NodeCore::activity() const {
+    return shards_->activity();
+}
+
+}  // namespace tandem

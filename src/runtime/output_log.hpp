@@ -1,0 +1,46 @@
+// A process's numbered output. It keeps at least what its retention asks for, in the very encoding that readers get,
+// and drops old records a block at a time.
+#pragma once
+
+#include <vector>
+
+#include "base/fifo.hpp"
+#include "protocol/requests.hpp"
+#include "runtime/limits.hpp"
+
+namespace tandem::runtime {
+
+struct Retention {
+    Duration age = limits::output_age;
+    std::uint64_t records = limits::output_records;
+};
+
+class OutputLog {
+public:
+    [[nodiscard]] RecordNumber latest() const { return latest_; }
+
+    // Returns the record as it is kept, valid until the next change.
+    ByteView append(ByteView message, WallTime now, const Retention& retention);
+    void trim(WallTime now, const Retention& retention);
+    // As many of the records that follow `after` as fit in one answer.
+    [[nodiscard]] answer::Subscribed read(RecordNumber after) const;
+
+    void save(Buffer& out) const;
+    void load(wire::Reader& in);
+
+private:
+    struct Block {
+        RecordNumber first = 0;
+        std::uint64_t offset = 0;  // Counts every byte ever appended.
+        WallTime last_written;
+    };
+
+    [[nodiscard]] std::uint64_t end_offset() const;
+    [[nodiscard]] bool needs_new_block() const;
+
+    RecordNumber latest_ = 0;
+    Buffer records_;  // From the first block's offset.
+    Fifo<Block> blocks_;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,146 @@
+// All that a shard keeps under one process's name. The record outlives an exit for as long as any part of it matters,
+// and what most processes never need hangs off pointers, so that ten million small ones stay small.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "runtime/letters.hpp"
+#include "runtime/output_log.hpp"
+#include "runtime/producers.hpp"
+#include "runtime/program.hpp"
+#include "runtime/timers.hpp"
+
+namespace tandem::runtime {
+
+enum class Cause : std::uint8_t { input, message, timer, exit };
+
+// Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them in kept mail.
+template <class Text>
+struct BasicEvent {
+    Cause cause = Cause::input;
+    Text sender;
+    Text message;
+    ProducerId producer{};  // This and `seq` are for an input.
+    std::uint64_t seq = 0;
+};
+using Event = BasicEvent<ByteView>;
+using Mail = BasicEvent<std::string>;
+
+struct Parked {
+    enum class Why : std::uint8_t {
+        event,  // The first of the mail failed.
+        state,  // The state is too large, or a deploy could not convert it.
+        quota,  // Back pressure. It ends by itself.
+    };
+    Why why = Why::event;
+    std::string reason;
+    WallTime since;
+};
+
+// Bytes that a process has sent and that are stuck in its own shard.
+struct Debt {
+    std::int64_t bytes = 0;
+    std::int64_t overdue_sends = 0;
+    friend bool operator==(const Debt&, const Debt&) = default;
+};
+
+using Names = std::set<std::string, std::less<>>;
+
+// The rare parts of a process.
+struct Ties {
+    std::optional<Parked> parked;
+    std::list<Mail> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
+    std::uint64_t mail_bytes = 0;
+    bool draining = false;  // It is in ShardState::draining.
+
+    Debt debt;
+    std::map<std::string, Signal, std::less<>> holds;  // What congested receivers have asked of it.
+    Signal signal;                                     // What it asks of `feeders`.
+    Names feeders;
+
+    Names watchers;
+    Names watching;
+
+    [[nodiscard]] bool empty() const {
+        return !parked && mail.empty() && !draining && debt == Debt{} && holds.empty() && feeders.empty() &&
+               watchers.empty() && watching.empty();
+    }
+};
+
+struct Subscriber {
+    Endpoint gateway;
+    std::uint64_t id = 0;
+    friend auto operator<=>(const Subscriber&, const Subscriber&) = default;
+};
+
+struct Output {
+    OutputLog log;
+    std::vector<Subscriber> subscribers;  // Sorted.
+};
+
+// Counts events in whole seconds of the logged clock.
+class Rate {
+public:
+    void count(WallTime now) {
+        if (const std::uint32_t second = second_of(now); second != counts_.second) {
+            counts_ = {second, 0, second == counts_.second + 1 ? counts_.latest : 0};
+        }
+        ++counts_.latest;
+    }
+    [[nodiscard]] std::uint32_t per_second(WallTime now) const {
+        const std::uint32_t age = second_of(now) - counts_.second;
+        if (age == 0) return std::max(counts_.latest, counts_.before);
+        return age == 1 ? counts_.latest : 0;
+    }
+
+    void save(Buffer& out) const { wire::put(out, counts_); }
+    void load(wire::Reader& in) { in.read(counts_); }
+
+private:
+    struct Counts {
+        std::uint32_t second = 0;
+        std::uint32_t latest = 0;
+        std::uint32_t before = 0;
+    };
+    static std::uint32_t second_of(WallTime time) {
+        return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::seconds(1));
+    }
+
+    Counts counts_;
+};
+
+struct Process {
+    std::string name;
+    Instance instance;
+    std::unique_ptr<TimerSet> timers;
+    std::unique_ptr<Ties> ties;
+    std::unique_ptr<Output> output;
+    Producers producers;
+    std::uint64_t events = 0;  // Since it last started.
+    Rate rate;
+    std::uint32_t place = 0;         // In the ProcessTable.
+    std::uint32_t audited_size = 0;  // Of its state, when that was last measured.
+    std::uint16_t tally = 0;         // Its type's place in ShardState::tallies, while it is running.
+    std::uint8_t audit_shift = 0;    // Its state is audited whenever `events` is a multiple of two to this power.
+    bool pressed = false;            // Takes no inputs and no timers.
+
+    [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
+    // New events must wait behind the mail.
+    [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
+    [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
+    [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
+};
+
+// The part behind the pointer, made if there is none.
+template <class Part>
+Part& ensure(std::unique_ptr<Part>& part) {
+    if (!part) part = std::make_unique<Part>();
+    return *part;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,135 @@
+#include "runtime/serving.hpp"
+
+#include <algorithm>
+
+#include "runtime/delivery.hpp"
+#include "runtime/deploy.hpp"
+#include "runtime/inputs.hpp"
+#include "runtime/listing.hpp"
+#include "runtime/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+class Server {
+public:
+    Server(Turn& turn, Subscriber client) : turn_(turn), shard_(turn.shard), client_(client) {}
+
+    void operator()(const request::Input& input) { take_input(turn_, client_, input); }
+
+    void operator()(const request::Read& read) {
+        if (turn_.outputs == nullptr) return;
+        const Process* const process = find_alive(read.process);
+        if (process == nullptr) return;
+        Buffer state;
+        if (read.with_state && process->instance) process->instance.save(state);
+        const Program* const program = process->instance ? process->instance.type().program : shard_.program;
+        answer(answer::State{summarize(turn_, *process, Detail::full),
+                             program == nullptr ? ModuleHash{} : program->hash(), state.view()});
+    }
+
+    void operator()(const request::Subscribe& subscribe) {
+        if (const schema::Problem problem = check_name(turn_, subscribe.process)) return refuse(*problem);
+        shard_.subscriptions.remove(client_, shard_.processes);
+        Process& process = shard_.processes.find_or_add(subscribe.process);
+        const OutputLog& log = ensure(process.output).log;
+        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()));
+        if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
+        answer(backlog);
+    }
+
+    void operator()(const request::Renew& /*renew*/) { answer(shard_.subscriptions.renew(client_.gateway, shard_.now)); }
+
+    void operator()(const request::Unsubscribe& unsubscribe) {
+        shard_.subscriptions.remove({client_.gateway, unsubscribe.subscription}, shard_.processes);
+    }
+
+    void operator()(const request::ForgetProducer& forget) {
+        shard_.processes.change_each([&](Process& process) { process.producers.forget(forget.producer); });
+        answer(answer::Done{});
+    }
+
+    void operator()(const request::List& list) {
+        if (turn_.outputs != nullptr) answer(list_processes(turn_, list));
+    }
+
+    void operator()(const request::Kill& kill) {
+        Process* const process = find_for_command(kill.process, kill.once);
+        if (process == nullptr) return;
+        end_process(turn_, *process);
+        if (process->ties) {
+            while (!process->ties->mail.empty()) take_mail(*process);
+            unpark(turn_, *process);
+        }
+        finish_command(*process, kill.once);
+    }
+
+    void operator()(const request::Resume& resume) {
+        Process* const process = find_for_command(resume.process, resume.once);
+        if (process == nullptr) return;
+        const std::optional<Parked> parked = process->ties ? process->ties->parked : std::nullopt;
+        if (!parked) return refuse("the process is not parked");
+        if (parked->why == Parked::Why::quota) return refuse(parked->reason);
+        if (process->instance) {
+            if (const schema::Problem problem = upgrade(turn_, *process)) return refuse(*problem);
+        }
+        if (resume.skip && parked->why == Parked::Why::event) take_mail(*process);
+        unpark(turn_, *process);
+        finish_command(*process, resume.once);
+    }
+
+    void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare.module)); }
+    void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next.module)); }
+    void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
+
+    void refuse(std::string_view detail) { answer(answer::Refused{detail}); }
+
+private:
+    void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    // These two return null once they have answered.
+    Process* find_alive(std::string_view name) {
+        Process* const process = shard_.processes.find(name);
+        if (process != nullptr && process->is_alive()) return process;
+        answer(answer::NotFound{});
+        return nullptr;
+    }
+
+    Process* find_for_command(std::string_view name, ProducerId once) {
+        if (shard_.keys.find(name, once) == nullptr) return find_alive(name);
+        answer(answer::Done{});
+        return nullptr;
+    }
+
+    void finish_command(Process& process, ProducerId once) {
+        shard_.keys.add(process.name, once, {}, shard_.now);
+        shard_.processes.tidy(process);
+        answer(answer::Done{});
+    }
+
+    void answer_deploy(const schema::Problem& problem) {
+        if (problem) return refuse(*problem);
+        answer::Modules modules{.known = shard_.ran};
+        if (shard_.program != nullptr) modules.current = shard_.program->hash();
+        if (shard_.prepared != nullptr) {
+            const ModuleHash prepared = shard_.prepared->hash();
+            modules.prepared = prepared;
+            if (std::ranges::count(modules.known, prepared) == 0) modules.known.push_back(prepared);
+        }
+        answer(modules);
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+    Subscriber client_;
+};
+
+}  // namespace
+
+void serve(Turn& turn, const event::Request& request) {
+    Server server(turn, {request.origin, request.id});
+    wire::Reader reader(request.payload);
+    if (!wire::read_frame<request::Any>(reader, server)) server.refuse("the request is malformed");
+}
+
+}  // namespace tandem::runtime

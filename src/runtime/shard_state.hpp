@@ -1,0 +1,55 @@
+// Everything that executing a shard's log builds up, and so everything that a snapshot holds.
+#pragma once
+
+#include <vector>
+
+#include "runtime/channels.hpp"
+#include "runtime/digests.hpp"
+#include "runtime/process_table.hpp"
+#include "runtime/subscriptions.hpp"
+
+namespace tandem::runtime {
+
+// Letters between processes of one shard. They are replayed and never logged.
+struct LocalLetters {
+    Buffer letters;  // Frames of letter::Any.
+    // This many of the first bytes outlasted an entry, and count towards their authors' debts.
+    std::uint64_t charged = 0;
+};
+
+using Tally = from_node::Census::OfType;
+
+// What most events touch comes first, so that it shares cache lines.
+struct ShardState {
+    ShardId id = 0;
+    Position position;
+    WallTime now;
+    WallTime next_sweep;
+    const Program* program = nullptr;   // Null until there is a module.
+    const Program* prepared = nullptr;  // Set between a deploy's two steps.
+    std::uint64_t last_timer = 0;
+    std::uint32_t last_active = 0;  // One more than the place of the process that ran last; zero once it is audited.
+    std::vector<Tally> tallies;     // For each type that ever ran. The census fills in `parked`.
+    ProcessTable processes;
+    Digests digests;
+    LocalLetters local;
+    Fifo<Process*> draining;  // Those that have mail to work off.
+    Taken taken;
+    Outbox outbox;
+    TimerQueue timers;
+
+    std::uint64_t random = 0;
+    WallTime next_sampled_audit;
+    Names parked;
+    Keys keys;
+    Subscriptions subscriptions;
+    std::vector<ModuleHash> ran;  // Every module that has been `program`.
+
+    // Null if the running module has no such type.
+    [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
+        return program == nullptr ? nullptr : program->type_of(process);
+    }
+    [[nodiscard]] bool has_leftover_work() const { return !local.letters.empty() || !draining.empty(); }
+};
+
+}  // namespace tandem::runtime

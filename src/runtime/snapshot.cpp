@@ -1,0 +1,215 @@
+#include "runtime/snapshot.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/delivery.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// The parts of a shard that are plain values.
+struct Head {
+    WallTime now;
+    WallTime next_sweep;
+    WallTime next_sampled_audit;
+    wire::Fixed64 random{};
+    std::uint64_t last_timer = 0;
+    std::uint32_t last_active = 0;
+    std::vector<ModuleHash> ran;  // The last is running.
+    std::optional<ModuleHash> prepared;
+    std::vector<Tally> tallies;
+    std::vector<from_node::Leading::Taken> taken;
+    ByteView local_letters;
+    std::uint64_t local_charged = 0;
+};
+
+struct SavedHold {
+    ByteView receiver;
+    Signal signal;
+};
+
+struct SavedTies {
+    std::optional<Parked> parked;
+    std::uint64_t mail_bytes = 0;
+    bool pressed = false;
+    Debt debt;
+    std::vector<SavedHold> holds;
+    Signal signal;
+    std::vector<ByteView> feeders;
+    std::vector<ByteView> watchers;
+    std::vector<ByteView> watching;
+};
+
+struct Life {
+    std::uint32_t module = 0;  // A place in `ran`.
+    std::uint64_t events = 0;
+    std::uint32_t audited_size = 0;
+    std::uint8_t audit_shift = 0;
+};
+
+std::vector<ByteView> views_of(const Names& names) {
+    return {names.begin(), names.end()};
+}
+
+Names names_of(const std::vector<ByteView>& views) {
+    return {views.begin(), views.end()};
+}
+
+void save_ties(const Ties& ties, bool pressed, Buffer& out) {
+    std::vector<SavedHold> holds;
+    holds.reserve(ties.holds.size());
+    for (const auto& [receiver, signal] : ties.holds) holds.push_back({receiver, signal});
+    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, pressed, ties.debt, std::move(holds), ties.signal,
+                             views_of(ties.feeders), views_of(ties.watchers), views_of(ties.watching)});
+    wire::put(out, ties.mail);
+}
+
+void load_ties(ShardState& shard, Process& process, wire::Reader& in) {
+    const auto saved = in.get<SavedTies>();
+    Ties& ties = ensure(process.ties);
+    ties.parked = saved.parked;
+    ties.mail_bytes = saved.mail_bytes;
+    ties.debt = saved.debt;
+    for (const SavedHold& hold : saved.holds) ties.holds.emplace(hold.receiver, hold.signal);
+    ties.signal = saved.signal;
+    ties.feeders = names_of(saved.feeders);
+    ties.watchers = names_of(saved.watchers);
+    ties.watching = names_of(saved.watching);
+    in.read(ties.mail);
+    process.pressed = saved.pressed;
+    if (ties.parked) shard.parked.insert(process.name);
+}
+
+void save_life(const ShardState& shard, const Process& process, Buffer& out) {
+    const auto module = std::ranges::find(shard.ran, process.instance.type().program->hash()) - shard.ran.begin();
+    wire::put(out, Life{static_cast<std::uint32_t>(module), process.events, process.audited_size, process.audit_shift});
+    process.rate.save(out);
+    put_in_place(out, [&] { process.instance.save(out); });
+    const bool has_timers = process.timers && process.timers->size() != 0;
+    wire::put(out, has_timers);
+    if (has_timers) process.timers->save(out);
+}
+
+void load_life(ShardState& shard, Process& process, wire::Reader& in, Programs& programs) {
+    const auto life = in.get<Life>();
+    process.rate.load(in);
+    const auto state = in.get<ByteView>();
+    constexpr std::uint8_t event_count_bits = 64;
+    if (!in.ok() || life.module >= shard.ran.size() || life.audit_shift >= event_count_bits) return in.fail();
+    const ProcessType* const type = programs.get(shard.ran[life.module]).type_of(process.name);
+    if (type == nullptr || process.instance) return in.fail();
+    if (const schema::Problem problem = process.instance.load(*type, state)) {
+        throw std::runtime_error(fmt::format("the snapshot's state of {} cannot be read: {}", process.name, *problem));
+    }
+    process.events = life.events;
+    process.audited_size = life.audited_size;
+    process.audit_shift = life.audit_shift;
+    process.tally = tally_of(shard, type->name);
+    if (in.get<bool>()) ensure(process.timers).load(in);
+    shard.timers.enqueue(process);
+}
+
+void save_process(const ShardState& shard, const Process& process, Buffer& out) {
+    wire::put(out, process.name);
+    process.producers.save(out);
+    wire::put(out, static_cast<bool>(process.instance));
+    if (process.instance) save_life(shard, process, out);
+    wire::put(out, process.latest_record() != 0);
+    if (process.latest_record() != 0) process.output->log.save(out);
+    wire::put(out, process.ties != nullptr);
+    if (process.ties) save_ties(*process.ties, process.pressed, out);
+}
+
+void load_process(ShardState& shard, wire::Reader& in, Programs& programs) {
+    Process& process = shard.processes.find_or_add(in.get<ByteView>());
+    process.producers.load(in);
+    if (in.get<bool>()) load_life(shard, process, in, programs);
+    if (in.get<bool>()) ensure(process.output).log.load(in);
+    if (in.get<bool>()) load_ties(shard, process, in);
+}
+
+void save_head(ShardState& shard, Buffer& out) {
+    const auto prepared = shard.prepared == nullptr ? std::nullopt : std::optional(shard.prepared->hash());
+    wire::put(out, Head{shard.now, shard.next_sweep, shard.next_sampled_audit, wire::Fixed64{shard.random},
+                        shard.last_timer, shard.last_active, shard.ran, prepared, shard.tallies, shard.taken.list(),
+                        shard.local.letters.view(), shard.local.charged});
+}
+
+void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
+    auto head = in.get<Head>();
+    if (!in.ok() || head.local_charged > head.local_letters.size()) return in.fail();
+    shard.now = head.now;
+    shard.next_sweep = head.next_sweep;
+    shard.next_sampled_audit = head.next_sampled_audit;
+    shard.random = static_cast<std::uint64_t>(head.random);
+    shard.last_timer = head.last_timer;
+    shard.last_active = head.last_active;
+    shard.ran = std::move(head.ran);
+    if (!shard.ran.empty()) shard.program = &programs.get(shard.ran.back());
+    if (head.prepared) shard.prepared = &programs.get(*head.prepared);
+    shard.tallies = std::move(head.tallies);
+    for (const auto& [from, highest] : head.taken) shard.taken.note(from, highest);
+    shard.local.letters.append(head.local_letters);
+    shard.local.charged = head.local_charged;
+}
+
+void load_draining(ShardState& shard, wire::Reader& in) {
+    for (const ByteView name : in.get<std::vector<ByteView>>()) {
+        Process& process = shard.processes.find_or_add(name);
+        ensure(process.ties).draining = true;
+        shard.draining.push_back(&process);
+    }
+}
+
+// Returns what lies between the format and the checksum.
+ByteView verified_body(ByteView snapshot) {
+    const ByteView summed = snapshot.substr(0, snapshot.size() - std::min(snapshot.size(), sizeof(wire::Fixed64)));
+    if (wire::decode<wire::Fixed64>(snapshot.substr(summed.size())) != wire::Fixed64{hash64(summed)}) {
+        throw std::runtime_error("the snapshot fails its checksum");
+    }
+    wire::Reader in(summed);
+    if (const auto format = in.get<std::uint32_t>(); format != snapshot_format) {
+        throw std::runtime_error(
+            fmt::format("the snapshot is of format {}, and this version reads format {}", format, snapshot_format));
+    }
+    return in.rest();
+}
+
+}  // namespace
+
+void save_snapshot(ShardState& shard, Buffer& out) {
+    const std::size_t start = out.size();
+    wire::put(out, snapshot_format);
+    save_head(shard, out);
+    shard.digests.save(out);
+    shard.outbox.save(out);
+    shard.keys.save(out);
+    wire::put(out, shard.processes.all().size());
+    for (const auto& process : shard.processes.all()) save_process(shard, *process, out);
+    shard.subscriptions.save(out);
+    wire::put(out, shard.draining.size());
+    for (const Process* const process : shard.draining) wire::put(out, process->name);
+    wire::put(out, wire::Fixed64{hash64(out.view().substr(start))});
+}
+
+void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
+    if (snapshot.empty()) {
+        if (workspace.first_module == ModuleHash{}) return;
+        shard.program = &workspace.programs.get(workspace.first_module);
+        shard.ran = {workspace.first_module};
+        return;
+    }
+    wire::Reader in(verified_body(snapshot));
+    load_head(shard, in, workspace.programs);
+    shard.digests.load(in);
+    shard.outbox.load(in);
+    shard.keys.load(in);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace.programs);
+    shard.subscriptions.load(in, shard.processes);
+    load_draining(shard, in);
+    if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,34 @@
+// Which gateways read which outputs. This is replicated, so a new primary goes on pushing records at once, and leased,
+// so a dead gateway's subscriptions go away.
+#pragma once
+
+#include <map>
+
+#include "runtime/process_table.hpp"
+
+namespace tandem::runtime {
+
+class Subscriptions {
+public:
+    // The subscriber must have none yet.
+    void add(Subscriber subscriber, Process& process, WallTime now);
+    void remove(Subscriber subscriber, ProcessTable& processes);
+    answer::Renewed renew(Endpoint gateway, WallTime now);
+    void expire(WallTime now, ProcessTable& processes);
+
+    // Appends an output::Answer that tells each subscriber the latest record's number.
+    void append_reminders(Buffer& outputs) const;
+
+    void save(Buffer& out) const;
+    void load(wire::Reader& in, ProcessTable& processes);
+
+private:
+    struct Lease {
+        WallTime renewed;
+        std::map<std::uint64_t, Process*> by_id;  // Never empty.
+    };
+
+    std::map<Endpoint, Lease> leases_;
+};
+
+}  // namespace tandem::runtime
