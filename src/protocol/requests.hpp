@@ -92,11 +92,14 @@ struct Resume {
 // over the shard's state, and changes no behaviour. Answered by Modules or Refused.
 struct Prepare {
     ModuleHash module{};
+    // Of the map that began the deploy. A shard that has seen a later deploy, of another module, refuses this one.
+    std::uint64_t version = 0;
 };
 
 // A deploy's second step, for every shard, once all are prepared. Answered by Modules, or Refused if not prepared.
 struct Switch {
     ModuleHash module{};
+    std::uint64_t version = 0;  // As in Prepare.
 };
 
 // Answered by Modules.

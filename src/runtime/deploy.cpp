@@ -47,12 +47,23 @@ bool is_running(const ShardState& shard, ModuleHash module) {
     return shard.program != nullptr && shard.program->hash() == module;
 }
 
+// A gateway that was paused in the middle of a deploy must not undo a later one.
+schema::Problem fence(ShardState& shard, ModuleHash module, std::uint64_t version) {
+    if (version >= shard.latest_deploy.version) shard.latest_deploy = {module, version};
+    if (module == shard.latest_deploy.module) return std::nullopt;
+    return "a later deploy has begun";
+}
+
 }  // namespace
 
-schema::Problem prepare_module(Turn& turn, ModuleHash module) {
+schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
     ShardState& shard = turn.shard;
-    if (is_running(shard, module)) return std::nullopt;
-    const Program& program = turn.workspace.programs.get(module);
+    if (schema::Problem problem = fence(shard, prepare.module, prepare.version)) return problem;
+    if (is_running(shard, prepare.module)) {
+        shard.prepared = nullptr;
+        return std::nullopt;
+    }
+    const Program& program = turn.workspace.programs.get(prepare.module);
     if (shard.prepared == &program) return std::nullopt;
     if (shard.program != nullptr) {
         if (schema::Problem problem = schema::check_upgrade(shard.program->schema(), program.schema())) return problem;
@@ -66,9 +77,10 @@ schema::Problem prepare_module(Turn& turn, ModuleHash module) {
     return std::nullopt;
 }
 
-schema::Problem switch_module(Turn& turn, ModuleHash module) {
-    if (is_running(turn.shard, module)) return std::nullopt;
-    if (turn.shard.prepared == nullptr || turn.shard.prepared->hash() != module) {
+schema::Problem switch_module(Turn& turn, const request::Switch& next) {
+    if (is_running(turn.shard, next.module)) return std::nullopt;
+    if (schema::Problem problem = fence(turn.shard, next.module, next.version)) return problem;
+    if (turn.shard.prepared == nullptr || turn.shard.prepared->hash() != next.module) {
         return "the shard has not been prepared for this module";
     }
     switch_to_prepared(turn);

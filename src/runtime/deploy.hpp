@@ -7,9 +7,9 @@
 
 namespace tandem::runtime {
 
-[[nodiscard]] schema::Problem prepare_module(Turn& turn, ModuleHash module);
+[[nodiscard]] schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare);
 // A process that cannot be converted after all parks, and keeps its state in the old version.
-[[nodiscard]] schema::Problem switch_module(Turn& turn, ModuleHash module);
+[[nodiscard]] schema::Problem switch_module(Turn& turn, const request::Switch& next);
 
 // A message that only the prepared module could have sent shows that the deploy has gone ahead. The shard then switches
 // at once, since the old code would lose the message's new fields.

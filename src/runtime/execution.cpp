@@ -95,7 +95,8 @@ void execute(Turn& turn, const Entry& entry) {
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) sweep(shard);
     if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) {
-        throw std::runtime_error(fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
+        throw std::runtime_error(
+            fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
     }
     if (!shard.local.letters.empty()) charge_leftovers(turn);
 }

@@ -155,7 +155,8 @@ private:
     [[gnu::cold]] abi::Refusal refuse_unaccepted(std::string_view action, ByteView name, const ProcessType& type,
                                                  ByteView message) {
         const std::string kind = name_of_message(shard_, turn_.workspace.programs, schema::fingerprint_in(message));
-        return refuse(fmt::format("cannot {} {}: {}", action, name, schema::explain_unaccepted(*type.description, kind)));
+        return refuse(
+            fmt::format("cannot {} {}: {}", action, name, schema::explain_unaccepted(*type.description, kind)));
     }
 
     Turn& turn_;

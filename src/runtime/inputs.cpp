@@ -16,7 +16,8 @@ bool is_next(Turn& turn, Subscriber client, const request::Input& input, const P
         if (reply != nullptr) turn.answer(client, answer::Duplicate{*reply});
         return reply == nullptr;
     }
-    const Producers::Latest latest = process == nullptr ? Producers::Latest{} : process->producers.latest(input.producer);
+    const Producers::Latest latest =
+        process == nullptr ? Producers::Latest{} : process->producers.latest(input.producer);
     if (input.seq == latest.seq + 1) return true;
     if (input.seq > latest.seq) {
         turn.answer(client, answer::Gap{latest.seq + 1});

@@ -76,7 +76,8 @@ private:
     }
     static void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
         // A malformed entry decodes as index zero, which the copy reports as out of order.
-        if (slot.copy) slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
+        if (slot.copy)
+            slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
     }
     static void obey(Slot& slot, const to_node::Lead& lead, Buffer& out) {
         if (slot.copy) slot.copy->lead(lead.generation, out);

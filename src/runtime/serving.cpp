@@ -38,7 +38,9 @@ public:
         answer(backlog);
     }
 
-    void operator()(const request::Renew& /*renew*/) { answer(shard_.subscriptions.renew(client_.gateway, shard_.now)); }
+    void operator()(const request::Renew& /*renew*/) {
+        answer(shard_.subscriptions.renew(client_.gateway, shard_.now));
+    }
 
     void operator()(const request::Unsubscribe& unsubscribe) {
         shard_.subscriptions.remove({client_.gateway, unsubscribe.subscription}, shard_.processes);
@@ -78,8 +80,8 @@ public:
         finish_command(*process, resume.once);
     }
 
-    void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare.module)); }
-    void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next.module)); }
+    void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
+    void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next)); }
     void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
 
     void refuse(std::string_view detail) { answer(answer::Refused{detail}); }

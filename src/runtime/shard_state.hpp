@@ -44,6 +44,7 @@ struct ShardState {
     Keys keys;
     Subscriptions subscriptions;
     std::vector<ModuleHash> ran;  // Every module that has been `program`.
+    request::Prepare latest_deploy;
 
     // Null if the running module has no such type.
     [[nodiscard]] const ProcessType* type_of(std::string_view process) const {

@@ -19,6 +19,7 @@ struct Head {
     std::uint32_t last_active = 0;
     std::vector<ModuleHash> ran;  // The last is running.
     std::optional<ModuleHash> prepared;
+    request::Prepare latest_deploy;
     std::vector<Tally> tallies;
     std::vector<from_node::Leading::Taken> taken;
     ByteView local_letters;
@@ -133,8 +134,8 @@ void load_process(ShardState& shard, wire::Reader& in, Programs& programs) {
 void save_head(ShardState& shard, Buffer& out) {
     const auto prepared = shard.prepared == nullptr ? std::nullopt : std::optional(shard.prepared->hash());
     wire::put(out, Head{shard.now, shard.next_sweep, shard.next_sampled_audit, wire::Fixed64{shard.random},
-                        shard.last_timer, shard.last_active, shard.ran, prepared, shard.tallies, shard.taken.list(),
-                        shard.local.letters.view(), shard.local.charged});
+                        shard.last_timer, shard.last_active, shard.ran, prepared, shard.latest_deploy, shard.tallies,
+                        shard.taken.list(), shard.local.letters.view(), shard.local.charged});
 }
 
 void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
@@ -149,6 +150,7 @@ void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
     shard.ran = std::move(head.ran);
     if (!shard.ran.empty()) shard.program = &programs.get(shard.ran.back());
     if (head.prepared) shard.prepared = &programs.get(*head.prepared);
+    shard.latest_deploy = head.latest_deploy;
     shard.tallies = std::move(head.tallies);
     for (const auto& [from, highest] : head.taken) shard.taken.note(from, highest);
     shard.local.letters.append(head.local_letters);

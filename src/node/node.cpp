@@ -1,0 +1,51 @@
+#include "node/node.hpp"
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "node/guard.hpp"
+#include "pipe/node_pipe.hpp"
+#include "runtime/module_folder.hpp"
+
+namespace tandem {
+namespace {
+
+// Long enough that a backlog costs few system calls, and short enough that other shards' entries do not wait.
+constexpr Duration longest_burst{500};
+
+void serve_host(NodeCore& core, NodePipe& pipe) {
+    while (pipe.receive(/*wait=*/!core.has_backlog())) {
+        pipe.inbox().consume(core.receive(pipe.inbox().view(), pipe.outbox()));
+        if (core.has_backlog()) {
+            const Instant until = steady_now() + longest_burst;
+            while (core.has_backlog() && steady_now() < until) core.work(pipe.outbox());
+        }
+        pipe.flush();
+    }
+}
+
+}  // namespace
+
+int run_node(int argc, char** argv) {
+    NodeOptions options;
+    std::filesystem::path modules;
+    std::string first_module;
+    {
+        CLI::App app("Runs processes for the host that started it");
+        app.add_option("--shards", options.shard_count, "How many shards the cluster has")->required();
+        app.add_option("--modules", modules, "The folder of module files")->required();
+        app.add_option("--first-module", first_module, "The hash of the module that shards begin with")->expected(0, 1);
+        CLI11_PARSE(app, argc, argv);
+    }
+    options.first_module = parse_module_hash(first_module);
+    options.modules = modules_in(modules);
+
+    std::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and the host needs its nodes to drain.
+    NodeCore core(options);
+    NodePipe pipe;
+    guard_steps(core.activity(), pipe);
+    serve_host(core, pipe);
+    std::_Exit(0);  // Destructors would only spend time, and run user code, for memory that is about to go.
+}
+
+}  // namespace tandem
