@@ -1,0 +1,64 @@
+#include "control/control.hpp"
+
+#include "control/plane.hpp"
+
+namespace tandem {
+
+Control::Control(const BoxConfig& config, const std::filesystem::path& data, net::Listener& listener)
+    : plane_(std::make_unique<Plane>(config, data, listener)) {}
+
+Control::~Control() = default;
+
+void Control::start(std::function<void(MapPtr)> on_map) {
+    plane_->start(std::move(on_map));
+}
+
+void Control::stop() {
+    plane_->stop();
+}
+
+std::uint64_t Control::incarnation() const {
+    return plane_->incarnation();
+}
+
+WallTime Control::now() const {
+    return plane_->now();
+}
+
+bool Control::in_touch() const {
+    return plane_->in_touch();
+}
+
+void Control::report(LaneId lane, LaneReport report) {
+    plane_->report(lane, std::move(report));
+}
+
+void Control::report(LaneId lane, LaneFigures figures) {
+    plane_->errands().report(lane, std::move(figures));
+}
+
+const std::filesystem::path& Control::module_folder() const {
+    return plane_->modules().folder();
+}
+
+StoredModulePtr Control::module(const std::string& name) const {
+    return plane_->modules().find(name);
+}
+
+void Control::upload_module(std::string bytes, std::function<void(UploadResult)> done) {
+    plane_->errands().upload_module(std::move(bytes), std::move(done));
+}
+
+void Control::change(change::Any change, std::function<void(ChangeResult)> done) {
+    plane_->change(std::move(change), std::move(done));
+}
+
+void Control::status(std::function<void(std::string)> done) {
+    plane_->status(std::move(done));
+}
+
+void Control::drain(Duration limit, std::function<void()> done) {
+    plane_->drain(limit, std::move(done));
+}
+
+}  // namespace tandem

@@ -1,0 +1,58 @@
+#include "control/departure.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t neighbours = 4;
+constexpr std::size_t mass_departure = 3;  // Of those neighbours.
+constexpr Duration notice = 100ms;         // For hearing whether they were told to stop at the same moment.
+constexpr Duration memory = 2s;
+constexpr Duration seat_patience = 1s;
+
+}  // namespace
+
+std::vector<BoxId> Departure::begin(const MapPtr& map, Instant now, Duration limit) {
+    if (now > last_leaving_ + memory) leaving_.clear();
+    ask_at_ = now + notice;
+    deadline_ = now + limit;
+    std::vector<BoxId> told;
+    for (std::size_t step = 1; map && step < map->boxes.size() && told.size() < neighbours; ++step) {
+        const auto box = static_cast<BoxId>((self_ + step) % map->boxes.size());
+        if (map->boxes[box].serves()) told.push_back(box);
+    }
+    return told;
+}
+
+void Departure::on_neighbour_leaving(BoxId box, Instant now) {
+    if (now > last_leaving_ + memory) leaving_.clear();
+    last_leaving_ = now;
+    leaving_.insert(box);
+}
+
+Departure::Next Departure::next(const Facts& facts, Instant now) {
+    if (now >= deadline_ || !drain_can_help(facts)) return Next::leave;
+    const Box& self = facts.map->boxes[self_];
+    if (self.state == BoxState::drained) {
+        deadline_ = std::min(deadline_, now + seat_patience);
+        return facts.seated ? Next::wait : Next::leave;
+    }
+    if (!self.serves()) return Next::leave;
+    if (self.state == BoxState::draining || now < ask_at_ || asked_) return Next::wait;
+    asked_ = true;
+    return Next::ask_for_drain;
+}
+
+bool Departure::drain_can_help(const Facts& facts) const {
+    if (!facts.map || !facts.map_can_change || leaving_.size() >= mass_departure) return false;
+    const std::vector<Box>& boxes = facts.map->boxes;
+    if (self_ >= boxes.size() || boxes[self_].incarnation != facts.incarnation) return false;
+    std::size_t staying = 0;
+    for (BoxId box = 0; box < boxes.size(); ++box) {
+        if (box != self_ && boxes[box].state == BoxState::up && !leaving_.contains(box)) ++staying;
+    }
+    return staying >= copies_per_shard;
+}
+
+}  // namespace tandem

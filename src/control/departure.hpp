@@ -1,0 +1,42 @@
+// Decides, with no I/O, what a host that was told to stop should do next. It waits to be drained only while that can
+// help: not when too few boxes would be left, the cluster is out of reach, or its neighbours are stopping too.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "cluster/map.hpp"
+
+namespace tandem {
+
+class Departure {
+public:
+    enum class Next : std::uint8_t { wait, ask_for_drain, leave };
+    struct Facts {
+        MapPtr map;
+        std::uint64_t incarnation = 0;
+        bool map_can_change = false;
+        bool seated = false;  // It still has a seat in etcd.
+    };
+
+    explicit Departure(BoxId self) : self_(self) {}
+
+    // Returns the boxes to tell, whose `on_neighbour_leaving` should then be called.
+    std::vector<BoxId> begin(const MapPtr& map, Instant now, Duration limit);
+    void on_neighbour_leaving(BoxId box, Instant now);
+    void on_drain_refused() { deadline_ = {}; }
+    // Only after `begin`.
+    Next next(const Facts& facts, Instant now);
+
+private:
+    [[nodiscard]] bool drain_can_help(const Facts& facts) const;
+
+    BoxId self_;
+    std::set<BoxId> leaving_;
+    Instant last_leaving_;
+    Instant ask_at_;
+    Instant deadline_;
+    bool asked_ = false;
+};
+
+}  // namespace tandem

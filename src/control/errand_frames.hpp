@@ -1,0 +1,42 @@
+// What control planes ask of each other that is large or can wait. It has links and a thread of its own.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "control/pumped_links.hpp"
+#include "control/status.hpp"
+
+namespace tandem {
+
+namespace errand {
+
+struct AskFigures {
+    std::uint64_t round = 0;
+};
+struct Figures {
+    std::uint64_t round = 0;
+    BoxFigures figures;
+};
+
+// Answered by HaveModule, or by WantModule and later HaveModule.
+struct OfferModule {
+    std::string name;
+};
+struct WantModule {
+    std::string name;
+};
+struct ModuleFile {
+    ByteView bytes;
+};
+struct HaveModule {
+    std::string name;
+};
+
+using Any = std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule>;
+
+}  // namespace errand
+
+using ErrandLinks = PumpedLinks<errand::Any>;
+
+}  // namespace tandem

@@ -1,0 +1,104 @@
+#include "control/errands.hpp"
+
+namespace tandem {
+
+constexpr Duration figures_patience = std::chrono::milliseconds(200);
+
+Errands::Errands(const BoxConfig& config, std::uint64_t incarnation, net::Listener& listener, ModuleStore& modules,
+                 std::function<void()> on_module_arrival)
+    : links_(loop_, listener, net::Service::transfer),
+      exchange_(config.self, modules, loop_, links_, std::move(on_module_arrival)),
+      own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)} {
+    loop_.post([this] {
+        links_.watch([this] {
+            links_.poll(*this);
+            links_.flush();
+        });
+    });
+}
+
+void Errands::stop() {
+    loop_.stop();
+    exchange_.stop();
+}
+
+void Errands::on_newest_map(MapPtr map, WallTime now) {
+    loop_.post([this, map = std::move(map), now] {
+        timeline_.on_map(map, now);
+        exchange_.set_map(map);
+    });
+}
+
+void Errands::on_adopted(std::uint64_t version) {
+    const std::lock_guard lock(own_mutex_);
+    own_.map_version = version;
+}
+
+void Errands::report(LaneId lane, LaneFigures figures) {
+    const std::lock_guard lock(own_mutex_);
+    own_.lanes.at(lane) = std::move(figures);
+}
+
+void Errands::upload_module(std::string bytes, std::function<void(UploadResult)> done) {
+    loop_.post([this, file = std::make_shared<const std::string>(std::move(bytes)), done = std::move(done)] {
+        exchange_.upload(file, done);
+    });
+}
+
+void Errands::status(ClusterView view, std::function<void(std::string)> done) {
+    loop_.post([this, view = std::move(view), done = std::move(done)] {
+        view_ = view;
+        askers_.push_back(done);
+        if (askers_.size() == 1) ask_for_figures();
+    });
+}
+
+void Errands::on_packet(Endpoint from, ByteView packet) {
+    const auto on_ask = [&](const errand::AskFigures& ask) {
+        links_.send(from.box, errand::Figures{.round = ask.round, .figures = own_figures()});
+    };
+    const auto on_figures = [&](const errand::Figures& answer) {
+        if (answer.round != round_) return;
+        figures_[from.box] = answer.figures;
+        stop_awaiting(from.box);
+    };
+    const auto on_other = [&](const auto& frame) { exchange_.on_frame(from.box, frame); };
+    wire::for_each_frame<errand::Any>(packet, wire::Overloaded{on_ask, on_figures, on_other});
+}
+
+void Errands::on_link_fault(Endpoint peer, net::LinkFault fault) {
+    if (fault == net::LinkFault::refused) stop_awaiting(peer.box);
+}
+
+BoxFigures Errands::own_figures() {
+    const std::lock_guard lock(own_mutex_);
+    own_.uptime = steady_now() - started_;
+    return own_;
+}
+
+// Without a quorum, the point of the status is to say exactly who is missing, so then every box is waited for.
+void Errands::ask_for_figures() {
+    ++round_;
+    figures_ = {{view_.self, own_figures()}};
+    awaited_.clear();
+    for (BoxId box = 0; box < view_.map->boxes.size(); ++box) {
+        if (box == view_.self || view_.map->boxes[box].state == BoxState::removed) continue;
+        if (view_.quorum && !view_.heard[box]) continue;
+        awaited_.insert(box);
+        links_.send(box, errand::AskFigures{round_});
+    }
+    links_.flush();
+    run_after(round_timer_, awaited_.empty() ? Duration() : figures_patience, [this] { answer_status(); });
+}
+
+void Errands::stop_awaiting(BoxId box) {
+    if (awaited_.erase(box) > 0 && awaited_.empty()) answer_status();
+}
+
+void Errands::answer_status() {
+    if (askers_.empty()) return;
+    const std::string json = status_json(view_, figures_, timeline_.milestones());
+    for (const auto& done : std::exchange(askers_, {})) done(json);
+}
+
+}  // namespace tandem

@@ -1,0 +1,54 @@
+// The control plane's slow work, on a thread and links of its own so that no heartbeat waits for it: gathering the
+// cluster's status, and moving modules. Every public method may be called from any thread.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "control/module_exchange.hpp"
+
+namespace tandem {
+
+class Errands : private net::LinkHandler {
+public:
+    Errands(const BoxConfig& config, std::uint64_t incarnation, net::Listener& listener, ModuleStore& modules,
+            std::function<void()> on_module_arrival);
+    Errands(const Errands&) = delete;
+    Errands& operator=(const Errands&) = delete;
+    ~Errands() override { stop(); }
+    void stop();
+
+    void on_newest_map(MapPtr map, WallTime now);
+    void on_adopted(std::uint64_t version);
+    void report(LaneId lane, LaneFigures figures);
+    void upload_module(std::string bytes, std::function<void(UploadResult)> done);
+    void status(ClusterView view, std::function<void(std::string)> done);
+
+private:
+    void on_packet(Endpoint from, ByteView packet) override;
+    void on_link_fault(Endpoint peer, net::LinkFault fault) override;
+
+    BoxFigures own_figures();
+    void ask_for_figures();
+    void stop_awaiting(BoxId box);
+    void answer_status();
+
+    Loop loop_{"errands", Loop::Priority::normal};
+    ErrandLinks links_;
+    ModuleExchange exchange_;
+    Timeline timeline_;
+
+    Instant started_ = steady_now();
+    std::mutex own_mutex_;
+    BoxFigures own_;
+
+    // Requests for the status that overlap share one round of questions.
+    std::vector<std::function<void(std::string)>> askers_;
+    ClusterView view_;
+    std::uint64_t round_ = 0;
+    std::set<BoxId> awaited_;
+    std::map<BoxId, BoxFigures> figures_;
+    boost::asio::steady_timer round_timer_{loop_.context()};
+};
+
+}  // namespace tandem

@@ -1,0 +1,76 @@
+#include "control/map_journal.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "base/hash.hpp"
+#include "base/wire.hpp"
+#include "os/error.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::size_t growth_step = std::size_t{64} << 10U;
+
+// A file holds this and then padding.
+struct Sealed {
+    wire::Fixed64 checksum{};
+    std::uint32_t format = format_version;
+    ByteView record;
+};
+
+struct Record {
+    std::uint64_t cluster_id = 0;
+    BoxId box = 0;
+    std::uint64_t number = 0;
+    ByteView map;
+};
+
+os::File open_in(const std::filesystem::path& data, const char* name) {
+    os::create_folder(data);
+    return {data / name, O_RDWR | O_CREAT};
+}
+
+std::optional<Record> read_record(ByteView bytes, const os::File& file) {
+    const auto sealed = wire::Reader(bytes).get<Sealed>();
+    if (sealed.checksum != wire::Fixed64{hash64(sealed.record, sealed.format)}) return std::nullopt;
+    if (sealed.format != format_version) {
+        throw std::runtime_error(fmt::format("{} has format {}, but this version of Tandem reads format {}",
+                                             file.path().string(), sealed.format, format_version));
+    }
+    return wire::decode<Record>(sealed.record);
+}
+
+}  // namespace
+
+MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& config)
+    : cluster_id_(config.cluster_id), self_(config.self), files_{open_in(data, "map.0"), open_in(data, "map.1")} {
+    os::sync_folder(data);
+    for (const os::File& file : files_) {
+        const std::string bytes = os::read_file(file.path());
+        const auto record = read_record(bytes, file);
+        if (!record) continue;
+        if (record->cluster_id != cluster_id_ || record->box != self_) {
+            throw std::runtime_error(fmt::format("{} belongs to another {}: give this box its own --data folder",
+                                                 data.string(), record->cluster_id == cluster_id_ ? "box" : "cluster"));
+        }
+        if (record->number < writes_) continue;
+        writes_ = record->number + 1;
+        found_ = record->map;
+    }
+    // With the second file empty, the very first write was torn, and nothing has acted on that map.
+    damaged_ = found_.empty() && files_[1].size() > 0;
+}
+
+void MapJournal::write(ByteView map) {
+    const os::File& file = files_.at(writes_ % files_.size());
+    const std::string record = wire::encode(Record{cluster_id_, self_, writes_++, map});
+    std::string bytes =
+        wire::encode(Sealed{.checksum = wire::Fixed64{hash64(record, format_version)}, .record = record});
+    if (bytes.size() > file.size()) bytes.resize((bytes.size() / growth_step + 1) * growth_step);
+    file.write_at(0, bytes);
+    os::checked(::fdatasync(file.fd()), "cannot sync {}", file.path().string());
+}
+
+}  // namespace tandem

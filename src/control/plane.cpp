@@ -1,0 +1,237 @@
+#include "control/plane.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "module/module_file.hpp"
+
+namespace tandem {
+namespace {
+
+WallTime own_clock() {
+    return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+std::uint64_t draw_incarnation() {
+    std::random_device entropy;
+    return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
+}
+
+// A box that has a map gets its modules by the map, so the configuration's file may be long gone.
+MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, ModuleStore& modules) {
+    std::string module;
+    if (journal.found().empty() && !config.module.empty() && config.self < config.founders) {
+        module = modules.add(read_module_file(config.module))->name;
+    }
+    std::vector<Box> founders;
+    for (BoxId box = 0; box < config.founders; ++box) {
+        const BoxAddress& founder = config.boxes.at(box);
+        founders.push_back({.name = founder.name, .address = founder.address, .port = founder.port});
+    }
+    return std::make_shared<const Map>(first_map(std::move(founders), config.shards, config.lanes, module));
+}
+
+}  // namespace
+
+Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data, net::Listener& listener)
+    : config_(config),
+      listener_(listener),
+      incarnation_(draw_incarnation()),
+      journal_(data, config),
+      modules_(data / "modules", "/proc/self/exe"),
+      first_map_(prepare_first_map(config, journal_, modules_)),
+      links_(loop_, listener, net::Service::control),
+      agent_({.self = config.self, .incarnation = incarnation_, .known_boxes = config.boxes.size()}, *this,
+             steady_now()),
+      store_(config, data,
+             {.self = config.self,
+              .incarnation = incarnation_,
+              .first_map = *first_map_,
+              .had_map = journal_.damaged() || !journal_.found().empty()},
+             agent_,
+             {.send = [this](BoxId to, ByteView frame) { links_.send(to, control_frame::ForSeats{frame}); },
+              .post = [this](std::function<void()> work) { post(std::move(work)); }}),
+      desk_(agent_, store_.seats()),
+      departure_(config.self),
+      errands_(config, incarnation_, listener, modules_, [this] { post([] {}); }),
+      reports_(config.lanes),
+      clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {}
+
+void Control::Plane::start(std::function<void(MapPtr)> on_map) {
+    post([this, on_map = std::move(on_map)] {
+        on_map_ = on_map;
+        if (journal_.damaged() || (!journal_.found().empty() && !agent_.on_map(journal_.found(), steady_now()))) {
+            spdlog::warn("this box's copy of the map is damaged; it will take one from the other boxes");
+        }
+        links_.watch([this] { turn(); });
+    });
+}
+
+void Control::Plane::stop() {
+    loop_.stop();
+    errands_.stop();
+    store_.stop();
+    disk_.stop();
+    in_touch_until_ = Instant();
+}
+
+// A report with nothing to ask waits for the next heartbeat, which spares an idle box most of its wake-ups.
+void Control::Plane::report(LaneId lane, LaneReport report) {
+    const bool urgent = !report.petitions.empty();
+    {
+        const std::lock_guard lock(reports_mutex_);
+        reports_.at(lane) = std::move(report);
+    }
+    if (urgent) post([] {});
+}
+
+void Control::Plane::change(change::Any change, std::function<void(ChangeResult)> done) {
+    post([this, change = std::move(change), done = std::move(done)] { desk_.submit(change, done, steady_now()); });
+}
+
+void Control::Plane::status(std::function<void(std::string)> done) {
+    loop_.post([this, done = std::move(done)] { errands_.status(view(), done); });
+}
+
+void Control::Plane::drain(Duration limit, std::function<void()> done) {
+    post([this, limit, done = std::move(done)] {
+        if (!on_map_) return done();
+        on_drained_.push_back(done);
+        for (const BoxId box : departure_.begin(agent_.newest(), steady_now(), limit)) {
+            links_.send(box, control_frame::Leaving{});
+        }
+        links_.flush();
+    });
+}
+
+void Control::Plane::send(BoxId to, ByteView frame) {
+    links_.send(to, control_frame::ForAgent{frame});
+}
+
+void Control::Plane::try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) {
+    store_.try_swap(expected, version, std::move(bytes));
+}
+
+void Control::Plane::journal(Blob bytes) {
+    disk_.post([this, bytes = std::move(bytes)] {
+        journal_.write(*bytes);
+        post([this] { agent_.on_journaled(steady_now()); });
+    });
+}
+
+void Control::Plane::adopt(MapPtr map) {
+    awaiting_modules_ = std::move(map);
+}
+
+void Control::Plane::on_change_done(std::uint64_t id, std::optional<std::string> refusal) {
+    desk_.on_change_done(id, refusal);
+}
+
+void Control::Plane::note(std::string_view line) {
+    spdlog::info("{}", line);
+}
+
+void Control::Plane::on_packet(Endpoint from, ByteView packet) {
+    const Instant now = steady_now();
+    wire::for_each_frame<control_frame::Any>(
+        packet, wire::Overloaded{
+                    [&](const control_frame::ForAgent& inner) { agent_.on_frame(from.box, inner.frame, now); },
+                    [&](const control_frame::ForSeats& inner) { store_.seats().on_frame(from.box, inner.frame, now); },
+                    [&](const control_frame::Leaving&) { departure_.on_neighbour_leaving(from.box, now); }});
+}
+
+void Control::Plane::on_link_fault(Endpoint peer, net::LinkFault fault) {
+    if (fault == net::LinkFault::broke || fault == net::LinkFault::refused)
+        agent_.on_link_broke(peer.box, steady_now());
+}
+
+void Control::Plane::post(std::function<void()> work) {
+    loop_.post([this, work = std::move(work)] {
+        work();
+        turn();
+    });
+}
+
+// The links are read first, whatever woke the thread, so that silence is never judged with heartbeats lying unread.
+void Control::Plane::turn() {
+    if (!on_map_) return;
+    links_.poll(*this);
+    const Instant now = steady_now();
+    take_lane_reports(now);
+    depart(now);
+    const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
+    clock_offset_ = agent_.clock_offset();
+    in_touch_until_ = agent_.in_touch(now) ? now + ClusterTuning().out_of_touch : Instant();
+    notice_newest_map();
+    desk_.tick(now);
+    links_.flush();
+    hand_over_map();
+    if (due >= timer_due_) return;
+    timer_due_ = due;
+    run_after(timer_, due - now, [this] {
+        timer_due_ = Instant::max();
+        turn();
+    });
+}
+
+void Control::Plane::take_lane_reports(Instant now) {
+    const std::lock_guard lock(reports_mutex_);
+    for (LaneId lane = 0; lane < config_.lanes; ++lane) {
+        if (auto report = std::exchange(reports_[lane], std::nullopt))
+            agent_.on_lane_report(lane, std::move(*report), now);
+    }
+}
+
+void Control::Plane::notice_newest_map() {
+    const MapPtr& map = agent_.newest();
+    if (map == noticed_) return;
+    for (auto box = static_cast<BoxId>(noticed_ ? noticed_->boxes.size() : 0); box < map->boxes.size(); ++box) {
+        listener_.set_address(box, etcd::address_of(map->boxes[box]));
+    }
+    noticed_ = map;
+    errands_.on_newest_map(map, now());
+}
+
+void Control::Plane::hand_over_map() {
+    const auto is_here = [&](const std::string& name) { return modules_.find(name) != nullptr; };
+    if (!awaiting_modules_ || !std::ranges::all_of(awaiting_modules_->modules.known, is_here)) return;
+    adopted_ = true;
+    errands_.on_adopted(awaiting_modules_->version);
+    on_map_(std::exchange(awaiting_modules_, nullptr));
+}
+
+void Control::Plane::depart(Instant now) {
+    if (on_drained_.empty()) return;
+    const etcd::Seats& seats = store_.seats();
+    const Departure::Next next = departure_.next({.map = agent_.newest(),
+                                                  .incarnation = incarnation_,
+                                                  .map_can_change = agent_.in_touch(now) && seats.has_quorum(now),
+                                                  .seated = seats.is_seated()},
+                                                 now);
+    if (next == Departure::Next::ask_for_drain) {
+        const auto on_answer = [this](const ChangeResult& result) {
+            if (result.kind != ChangeResult::Kind::made) departure_.on_drain_refused();
+        };
+        desk_.submit(change::DrainBox{config_.boxes[config_.self].name}, on_answer, now);
+    } else if (next == Departure::Next::leave) {
+        for (const auto& done : std::exchange(on_drained_, {})) done();
+    }
+}
+
+ClusterView Control::Plane::view() {
+    const Instant moment = steady_now();
+    ClusterView view{.self = config_.self,
+                     .now = now(),
+                     .map = agent_.newest() ? agent_.newest() : first_map_,
+                     .founded = agent_.newest() != nullptr,
+                     .adopted = adopted_,
+                     .in_touch = agent_.in_touch(moment),
+                     .coordinator = agent_.coordinator(),
+                     .roster = store_.seats().roster(),
+                     .quorum = store_.seats().has_quorum(moment)};
+    for (BoxId box = 0; box < view.map->boxes.size(); ++box) view.heard.push_back(agent_.hears_of(box, moment));
+    return view;
+}
+
+}  // namespace tandem

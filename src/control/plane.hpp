@@ -1,0 +1,100 @@
+// The control thread. It runs the agent and the logic of etcd's seats, and hands all that could wait on a disk, on etcd
+// or on a large transfer to other threads, so that a heartbeat is never late on their account.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "control/change_desk.hpp"
+#include "control/departure.hpp"
+#include "control/errands.hpp"
+#include "control/map_journal.hpp"
+#include "etcd/map_store.hpp"
+
+namespace tandem {
+
+namespace control_frame {
+
+struct ForAgent {
+    ByteView frame;
+};
+struct ForSeats {
+    ByteView frame;
+};
+struct Leaving {};
+
+using Any = std::variant<ForAgent, ForSeats, Leaving>;
+
+}  // namespace control_frame
+
+// The public methods are those of Control.
+class Control::Plane : private AgentShell, private net::LinkHandler {
+public:
+    Plane(const BoxConfig& config, const std::filesystem::path& data, net::Listener& listener);
+    Plane(const Plane&) = delete;
+    Plane& operator=(const Plane&) = delete;
+    ~Plane() override { stop(); }
+
+    void start(std::function<void(MapPtr)> on_map);
+    void stop();
+    void report(LaneId lane, LaneReport report);
+    void change(change::Any change, std::function<void(ChangeResult)> done);
+    void status(std::function<void(std::string)> done);
+    void drain(Duration limit, std::function<void()> done);
+
+    [[nodiscard]] std::uint64_t incarnation() const { return incarnation_; }
+    [[nodiscard]] WallTime now() const { return WallTime(steady_now().time_since_epoch() + clock_offset_.load()); }
+    [[nodiscard]] bool in_touch() const { return steady_now() < in_touch_until_.load(); }
+    [[nodiscard]] const ModuleStore& modules() const { return modules_; }
+    Errands& errands() { return errands_; }
+
+private:
+    void send(BoxId to, ByteView frame) override;
+    void try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) override;
+    void journal(Blob bytes) override;
+    void adopt(MapPtr map) override;
+    void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
+    void note(std::string_view line) override;
+
+    void on_packet(Endpoint from, ByteView packet) override;
+    void on_link_fault(Endpoint peer, net::LinkFault fault) override;
+
+    // Runs `work` on the control thread, and then a turn.
+    void post(std::function<void()> work);
+    void turn();
+    void take_lane_reports(Instant now);
+    void notice_newest_map();
+    void hand_over_map();
+    void depart(Instant now);
+    [[nodiscard]] ClusterView view();
+
+    Loop loop_{"control", Loop::Priority::urgent};
+    Loop disk_{"map-journal", Loop::Priority::urgent};
+    const BoxConfig& config_;
+    net::Listener& listener_;
+    std::uint64_t incarnation_;
+    MapJournal journal_;
+    ModuleStore modules_;
+    MapPtr first_map_;
+    PumpedLinks<control_frame::Any> links_;
+    Agent agent_;
+    etcd::MapStore store_;
+    ChangeDesk desk_;
+    Departure departure_;
+    Errands errands_;
+    boost::asio::steady_timer timer_{loop_.context()};
+    Instant timer_due_ = Instant::max();
+
+    std::function<void(MapPtr)> on_map_;  // Empty until the start.
+    MapPtr noticed_;
+    MapPtr awaiting_modules_;
+    bool adopted_ = false;
+    std::vector<std::function<void()>> on_drained_;
+
+    std::mutex reports_mutex_;
+    std::vector<std::optional<LaneReport>> reports_;  // By lane.
+    std::atomic<Duration> clock_offset_;
+    std::atomic<Instant> in_touch_until_{};
+};
+
+}  // namespace tandem

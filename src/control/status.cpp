@@ -1,0 +1,273 @@
+#include "control/status.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "cluster/health.hpp"
+
+namespace tandem {
+namespace {
+
+namespace json = boost::json;
+using TypeCensus = from_node::Census::OfType;
+
+constexpr std::size_t most_listed_shards = 100;
+
+constexpr std::array counters{std::pair{"events_logged", &LaneFigures::events_logged},
+                              std::pair{"messages_taken", &LaneFigures::messages_taken},
+                              std::pair{"requests_refused", &LaneFigures::requests_refused},
+                              std::pair{"frames_dropped", &LaneFigures::frames_dropped},
+                              std::pair{"journal_bytes", &LaneFigures::journal_bytes},
+                              std::pair{"snapshots_saved", &LaneFigures::snapshots_saved},
+                              std::pair{"bytes_copied", &LaneFigures::bytes_copied},
+                              std::pair{"divergences", &LaneFigures::divergences}};
+constexpr std::array maxima{std::pair{"longest_commit_ms", &LaneFigures::longest_commit},
+                            std::pair{"longest_turn_ms", &LaneFigures::longest_turn}};
+constexpr std::array census_counts{std::pair{"processes", &TypeCensus::processes},
+                                   std::pair{"parked", &TypeCensus::parked}, std::pair{"inputs", &TypeCensus::inputs},
+                                   std::pair{"messages", &TypeCensus::messages},
+                                   std::pair{"records", &TypeCensus::records}};
+
+std::int64_t milliseconds(Duration length) {
+    return std::chrono::duration_cast<std::chrono::milliseconds>(length).count();
+}
+
+json::value text_or_null(const std::string& text) {
+    return text.empty() ? json::value() : json::value(text);
+}
+
+json::object figures_json(const BoxFigures& box) {
+    json::object figures{{"uptime_ms", milliseconds(box.uptime)}, {"map_version", box.map_version}};
+    for (const auto& [name, counter] : counters) {
+        std::uint64_t sum = 0;
+        for (const LaneFigures& lane : box.lanes) sum += lane.*counter;
+        figures[name] = sum;
+    }
+    for (const auto& [name, maximum] : maxima) {
+        Duration longest{};
+        for (const LaneFigures& lane : box.lanes) longest = std::max(longest, lane.*maximum);
+        figures[name] = milliseconds(longest);
+    }
+    return figures;
+}
+
+json::array nodes_json(const BoxFigures& box) {
+    json::array nodes;
+    for (const LaneFigures& lane : box.lanes) {
+        for (const LaneFigures::Node& node : lane.nodes) {
+            nodes.push_back({{"primaries", node.primaries}, {"backups", node.backups}, {"restarts", node.restarts}});
+        }
+    }
+    return nodes;
+}
+
+json::array timeline_json(const std::deque<Milestone>& timeline) {
+    json::array listed;
+    for (const Milestone& milestone : timeline) {
+        json::object item{{"at_ms", milliseconds(milestone.at.time_since_epoch())},
+                          {"kind", milestone.kind},
+                          {"text", milestone.text}};
+        if (!milestone.box.empty()) item["box"] = milestone.box;
+        if (milestone.took) item["took_ms"] = milliseconds(*milestone.took);
+        listed.push_back(std::move(item));
+    }
+    return listed;
+}
+
+class Report {
+public:
+    Report(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures)
+        : view_(view), map_(*view.map), figures_(figures), health_(health_of(map_)) {
+        for (BoxId box = 0; box < map_.boxes.size(); ++box) {
+            const BoxState state = map_.boxes[box].state;
+            if (state != BoxState::removed && !is_heard(box)) unheard_.push_back(box);
+            if (map_.boxes[box].serves() && !is_as_mapped(box)) doubted_.push_back(box);
+            if (state == BoxState::up && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
+        }
+        for (const etcd::Seat& seat : view.roster.seats) {
+            if (!seat.learner && seat.box < map_.boxes.size() && map_.boxes[seat.box].serves()) ++seats_filled_;
+        }
+        for (const auto& [box, of_box] : figures) {
+            for (const LaneFigures& lane : of_box.lanes) add_lane(box, lane);
+        }
+    }
+
+    [[nodiscard]] json::object whole() const {
+        return {{"healthy", is_current() && health_.healthy && has_all_seats()},
+                {"answered_by", name(view_.self)},
+                {"now_ms", milliseconds(view_.now.time_since_epoch())},
+                {"in_touch", view_.in_touch},
+                {"map_version", view_.founded ? map_.version : 0},
+                {"coordinator", view_.coordinator ? name(*view_.coordinator) : json::value()},
+                {"module", text_or_null(map_.modules.current)},
+                {"deploying", text_or_null(map_.modules.deploying)},
+                {"can_lose", can_lose()},
+                {"failovers", map_.failovers},
+                {"processes", total(&TypeCensus::processes)},
+                {"parked", total(&TypeCensus::parked)},
+                {"advice", json::value_from(advice())},
+                {"alerts", alerts_},
+                {"shards", shards()},
+                {"etcd", etcd()},
+                {"types", types()},
+                {"boxes", boxes()}};
+    }
+
+private:
+    void add_lane(BoxId box, const LaneFigures& lane) {
+        for (const TypeCensus& type : lane.types) {
+            for (const auto& [name, count] : census_counts) types_[type.type].*count += type.*count;
+        }
+        for (const std::string& alert : lane.alerts) alerts_.push_back({{"box", name(box)}, {"text", alert}});
+    }
+
+    [[nodiscard]] bool is_heard(BoxId box) const {
+        return figures_.contains(box) || (box < view_.heard.size() && view_.heard[box]);
+    }
+    [[nodiscard]] bool is_as_mapped(BoxId box) const {
+        const auto answer = figures_.find(box);
+        return answer == figures_.end() ? is_heard(box) : answer->second.incarnation == map_.boxes[box].incarnation;
+    }
+    [[nodiscard]] bool is_current() const {
+        return view_.in_touch && view_.quorum && view_.adopted && doubted_.empty();
+    }
+    [[nodiscard]] bool has_all_seats() const {
+        return seats_filled_ >= seats_wanted_ && seats_filled_ == view_.roster.seats.size();
+    }
+    [[nodiscard]] std::size_t can_lose() const {
+        const auto voters =
+            static_cast<std::size_t>(std::ranges::count(view_.roster.seats, false, &etcd::Seat::learner));
+        const std::size_t quorum = voters / 2 + 1;
+        if (!is_current() || seats_filled_ < quorum) return 0;
+        return std::min<std::size_t>(health_.spare_boxes, seats_filled_ - quorum);
+    }
+    [[nodiscard]] std::uint64_t total(std::uint64_t TypeCensus::*count) const {
+        std::uint64_t sum = 0;
+        for (const auto& [name, type] : types_) sum += type.*count;
+        return sum;
+    }
+
+    [[nodiscard]] json::value name(BoxId box) const {
+        return box < map_.boxes.size() ? json::value(map_.boxes[box].name) : json::value();
+    }
+    [[nodiscard]] std::vector<std::string> names(const std::vector<BoxId>& boxes) const {
+        std::vector<std::string> listed;
+        listed.reserve(boxes.size());
+        for (const BoxId box : boxes) listed.push_back(map_.boxes[box].name);
+        return listed;
+    }
+
+    [[nodiscard]] std::string advice_without_quorum() const {
+        const char* trouble =
+            view_.founded ? "etcd has no quorum, so no box can fail over or return" : "This box has no map yet";
+        if (unheard_.empty()) return fmt::format("{}. Every box answers, so this should pass in seconds.", trouble);
+        return fmt::format("{}. Start or reconnect {}. If they are gone for good, run `tandem recover`.", trouble,
+                           fmt::join(names(unheard_), ", "));
+    }
+
+    [[nodiscard]] std::vector<std::string> advice() const {
+        std::vector<std::string> lines;
+        if (!view_.in_touch && view_.founded) {
+            lines.emplace_back("This box is out of touch with most boxes, so its view may be old. Ask another too.");
+        }
+        if (!view_.quorum || !view_.founded) {
+            lines.push_back(advice_without_quorum());
+        } else if (!doubted_.empty()) {
+            lines.push_back(fmt::format("The map is about to change for {}.", fmt::join(names(doubted_), ", ")));
+        } else if (!has_all_seats()) {
+            lines.push_back(fmt::format("etcd has {} of {} seats and is changing them. If this lasts, read etcd.log.",
+                                        seats_filled_, seats_wanted_));
+        }
+        if (view_.founded) lines.insert(lines.end(), health_.advice.begin(), health_.advice.end());
+        if (const std::uint64_t parked = total(&TypeCensus::parked); parked > 0) {
+            lines.push_back(fmt::format("Parked processes: {}. See `tandem ps --parked` and `tandem resume`.", parked));
+        }
+        return lines;
+    }
+
+    [[nodiscard]] json::object shards() const {
+        std::array<std::size_t, copies_per_shard + 1> by_copies{};
+        json::array stopped;
+        for (ShardId shard = 0; shard < map_.shards.size(); ++shard) {
+            const ShardPlan& plan = map_.shards[shard];
+            ++by_copies.at(std::min(plan.complete_count(), copies_per_shard));
+            const bool runs = plan.phase == Phase::running && plan.members.size() >= copies_per_shard;
+            if (!runs && stopped.size() < most_listed_shards) stopped.emplace_back(shard);
+        }
+        return {{"total", map_.shards.size()},
+                {"safe", health_.safe},
+                {"degraded", health_.degraded},
+                {"stopped", health_.stopped},
+                {"lost", health_.lost},
+                {"moving", health_.moving},
+                {"by_complete_copies", json::value_from(by_copies)},
+                {"stopped_ids", stopped},
+                {"waiting_for", json::value_from(names(view_.quorum ? health_.awaited : unheard_))}};
+    }
+
+    [[nodiscard]] json::object etcd() const {
+        json::array voters;
+        json::array learners;
+        for (const etcd::Seat& seat : view_.roster.seats) (seat.learner ? learners : voters).push_back(name(seat.box));
+        return {{"quorum", view_.quorum},   {"leader", view_.quorum ? name(view_.roster.steward) : json::value()},
+                {"seats", voters},          {"learners", learners},
+                {"wanted", seats_wanted_},  {"founding", view_.roster.founding},
+                {"term", view_.roster.term}};
+    }
+
+    [[nodiscard]] json::array types() const {
+        json::array listed;
+        for (const auto& [type, census] : types_) {
+            json::object item{{"type", type}};
+            for (const auto& [name, count] : census_counts) item[name] = census.*count;
+            listed.push_back(std::move(item));
+        }
+        return listed;
+    }
+
+    [[nodiscard]] json::array boxes() const {
+        json::array listed;
+        for (BoxId id = 0; id < map_.boxes.size(); ++id) {
+            const Box& box = map_.boxes[id];
+            json::object item{{"id", id},
+                              {"name", box.name},
+                              {"state", name_of(box.state)},
+                              {"address", box.address},
+                              {"port", box.port},
+                              {"since_ms", milliseconds(box.since.time_since_epoch())},
+                              {"reachable", is_heard(id)},
+                              {"primaries", health_.boxes[id].primaries},
+                              {"backups", health_.boxes[id].backups}};
+            if (box.state == BoxState::down && box.fault != BoxFault::none) item["fault"] = name_of(box.fault);
+            if (const auto answer = figures_.find(id); answer != figures_.end()) {
+                item["figures"] = figures_json(answer->second);
+                item["nodes"] = nodes_json(answer->second);
+            }
+            listed.push_back(std::move(item));
+        }
+        return listed;
+    }
+
+    const ClusterView& view_;
+    const Map& map_;
+    const std::map<BoxId, BoxFigures>& figures_;
+    Health health_;
+    std::vector<BoxId> unheard_;
+    std::vector<BoxId> doubted_;  // The map says that they serve, but they are silent or have restarted.
+    std::size_t seats_wanted_ = 0;
+    std::size_t seats_filled_ = 0;
+    std::map<std::string, TypeCensus> types_;
+    json::array alerts_;
+};
+
+}  // namespace
+
+std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures,
+                        const std::deque<Milestone>& timeline) {
+    json::object status = Report(view, figures).whole();
+    status["timeline"] = timeline_json(timeline);
+    return json::serialize(status);
+}
+
+}  // namespace tandem

@@ -1,0 +1,42 @@
+// Turns what one box knows of the cluster into the JSON of docs/status.md. It calls the cluster healthy only on fresh
+// evidence: a map read from disk after a blackout may describe a perfect cluster that is long gone.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/lane_report.hpp"
+#include "control/timeline.hpp"
+#include "etcd/seat_frames.hpp"
+
+namespace tandem {
+
+struct BoxFigures {
+    std::uint64_t incarnation = 0;
+    std::uint64_t map_version = 0;  // Of the map that its lanes have.
+    Duration uptime{};
+    std::vector<LaneFigures> lanes;
+};
+
+// What the control thread knows at one moment.
+struct ClusterView {
+    BoxId self = 0;
+    WallTime now;
+    MapPtr map;  // Before there is one, the map that the cluster will start with.
+    bool founded = false;
+    bool adopted = false;  // This box's lanes have a map.
+    bool in_touch = false;
+    std::vector<bool> heard;  // By BoxId.
+    std::optional<BoxId> coordinator;
+    etcd::Roster roster;
+    bool quorum = false;
+};
+
+// `figures` has those of the boxes that answered.
+std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures,
+                        const std::deque<Milestone>& timeline);
+
+}  // namespace tandem

@@ -1,0 +1,194 @@
+#include "etcd/steward.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+
+namespace tandem::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration round_length = 250ms;
+constexpr Duration retry_gap = 30ms;
+constexpr unsigned rounds_between_broadcasts = 4;  // Boxes without a seat are told less often.
+constexpr unsigned rounds_of_silence = 3;
+constexpr unsigned rounds_to_catch_up = 40;
+constexpr unsigned rounds_of_rest = 8;
+constexpr std::size_t fewest_voters_by_choice = 3;
+constexpr BoxId no_box = std::numeric_limits<BoxId>::max();
+
+// A removed box's address may have passed to a later one, so the latest match counts.
+Seat seat_of(const ListedMember& listed, const Map& map) {
+    Seat seat{.box = no_box, .member = listed.member, .learner = listed.learner};
+    for (std::size_t box = 0; box < map.boxes.size(); ++box) {
+        if (url_of(address_of(map.boxes[box]), etcd_peer_port) != listed.peer_url) continue;
+        seat.box = static_cast<BoxId>(box);
+        seat.address = address_of(map.boxes[box]);
+    }
+    return seat;
+}
+
+}  // namespace
+
+void Steward::on_present(BoxId from, const Standing& standing) {
+    Peer& sender = peers_[from];
+    sender.standing = standing;
+    sender.unanswered = 0;
+}
+
+void Steward::on_members(const std::optional<std::vector<ListedMember>>& members, Instant now) {
+    stepping_ = false;
+    listed_ = members.has_value();
+    next_step_ = now + retry_gap;
+    if (!members) return;
+    std::vector<Seat> seats = seats_of(*members);
+    if (seats == roster_.seats) return;
+    roster_.seats = std::move(seats);
+    ++roster_.serial;
+    next_step_ = now;
+    announce(true);
+}
+
+Instant Steward::tick(Instant now) {
+    if (!shell_.newest()) return now + round_length;
+    if (now >= next_round_) {
+        next_round_ = now + round_length;
+        const bool to_all = ++round_ % rounds_between_broadcasts == 0;
+        if (to_all) listed_ = false;
+        for (auto& [box, known] : peers_) known.unanswered += to_all || is_seated(box) ? 1 : 0;
+        announce(to_all);
+    }
+    if (stepping_) return next_round_;
+    if (now < next_step_) return std::min(next_step_, next_round_);
+    if (const auto step = next_step()) take(*step);
+    return next_round_;
+}
+
+void Steward::announce(bool to_all) {
+    if (roster_.seats.empty()) return;
+    const std::vector<Box>& boxes = shell_.newest()->boxes;
+    for (BoxId box = 0; box < boxes.size(); ++box) {
+        if (!is_seated(box) && (!to_all || boxes[box].state == BoxState::removed)) continue;
+        peers_.try_emplace(box);
+        shell_.send(box, frame::Announce{roster_});
+    }
+}
+
+std::optional<Step> Steward::next_step() const {
+    if (!listed_) return Step{.kind = Step::Kind::list};
+    // Dead seats go first: while one is listed, a new learner can hang for half a minute as it starts.
+    for (const Seat& seat : roster_.seats) {
+        if (is_dead(seat) && can_spare(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
+    }
+    for (const Seat& seat : roster_.seats) {
+        if (seat.learner && serves(seat)) return Step{.kind = Step::Kind::promote, .seat = seat};
+    }
+    const bool settled = std::ranges::all_of(roster_.seats, [&](const Seat& seat) { return serves(seat); });
+    return settled ? fill_or_retire() : std::nullopt;
+}
+
+// A seat that works but is on a box that is leaving stays until another has taken its place.
+std::optional<Step> Steward::fill_or_retire() const {
+    const std::vector<Seat>& seats = roster_.seats;
+    const auto wanted = [&](const Seat& seat) { return is_wanted(seat.box); };
+    const auto staying = static_cast<std::size_t>(std::ranges::count_if(seats, wanted));
+    if (staying < most_seats && seats.size() <= most_seats) {
+        if (const auto seat = candidate()) return Step{.kind = Step::Kind::add_learner, .seat = *seat};
+    }
+    if (seats.size() <= fewest_voters_by_choice || staying == 0) return std::nullopt;
+    if (!is_wanted(roster_.steward)) {
+        return Step{.kind = Step::Kind::hand_over, .seat = *std::ranges::find_if(seats, wanted)};
+    }
+    for (const Seat& seat : seats) {
+        const bool surplus = staying > most_seats && seat.box != roster_.steward;
+        if (surplus || !wanted(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
+    }
+    return std::nullopt;
+}
+
+void Steward::take(const Step& step) {
+    const Seat& seat = step.seat;
+    if (step.kind == Step::Kind::add_learner) {
+        invitation_ = seat;
+        invited_in_round_ = round_;
+        shell_.note(fmt::format("etcd: inviting {} to a seat", seat.address.name));
+    } else if (step.kind == Step::Kind::remove) {
+        if (seat.learner) {
+            TANDEM_RARE("etcd learner given up");
+            peers_[seat.box].rests_until = round_ + rounds_of_rest;
+        }
+        shell_.note(fmt::format("etcd: removing the seat of {}", seat.address.name));
+    }
+    stepping_ = true;
+    shell_.take_step(step);
+}
+
+std::vector<Seat> Steward::seats_of(const std::vector<ListedMember>& members) const {
+    std::vector<Seat> seats;
+    for (const ListedMember& listed : members) {
+        Seat& seat = seats.emplace_back(seat_of(listed, *shell_.newest()));
+        if (seat.learner && seat.box == invitation_.box) seat.invited = invitation_.invited;
+    }
+    std::ranges::sort(seats, {}, &Seat::box);
+    return seats;
+}
+
+const Steward::Peer& Steward::peer(BoxId box) const {
+    static const Peer stranger;
+    const auto found = peers_.find(box);
+    return found == peers_.end() ? stranger : found->second;
+}
+
+bool Steward::serves(const Seat& seat) const {
+    const Peer& host = peer(seat.box);
+    return host.standing && host.unanswered <= 1 && host.standing->member == seat.member &&
+           host.standing->seat == SeatState::serving;
+}
+
+bool Steward::is_dead(const Seat& seat) const {
+    const Peer& host = peer(seat.box);
+    if (seat.box == no_box || host.unanswered > rounds_of_silence) return true;
+    if (seat.learner && round_ > invited_in_round_ + rounds_to_catch_up) return true;
+    if (!host.standing) return false;
+    const Standing& standing = *host.standing;
+    if (standing.member != seat.member) return standing.incarnation != seat.invited;
+    return standing.seat == SeatState::none || standing.seat == SeatState::hung;
+}
+
+bool Steward::is_wanted(BoxId box) const {
+    return box != no_box && shell_.newest()->boxes[box].state == BoxState::up;
+}
+
+bool Steward::is_seated(BoxId box) const {
+    return std::ranges::find(roster_.seats, box, &Seat::box) != roster_.seats.end();
+}
+
+// etcd's own check is switched off, because it also forbids any replacement for five seconds.
+bool Steward::can_spare(const Seat& seat) const {
+    if (seat.learner) return true;
+    std::size_t voters = 0;
+    std::size_t serving = 0;
+    for (const Seat& other : roster_.seats) {
+        if (other.learner || other.member == seat.member) continue;
+        ++voters;
+        serving += serves(other) ? 1 : 0;
+    }
+    return 2 * serving > voters;
+}
+
+std::optional<Seat> Steward::candidate() const {
+    for (const auto& [box, host] : peers_) {
+        if (!is_wanted(box) || is_seated(box) || !host.standing || host.unanswered > 1) continue;
+        if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) continue;
+        return Seat{.box = box,
+                    .address = address_of(shell_.newest()->boxes[box]),
+                    .learner = true,
+                    .invited = host.standing->incarnation};
+    }
+    return std::nullopt;
+}
+
+}  // namespace tandem::etcd

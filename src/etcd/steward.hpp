@@ -1,0 +1,60 @@
+// Runs beside etcd's leader, for one term, and keeps five seats on five live boxes, one change at a time.
+// It never takes a step after which the seats that answer it would be short of a quorum.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "etcd/seat_shell.hpp"
+
+namespace tandem::etcd {
+
+class Steward {
+public:
+    // `office` names the founding, the term and this box, and lists no seats yet.
+    Steward(Roster office, SeatShell& shell) : shell_(shell), roster_(std::move(office)) {}
+
+    void on_present(BoxId from, const Standing& standing);
+    // Empty if the list could not be had.
+    void on_members(const std::optional<std::vector<ListedMember>>& members, Instant now);
+    Instant tick(Instant now);
+
+    [[nodiscard]] std::uint64_t term() const { return roster_.term; }
+    [[nodiscard]] bool is_stepping() const { return stepping_; }
+
+private:
+    // Patience is counted in rounds, not in time, so that a steward that was itself frozen blames nobody.
+    struct Peer {
+        std::optional<Standing> standing;
+        unsigned unanswered = 0;
+        std::uint64_t rests_until = 0;  // The round until which it is not invited again.
+    };
+
+    void announce(bool to_all);
+    [[nodiscard]] std::optional<Step> next_step() const;
+    [[nodiscard]] std::optional<Step> fill_or_retire() const;
+    void take(const Step& step);
+
+    [[nodiscard]] std::vector<Seat> seats_of(const std::vector<ListedMember>& members) const;
+    [[nodiscard]] const Peer& peer(BoxId box) const;
+    [[nodiscard]] bool serves(const Seat& seat) const;
+    [[nodiscard]] bool is_dead(const Seat& seat) const;
+    [[nodiscard]] bool is_wanted(BoxId box) const;
+    [[nodiscard]] bool is_seated(BoxId box) const;
+    [[nodiscard]] bool can_spare(const Seat& seat) const;
+    [[nodiscard]] std::optional<Seat> candidate() const;
+
+    SeatShell& shell_;
+    Roster roster_;
+    std::map<BoxId, Peer> peers_;
+    Seat invitation_;
+    std::uint64_t round_ = 0;
+    std::uint64_t invited_in_round_ = 0;
+    bool listed_ = false;  // The roster is what etcd said after the last step.
+    bool stepping_ = false;
+    Instant next_round_;
+    Instant next_step_;
+};
+
+}  // namespace tandem::etcd
