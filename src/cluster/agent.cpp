@@ -66,6 +66,14 @@ public:
         return wake_;
     }
 
+    // A sick box may route by an old map, or be unable to reach some primaries.
+    [[nodiscard]] bool may_serve(Instant now) const {
+        const Box* own = own_entry();
+        if (own == nullptr || own->incarnation != config_.incarnation || own->state == BoxState::removed) return false;
+        const bool sick = own->state == BoxState::down && own->fault > BoxFault::restarted;
+        return !sick && roster_.in_touch(now) && maps_.journal_stall(now) < config_.tuning.wide_stall;
+    }
+
 private:
     friend class Agent;
 
@@ -257,6 +265,10 @@ const Blob& Agent::newest_bytes() const {
 
 Duration Agent::clock_offset() const {
     return parts_->clock_.offset();
+}
+
+bool Agent::may_serve(Instant now) const {
+    return parts_->may_serve(now);
 }
 
 bool Agent::in_touch(Instant now) const {

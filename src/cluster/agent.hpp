@@ -76,7 +76,9 @@ public:
     [[nodiscard]] const Blob& newest_bytes() const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
-    // Whether a majority of boxes has been heard of in the last second. If not, the box must stop serving clients.
+    // Whether clients do well to use this box. If not, because it is out of touch or sick, it must send them away.
+    [[nodiscard]] bool may_serve(Instant now) const;
+    // Whether a majority of boxes has been heard of in the last second.
     [[nodiscard]] bool in_touch(Instant now) const;
     // Whether that box has been heard of in the last second, directly or through others.
     [[nodiscard]] bool hears_of(BoxId box, Instant now) const;

@@ -69,7 +69,9 @@ private:
         const Map& map = draft_.map();
         const bool needed =
             std::cmp_less(std::ranges::count_if(map.boxes, &Box::serves), copies_per_shard) ||
-            std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) { return plan.find(id) != nullptr; });
+            std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
+                return plan.find(id) != nullptr || (plan.phase == Phase::recovering && plan.is_keeper(id));
+            });
         if (!needed || draft_.base().boxes[id].serves()) return false;
         TANDEM_RARE("map: a box is needed before its probation ends");
         return true;

@@ -16,6 +16,7 @@ constexpr std::size_t most_tokens = 1000;
 constexpr std::size_t longest_text = 256;  // Every box holds the map, and the store keeps thousands of its versions.
 constexpr int ports_per_box = 4;
 constexpr unsigned founding_shift = 32;
+constexpr std::uint32_t epochs_skipped = 16;
 
 std::string no_such_box(const std::string& name) {
     return fmt::format("there is no box named {}; `tandem status` lists them", name);
@@ -152,6 +153,12 @@ Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, con
 Map refounded(Map newest) {
     ++newest.founding;
     newest.version = std::uint64_t{newest.founding} << founding_shift;
+    // A map that only a lost disk had may have opened epochs. Using one of them again would give it two primaries.
+    for (ShardPlan& plan : newest.shards) {
+        if (!plan.members.empty() || plan.phase != Phase::unborn)
+            plan.epoch = Epoch{static_cast<std::uint32_t>(plan.epoch) + epochs_skipped};
+    }
+    newest.epoch_version = newest.version;
     return newest;
 }
 

@@ -66,8 +66,8 @@ std::optional<BoxId> find_box(const Map& map, std::string_view name);
 // What a new cluster's map store starts with: every box down, every shard unborn and not yet placed.
 Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, const std::string& module);
 
-// What a fresh map store starts with, given the newest map that any box has. Its version is beyond any that the old
-// store can have reached.
+// What a fresh map store starts with, given the newest map that any box has. Its version and epochs are beyond
+// any that the old store can have reached.
 Map refounded(Map newest);
 
 }  // namespace tandem
