@@ -1,0 +1,37 @@
+// The names of a lane's files, and the one that says whose they are.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tandem::storage {
+
+// Only rises within a folder, separately for segments and for snapshots.
+using Serial = std::uint64_t;
+
+struct Listing {
+    std::set<Serial> segments;
+    std::map<ShardId, std::set<Serial>> snapshots;  // A shard's highest counts. The others are spare files.
+};
+
+struct Folder {
+    std::filesystem::path path;
+    std::uint64_t cluster = 0;
+
+    [[nodiscard]] std::filesystem::path segment(Serial serial) const;
+    [[nodiscard]] std::filesystem::path snapshot(ShardId shard, Serial serial) const;
+    [[nodiscard]] Listing list() const;
+    // Marks the folder as this cluster's. Throws if it is another's, or of another format.
+    void claim() const;
+};
+
+// Empty if the folder's identity file is missing or damaged. Throws if it is of another format.
+std::optional<std::uint64_t> cluster_of(const std::filesystem::path& folder);
+
+}  // namespace tandem::storage

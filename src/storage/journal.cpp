@@ -1,0 +1,62 @@
+#include "storage/journal.hpp"
+
+#include <algorithm>
+
+namespace tandem::storage {
+
+Journal::Journal(std::uint64_t cluster, OpenSegment first, Completions& completions)
+    : cluster_(cluster), segment_(std::move(first)), writer_(completions) {
+    begin_block(gathering_);
+}
+
+void Journal::withdraw(ShardId shard) {
+    if (gathered() == 0) return;
+    write_promised_ = true;
+    std::size_t kept = sizeof(BlockHeader);
+    for_each_entry(gathering_.view().substr(kept), [&](const Entry& entry, ByteView bytes) {
+        if (entry.shard == shard) return;
+        std::memmove(gathering_.data() + kept, bytes.data(), bytes.size());
+        kept += bytes.size();
+    });
+    gathering_.resize(kept);
+}
+
+std::size_t Journal::flush() {
+    if (in_flight_.size() != 0 || (gathered() == 0 && !write_promised_)) return 0;
+    std::swap(gathering_, in_flight_);
+    begin_block(gathering_);
+    write_promised_ = false;
+    const std::uint64_t offset = offset_;
+    seal_block(in_flight_, {cluster_, segment_.serial, offset}, next_write());
+    offset_ += in_flight_.size();
+    started_ = {next_write(), segment_.serial, offset_};
+    started_at_ = steady_now();
+    writer_.start(segment_, offset, in_flight_.view());
+
+    // Early, since the next write's size is not known yet. If it does not fit after all, or no segment is ready, the
+    // file grows, which is only slower.
+    if (next_ && offset_ + 2 * in_flight_.size() > segment_.capacity) {
+        segment_ = std::move(*next_);
+        next_.reset();
+        offset_ = 0;
+    }
+    return in_flight_.size();
+}
+
+std::optional<Journal::Written> Journal::reap() {
+    if (!writer_.reap()) return std::nullopt;
+    if (in_flight_.size() > 4 * transfer_bytes) in_flight_ = Pages();
+    in_flight_.resize(0);
+    started_at_ = Instant::max();
+    return started_;
+}
+
+std::size_t Journal::unsynced_bytes() const {
+    return gathered() + in_flight_.size();
+}
+
+Duration Journal::unsynced_age(Instant now) const {
+    return now - std::min(now, started_at_.load());
+}
+
+}  // namespace tandem::storage

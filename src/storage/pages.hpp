@@ -1,0 +1,58 @@
+// Memory and files for direct I/O, which moves whole pages past the page cache: no copy, no cache to fill, and no
+// burst of writeback for a journal write to queue behind.
+#pragma once
+
+#include <cstddef>
+#include <cstdlib>
+#include <memory>
+
+#include "base/buffer.hpp"
+#include "os/file.hpp"
+
+namespace tandem::storage {
+
+// At least a sector of any common disk, so two writes never share one.
+constexpr std::size_t page_bytes = 4096;
+// Long transfers go in pieces of this size, so that journal writes get in between.
+constexpr std::size_t transfer_bytes = std::size_t{1} << 20U;
+
+constexpr std::size_t whole_pages(std::size_t bytes) {
+    return (bytes + page_bytes - 1) / page_bytes * page_bytes;
+}
+
+// Bytes that start on a page boundary.
+class Pages {
+public:
+    [[nodiscard]] char* data() { return memory_.get(); }
+    [[nodiscard]] std::size_t size() const { return size_; }
+    [[nodiscard]] ByteView view() const { return {memory_.get(), size_}; }
+
+    // Keeps the old bytes. New ones are not initialised.
+    void resize(std::size_t size) {
+        if (size > capacity_) grow(size);
+        size_ = size;
+    }
+    void append(ByteView bytes) {
+        resize(size_ + bytes.size());
+        bytes.copy(data() + size_ - bytes.size(), bytes.size());
+    }
+    // Adds zeros up to the next page boundary.
+    void pad();
+    // Becomes that part of the file, or as much of it as exists.
+    void load(const os::File& file, std::uint64_t offset, std::size_t length);
+
+private:
+    struct Free {
+        void operator()(char* memory) const { ::operator delete (memory, std::align_val_t{page_bytes}); }
+    };
+
+    void grow(std::size_t size);
+
+    std::unique_ptr<char, Free> memory_;
+    std::size_t size_ = 0;
+    std::size_t capacity_ = 0;
+};
+
+os::File open_direct(const std::filesystem::path& path, int flags);
+
+}  // namespace tandem::storage

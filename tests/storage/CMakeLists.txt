@@ -1,0 +1,1 @@
+tandem_test(storage tandem_storage)

@@ -1,0 +1,170 @@
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "storage/offline.hpp"
+#include "storage/store_fixture.hpp"
+
+namespace tandem::storage {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+class DiskStoreTest : public StoreFixture {
+protected:
+    [[nodiscard]] std::uint64_t journal_file_bytes() const {
+        std::uint64_t bytes = 0;
+        for (const Serial serial : folder().list().segments) {
+            std::error_code recycled_meanwhile;
+            const std::uint64_t size = file_size(folder().segment(serial), recycled_meanwhile);
+            if (!recycled_meanwhile) bytes += size;
+        }
+        return bytes;
+    }
+};
+
+TEST_F(DiskStoreTest, SyncedEntriesAndSnapshotsSurviveARestart) {
+    stopped = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+    for (int round = 0; round < 5; ++round) write_round();
+    append(1, 6'000'000);
+    save(2, 3, std::string(3'000'001, 's'));
+    settle();
+    for (int run = 0; run < 3; ++run) {
+        EXPECT_EQ(indexes(1), range(1, 6));
+        const Holdings holdings = read(2);
+        EXPECT_EQ(holdings.snapshot_position, at(3));
+        EXPECT_TRUE(holdings.snapshot == std::string(3'000'001, 's'));
+        EXPECT_EQ(indexes_in(holdings, 2), range(4, 5));
+        EXPECT_THAT(indexes(99), IsEmpty());
+        reopen();
+    }
+}
+
+TEST_F(DiskStoreTest, SavesReadsAndDropsTakeEffectInTheOrderOfTheirCalls) {
+    write_round();
+    save(1, 9, "high");
+    store->read(1, 1);
+    save(1, 0, "");
+    store->read(1, 2);
+    store->drop(1);
+    store->read(1, 3);
+    EXPECT_EQ(await(1).snapshot, "high");
+    EXPECT_EQ(await(2).snapshot_position, at(0));
+    const Holdings dropped = await(3);
+    EXPECT_EQ(dropped.snapshot_position, Position{});
+    EXPECT_THAT(dropped.entries, IsEmpty());
+    EXPECT_THAT(folder().list().snapshots, IsEmpty());
+}
+
+TEST_F(DiskStoreTest, ADropCutsExactlyBetweenTwoAppends) {
+    write_round();
+    reopen();
+    write_round();
+    append(1);
+    append(2);
+    store->drop(1);
+    append(1);
+    settle();
+    EXPECT_EQ(indexes(1), range(4, 4));
+    EXPECT_EQ(indexes(2), range(1, 3));
+
+    append(1);
+    store->drop(1);
+    settle();
+    EXPECT_THAT(indexes(1), IsEmpty());
+}
+
+TEST_F(DiskStoreTest, EntriesStayForALowerSnapshotThatFollowsASlowSave) {
+    save(1, 50, "from an earlier membership");
+    for (int entry = 0; entry < 20; ++entry) append(1);
+    settle();
+    save(1, 10, "from the primary");
+    EXPECT_EQ(indexes(1), range(11, 20));
+}
+
+TEST_F(DiskStoreTest, DiskUseStaysFlatAndAStoppedShardIsCarriedForward) {
+    stopped = {0};
+    for (int round = 0; round < 20; ++round) write_round();
+    for (int round = 0; round < 1500; ++round) {
+        write_round(1);
+        ASSERT_LT(journal_file_bytes(), 3 * options.journal_bytes) << "round " << round;
+        if (round == 700) reopen();
+    }
+    EXPECT_GT(store->counters().bytes_copied_forward, 0);
+    EXPECT_GT(store->counters().journal_bytes_written, 10 * options.journal_bytes);
+    for (ShardId shard = 0; shard < 10; ++shard) expect_complete(shard);
+    reopen();
+    for (ShardId shard = 0; shard < 10; ++shard) expect_complete(shard);
+    EXPECT_EQ(indexes(0), range(1, 20));
+}
+
+TEST_F(DiskStoreTest, NothingSyncedIsLostUnderRandomUseAndRestarts) {
+    options.journal_bytes = 200'000;
+    reopen();
+    std::mt19937 random(1);
+    for (int step = 0; step < 3000 && !HasFailure(); ++step) {
+        SCOPED_TRACE(step);
+        const ShardId shard = random() % 10;
+        const unsigned choice = random() % 100;
+        if (choice < 80) {
+            for (unsigned count = random() % 8; count > 0; --count) append(random() % 10, random() % 3000);
+            run_until([&] { return synced + 1 >= appended; });
+        } else if (choice < 83) {
+            store->drop(shard);
+            save(shard, last[shard], "joined");
+        } else if (choice < 86) {
+            if (stopped.erase(shard) == 0) stopped.insert(shard);
+        } else {
+            settle();
+            if (choice == 99) reopen();
+            expect_complete(shard);
+        }
+    }
+}
+
+TEST_F(DiskStoreTest, TheOfflineReaderSeesAllThatWasSyncedWhileTheHostRuns) {
+    write_round();
+    std::atomic<std::uint64_t> synced_index = 1;
+    std::jthread reader([&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+            const std::uint64_t at_least = synced_index;
+            const Holdings holdings = read_holdings(data.path(), 3);
+            const Indexes needed = range(holdings.snapshot_position.index - LogIndex{} + 1, at_least);
+            ASSERT_THAT(indexes_in(holdings, 3), testing::IsSupersetOf(needed));
+        }
+    });
+    for (int round = 0; round < 600; ++round) {
+        write_round();
+        synced_index = last[3];
+    }
+    reader = {};
+    EXPECT_THAT(stored_shards(data.path()), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
+    EXPECT_THAT([&] { stored_shards(options.folder); }, ThrowsMessage<std::runtime_error>(HasSubstr("not the data")));
+}
+
+TEST_F(DiskStoreTest, AFolderInUseOrOfAnotherClusterIsRefusedUnharmed) {
+    write_round();
+    EXPECT_THAT([&] { DiskStore second(options); }, ThrowsMessage<std::runtime_error>(HasSubstr("in use")));
+    ++options.cluster_id;
+    EXPECT_THAT([&] { reopen(); }, ThrowsMessage<std::runtime_error>(HasSubstr("another cluster")));
+    --options.cluster_id;
+    reopen();
+    expect_complete(4);
+}
+
+TEST_F(DiskStoreTest, AWriteInFlightHasAnAge) {
+    const Instant later = steady_now() + std::chrono::hours(1);
+    append(1);
+    EXPECT_EQ(store->unsynced_age(later), Duration::zero());
+    EXPECT_GT(store->unsynced_bytes(), 100);
+    store->flush();
+    EXPECT_GT(store->unsynced_age(later), std::chrono::minutes(50));
+    settle();
+    EXPECT_EQ(store->unsynced_age(later), Duration::zero());
+    EXPECT_EQ(store->unsynced_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace tandem::storage

@@ -1,0 +1,87 @@
+#include "storage/retention.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace tandem::storage {
+namespace {
+
+// A lane of 480 shards whose journal has a target of 1,600 writes, in segments of 100.
+class RetentionTest : public testing::Test {
+protected:
+    static constexpr ShardId shards = 480;
+    static constexpr std::uint64_t write_bytes = 1000;
+    static constexpr std::uint64_t writes_in_segment = 100;
+    static constexpr std::uint64_t writes_in_lap = 1600;
+
+    struct Lap {
+        int asks = 0;
+        int most_asks_at_once = 0;
+        std::size_t most_segments = 0;
+    };
+
+    Lap run_lap(ShardId active_shards) {
+        Lap lap;
+        for (std::uint64_t write = 0; write < writes_in_lap; ++write) {
+            if (write % writes_in_segment == 0) retention.begin_segment(*segments.insert(++serial).first);
+            position.index = position.index + 1;
+            for (ShardId shard = 0; shard < active_shards; ++shard) retention.note_entry(shard, position);
+            retention.note_written(write_bytes);
+            const int asks = answer_asks();
+            std::erase_if(segments, [&](Serial segment) { return retention.release(segment); });
+            lap = {lap.asks + asks, std::max(lap.most_asks_at_once, asks),
+                   std::max(lap.most_segments, segments.size())};
+        }
+        return lap;
+    }
+
+    int answer_asks() {
+        int asks = 0;
+        for (; const auto shard = retention.next_to_ask(); ++asks) {
+            if (ignore_once.erase(*shard) != 0) continue;
+            retention.end_save(*shard, retention.begin_save(*shard), position, snapshot_bytes);
+        }
+        return asks;
+    }
+
+    Retention retention{writes_in_lap * write_bytes};
+    std::set<Serial> segments;
+    Serial serial = 0;
+    Position position{Epoch{1}, {}};
+    std::uint64_t snapshot_bytes = 10;
+    std::set<ShardId> ignore_once;
+};
+
+TEST_F(RetentionTest, EachShardIsAskedAboutOnceALapAndNeverInABurst) {
+    for (int count = 0; count < 6; ++count) {
+        const Lap lap = run_lap(shards);
+        EXPECT_NEAR(lap.asks, shards, shards * 0.2);
+        EXPECT_EQ(lap.most_asks_at_once, 1);
+        EXPECT_LE(lap.most_segments, 18);
+    }
+}
+
+TEST_F(RetentionTest, ShardsThatFellIdleDoNotSlowTheTrimmingOrGetAskedAgain) {
+    run_lap(shards);
+    EXPECT_LE(run_lap(1).most_segments, 20);
+    run_lap(1);
+    const Lap lap = run_lap(1);
+    EXPECT_LE(lap.asks, 2);
+    EXPECT_LE(lap.most_segments, 18);
+}
+
+TEST_F(RetentionTest, LargeSnapshotsAreAskedForLessOften) {
+    snapshot_bytes = 4 * writes_in_lap * write_bytes / shards;
+    for (int count = 0; count < 8; ++count) run_lap(shards);
+    EXPECT_NEAR(run_lap(shards).asks, shards / 4.0, shards * 0.05);
+}
+
+TEST_F(RetentionTest, ALostRequestIsRepeated) {
+    ignore_once = {7};
+    for (int count = 0; count < 3; ++count) EXPECT_LE(run_lap(shards).most_segments, 24);
+    EXPECT_TRUE(ignore_once.empty());
+}
+
+}  // namespace
+}  // namespace tandem::storage
