@@ -41,6 +41,14 @@ install(TARGETS ${exported} tandem_check_module EXPORT TandemTargets
         ARCHIVE DESTINATION lib/tandem COMPONENT sdk
         RUNTIME DESTINATION lib/tandem COMPONENT sdk)
 install(EXPORT TandemTargets NAMESPACE Tandem:: DESTINATION lib/cmake/Tandem COMPONENT sdk)
-install(FILES ${CMAKE_CURRENT_LIST_DIR}/TandemConfig.cmake ${CMAKE_CURRENT_LIST_DIR}/TandemModule.cmake
-              ${CMAKE_CURRENT_LIST_DIR}/module.exports ${PROJECT_BINARY_DIR}/TandemConfigVersion.cmake
-        DESTINATION lib/cmake/Tandem COMPONENT sdk)
+set(package_files ${CMAKE_CURRENT_LIST_DIR}/TandemConfig.cmake ${CMAKE_CURRENT_LIST_DIR}/TandemModule.cmake
+                  ${CMAKE_CURRENT_LIST_DIR}/module.exports ${PROJECT_BINARY_DIR}/TandemConfigVersion.cmake)
+install(FILES ${package_files} DESTINATION lib/cmake/Tandem COMPONENT sdk)
+
+# The build folder serves as an installation too.
+set(package ${PROJECT_BINARY_DIR}/lib/cmake/Tandem)
+file(MAKE_DIRECTORY ${package})
+export(EXPORT TandemTargets NAMESPACE Tandem:: FILE ${package}/TandemTargets.cmake)
+foreach(file IN LISTS package_files)
+    configure_file(${file} ${package}/ COPYONLY)
+endforeach()

@@ -52,15 +52,17 @@ private:
         return nullptr;
     }
 
+    static abi::Refusal keep_record(abi::Context* context, abi::Bytes record) {
+        static_cast<DrivenProcess*>(context->node)->records.emplace_back(from_abi(record));
+        return nullptr;
+    }
+
     static constexpr abi::Calls calls{
         .send =
             [](abi::Context* context, abi::Bytes to, abi::Bytes) {
                 return to.size == 0 ? "the name is empty" : note(context, "send " + std::string(from_abi(to)));
             },
-        .emit = [](abi::Context* context, abi::Bytes record) -> abi::Refusal {
-            static_cast<DrivenProcess*>(context->node)->records.emplace_back(from_abi(record));
-            return nullptr;
-        },
+        .emit = &keep_record,
         .reply = [](abi::Context* context, abi::Bytes) { return note(context, "reply"); },
         .after =
             [](abi::Context* context, std::int64_t delay, abi::Bytes, std::uint64_t* timer) {

@@ -1,0 +1,91 @@
+// Runs your processes on a simulated cluster, inside one thread of a test: Tandem's own replication and runtime, on a
+// seeded network, disk and clock. The same seed and the same calls always give the same run.
+//
+//     extern "C" const tandem::abi::Module* meters();  // From tandem_add_static_module(meters ...).
+//     tandem::TestCluster cluster(meters, {.seed = 7});
+//
+// Time passes only inside a call that waits. One that cannot finish throws std::runtime_error with the cause and the
+// seed.
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+
+#include "tandem/context.hpp"
+
+namespace tandem {
+
+struct TestOptions {
+    std::uint64_t seed = 1;  // Decides the network's and disks' delays, and ctx.random().
+    int boxes = 5;
+};
+
+class TestCluster {
+public:
+    explicit TestCluster(abi::Entry module, TestOptions options = {});
+    TestCluster(const TestCluster&) = delete;
+    TestCluster& operator=(const TestCluster&) = delete;
+    ~TestCluster();
+
+    // Starts an input on its way. As a real client does, the kit numbers it and sends it again until it is saved.
+    template <class Message>
+    void submit(std::string_view process, const Message& message) {
+        submit_encoded(process, encode_message(message));
+    }
+
+    // Submits an input, and waits for the handler's reply.
+    template <class Reply, class Message>
+    Reply call(std::string_view process, const Message& message) {
+        Reply reply{};
+        const std::string bytes = call_encoded(process, encode_message(message), fingerprint_of<Reply>);
+        require_decoded(decode_value(bytes, reply), name_of<Reply>);
+        return reply;
+    }
+
+    // Waits until every input is saved. The messages that they caused may still be on their way.
+    void run_until_saved();
+    void run_for(std::chrono::microseconds time);
+    // Sets every box's clock forward at once, which is far quicker than running for days. Due timers then fire.
+    void skip(std::chrono::microseconds time);
+
+    // Boxes are numbered from 0.
+    int primary_of(std::string_view process);
+    void kill(int box);     // Silently, with the loss of whatever it had not synced.
+    void restart(int box);  // From its disk.
+    void pause(int box);
+    void resume(int box);
+
+    // These wait for the process's primary to answer.
+    bool is_running(std::string_view process);
+    std::optional<std::string> why_parked(std::string_view process);  // Set if a handler threw.
+
+    template <class Process>
+    Process state(std::string_view process) {
+        Process state{};
+        require_decoded(decode_value(encoded_state(process), state), name_of<Process>);
+        return state;
+    }
+
+    // The records of one type among those that the process's output still keeps, oldest first.
+    template <class Record>
+    std::vector<Record> output(std::string_view process) {
+        std::vector<Record> records;
+        for (const std::string& bytes : encoded_output(process)) {
+            if (auto record = decode_message<Record>(bytes)) records.push_back(std::move(*record));
+        }
+        return records;
+    }
+
+private:
+    class Simulation;
+
+    void submit_encoded(std::string_view process, std::string message);
+    std::string call_encoded(std::string_view process, std::string message, std::uint32_t reply_fingerprint);
+    std::string encoded_state(std::string_view process);
+    std::vector<std::string> encoded_output(std::string_view process);
+    void require_decoded(bool decoded, std::string_view type) const;
+
+    std::unique_ptr<Simulation> simulation_;
+};
+
+}  // namespace tandem

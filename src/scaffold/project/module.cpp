@@ -1,0 +1,5 @@
+#include "counter.hpp"
+
+TANDEM_MODULE(types) {
+    types.process<Counter, Add, Idle>("counter");
+}
