@@ -1,5 +1,7 @@
 #include "cli/session.hpp"
 
+#include <set>
+
 #include "cli/terminal.hpp"
 
 namespace tandem::cli {
@@ -30,6 +32,17 @@ rest::Response Session::ask(const rest::Request& request, Duration expected) {
     rest::Response response = client_.call(request, expected);
     if (!response.ok()) throw std::runtime_error(response.problem());
     return response;
+}
+
+rest::Response Session::ask_status() {
+    const Instant deadline = steady_now() + timeout();
+    std::set<std::string> asked;
+    for (;; client_.move_on()) {
+        rest::Response response = ask({.target = "/v1/status"}, std::chrono::seconds(1));
+        const json::value status = response.json();
+        const bool is_repeat = !asked.insert(text_at(status, "answered_by")).second;
+        if (field(status, "in_touch") == true || is_repeat || steady_now() > deadline) return response;
+    }
 }
 
 rest::Response Session::change(const rest::Request& request) {

@@ -21,7 +21,9 @@ public:
 
     // These throw the cluster's reason if it refuses.
     rest::Response ask(const rest::Request& request, Duration expected = std::chrono::seconds(2));
-    boost::json::value status() { return ask({.target = "/v1/status"}).json(); }
+    // From a box that is in touch with a majority, if there is one.
+    rest::Response ask_status();
+    boost::json::value status() { return ask_status().json(); }
     // For a change that takes time, or that a repeat would find already made: a live box is found first, then given
     // time to answer.
     rest::Response change(const rest::Request& request);

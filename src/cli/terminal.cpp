@@ -83,6 +83,10 @@ void say_json(const json::object& document) {
     say_line(json::serialize(document));
 }
 
+void clear_screen() {
+    fmt::print("\x1b[H\x1b[2J");
+}
+
 void complain(std::string_view problem) {
     std::istringstream lines{std::string(problem)};
     std::string_view lead = "tandem: ";

@@ -24,6 +24,8 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
 void say_json(std::string_view text);
 void say_json(const boost::json::object& document);
 
+void clear_screen();
+
 // On standard error. It may have several lines.
 void complain(std::string_view problem);
 

@@ -11,6 +11,9 @@ namespace tandem::cli {
 // Returns whether the cluster is healthy. With `wait`, it looks again until it is or the timeout has passed.
 bool status(Session& session, bool wait);
 
+// One line: whether it is safe, and how many boxes it can lose.
+std::string verdict_of(const boost::json::value& status);
+
 struct PsOptions {
     std::string prefix;
     std::string sort = "name";

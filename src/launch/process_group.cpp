@@ -17,8 +17,7 @@ ProcessGroup::ProcessGroup(os::Command command, const std::filesystem::path& log
     const os::File input("/dev/null", O_RDONLY);
     const os::File output(log, O_WRONLY | O_CREAT | O_APPEND);
     command.descriptors = {{input.fd(), STDIN_FILENO}, {output.fd(), STDOUT_FILENO}, {output.fd(), STDERR_FILENO}};
-    command.arguments.insert(command.arguments.begin(), command.program);
-    command.program = "setsid";
+    command.own_process_group = true;
 
     // A child dies with the thread that started it, so each group has a thread that lasts as long as it does.
     std::promise<pid_t> started;
@@ -70,7 +69,7 @@ void ProcessGroup::signal_leader(int number) const {
 
 void ProcessGroup::signal_all(int number) const {
     const std::lock_guard lock(mutex_);
-    if (!ended_ && ::kill(-leader_, number) < 0) ::kill(leader_, number);
+    if (!ended_) ::kill(-leader_, number);
 }
 
 std::optional<int> ProcessGroup::wait(Duration timeout) const {

@@ -40,13 +40,17 @@ Response Client::call(const Request& request, Duration expected) {
             refusals_in_a_row = 0;
             repeated_ = true;
         }
-        connection_.reset();
-        endpoint_ = (endpoint_ + 1) % endpoints;
+        move_on();
         if (refusals_in_a_row == endpoints) throw Unreachable(fmt::format("no box is running ({})", trouble));
         if (steady_now() - start >= timeout) expected = expected * 3 / 2;
         if (tries % endpoints == 0) std::this_thread::sleep_for(pause_between_rounds);
         if (steady_now() >= deadline) throw Unreachable(fmt::format("no box could answer in time ({})", trouble));
     }
+}
+
+void Client::move_on() {
+    connection_.reset();
+    endpoint_ = (endpoint_ + 1) % cluster_.endpoints.size();
 }
 
 boost::json::value Client::ask(const Request& request, Duration expected) {

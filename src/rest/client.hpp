@@ -20,6 +20,9 @@ public:
     boost::json::value ask(const Request& request, Duration expected = std::chrono::seconds(2));
     boost::json::value get(const std::string& target) { return ask({.target = target}); }
 
+    // The next request goes to the next box first.
+    void move_on();
+
     // Whether the last request was sent more than once, so that an earlier try may have taken effect.
     [[nodiscard]] bool was_repeated() const { return repeated_; }
     [[nodiscard]] const ClusterFile& cluster() const { return cluster_; }
