@@ -160,7 +160,9 @@ private:
         CLI::App& ps = remote(app_, "ps", "List processes", [this](Session& session) { cli::ps(session, ps_); });
         ps.add_option("PREFIX,--prefix", ps_.prefix, "Only names that start so, such as meter/");
         ps.add_flag("--parked", ps_.parked, "Only those whose handler failed");
-        ps.add_option("--sort", ps_.sort, "The order")->check(CLI::IsMember({"name", "busy"}))->capture_default_str();
+        ps.add_option("--sort", ps_.sort, "The order")
+            ->check(CLI::IsMember({"name", "busy", "events"}))
+            ->capture_default_str();
         ps.add_option("--limit", ps_.limit, "How many")->check(CLI::Range(1U, most_listed))->capture_default_str();
         ps.add_option("--after", ps_.after, "The next page: only names after this one");
 

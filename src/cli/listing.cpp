@@ -80,22 +80,28 @@ void print_picture(const json::value& status, const json::array& boxes, const js
     }
     table.print();
     say_line("");
-    if (listing.is_null()) return say_line("Processes cannot be listed while shards are stopped.");
     print_processes(listing);
 }
 
-}  // namespace
-
-void ps(Session& session, const PsOptions& options) {
-    const rest::Response response = list_processes(session, options);
-    if (session.wants_json()) return say_json(response.body);
-    const json::value listing = response.json();
+void print_page(const json::value& listing) {
     print_processes(listing);
     const std::size_t shown = list_at(listing, "processes").size();
     if (shown == count_at(listing, "total")) return;
     const std::string next = text_at(listing, "next");
     say("{} of {}.{}", grouped(shown), grouped(count_at(listing, "total")),
         next.empty() ? "" : " For more, add --after " + next);
+}
+
+}  // namespace
+
+void ps(Session& session, const PsOptions& options) {
+    const rest::Response response = list_processes(session, options);
+    const json::value listing = response.json();
+    session.wants_json() ? say_json(response.body) : print_page(listing);
+    if (const std::uint64_t silent = count_at(listing, "silent_shards"); silent > 0) {
+        throw std::runtime_error(fmt::format("the list is incomplete: {} did not answer. See `tandem status`",
+                                             count_of(silent, "shard", "shards")));
+    }
 }
 
 void top(Session& session, const TopOptions& options) {
@@ -105,12 +111,8 @@ void top(Session& session, const TopOptions& options) {
     for (std::uint64_t picture = 0; picture < pictures; ++picture) {
         std::this_thread::sleep_for(std::chrono::duration<double>(options.interval_seconds));
         json::value status = session.status();
-        const json::value& shards = field(status, "shards");
-        json::value listing;
-        if (count_at(shards, "stopped") + count_at(shards, "lost") == 0) {
-            listing =
-                list_processes(session, {.prefix = options.prefix, .sort = "busy", .limit = options.limit}).json();
-        }
+        const json::value listing =
+            list_processes(session, {.prefix = options.prefix, .sort = "busy", .limit = options.limit}).json();
         const json::array boxes = busiest_boxes(before, status, options.limit);
         if (session.wants_json()) {
             say_json({{"healthy", field(status, "healthy")},

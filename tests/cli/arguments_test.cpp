@@ -1,0 +1,28 @@
+#include <gmock/gmock.h>
+
+#include "support/outcomes.hpp"
+
+namespace tandem::support {
+namespace {
+
+TEST(Arguments, AMistakePointsToTheCommandsHelp) {
+    EXPECT_THAT(run_tandem({"box", "drain"}),
+                AllOf(fails_with("BOX is required"), fails_with("`tandem box drain --help`")));
+    EXPECT_THAT(run_tandem({"stauts"}), fails_with("stauts"));
+    EXPECT_THAT(run_tandem({"send", "meter/1", "Reading", "--seq", "1"}), fails_with("--producer"));
+    EXPECT_THAT(run_tandem({"up", "--dir", "unused", "--nodes", "0"}), fails_with("--nodes"));
+    EXPECT_THAT(run_tandem({"token"}), fails_with("revoke"));
+}
+
+TEST(Arguments, HelpListsTheCommandsForUsersOnly) {
+    EXPECT_THAT(run_tandem({"--help"}), AllOf(prints("deploy"), Not(prints("check-module"))));
+}
+
+TEST(Arguments, ACommandWithoutAClusterSaysHowToNameOne) {
+    EXPECT_THAT(Program({"env", "-u", "TANDEM_CLUSTER", tandem_program(), "status"}).finish(),
+                fails_with("TANDEM_CLUSTER"));
+    EXPECT_THAT(run_tandem({"status", "--cluster", "missing.json"}), fails_with("missing.json"));
+}
+
+}  // namespace
+}  // namespace tandem::support

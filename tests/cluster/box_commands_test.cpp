@@ -1,0 +1,146 @@
+#include <atomic>
+#include <future>
+
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+
+// Adds one to each of a few tallies, round after round, until it is stopped.
+class Load {
+public:
+    explicit Load(TestCluster& cluster)
+        : cluster_(cluster),
+          done_(std::async(std::launch::async, [this, file = cluster.cluster_file()] { run(file); })) {}
+    Load(const Load&) = delete;
+    Load& operator=(const Load&) = delete;
+    ~Load() { stopping_ = true; }
+
+    void await_a_whole_round() const {
+        const std::int64_t goal = rounds_ + 2;
+        EXPECT_TRUE(eventually([&] { return rounds_ >= goal; }));
+    }
+
+    void stop_and_expect_each_input_once() {
+        await_a_whole_round();
+        stopping_ = true;
+        done_.get();
+        for (int tally = 0; tally < tallies; ++tally)
+            EXPECT_EQ(cluster_.state(name(tally)).at("total"), rounds_.load());
+    }
+
+private:
+    static constexpr int tallies = 20;
+    static std::string name(int tally) { return fmt::format("tally/{}", tally); }
+
+    void run(const ClusterFile& file) {
+        rest::Client client(file, patience);
+        for (; !stopping_; ++rounds_) {
+            for (int tally = 0; tally < tallies; ++tally) {
+                const json::value answer =
+                    client.ask({"POST",
+                                rest::process_path(name(tally)) + "/inputs/Add",
+                                R"({"amount":1})",
+                                {{"Tandem-Producer", "load"}, {"Tandem-Seq", std::to_string(rounds_ + 1)}}});
+                EXPECT_EQ(answer.at("reply").at("total"), rounds_ + 1);
+            }
+        }
+    }
+
+    TestCluster& cluster_;
+    std::atomic<bool> stopping_ = false;
+    std::atomic<std::int64_t> rounds_ = 0;
+    std::future<void> done_;
+};
+
+class Boxes : public testing::Test {
+protected:
+    json::value box(BoxId id) { return cluster.status().at("boxes").at(id); }
+    std::int64_t copies_on(BoxId id) {
+        const json::value listed = box(id);
+        return listed.at("primaries").as_int64() + listed.at("backups").as_int64();
+    }
+
+    TestCluster cluster{{.module = TALLY_MODULE}};
+};
+
+TEST_F(Boxes, StatusSaysHowManyCanBeLostAndFailsWhenUnsafe) {
+    EXPECT_THAT(cluster.tandem({"status"}), prints("It can lose 2 boxes at once"));
+    cluster.kill(4);
+    cluster.wait_healthy();
+    EXPECT_THAT(cluster.tandem({"status"}), AllOf(prints("It can lose 1 box at once"), prints("b4   down")));
+    cluster.kill(3);
+    cluster.kill(2);
+    ASSERT_TRUE(eventually([&] { return cluster.tandem({"status"}).status == 1; }));
+    const Outcome unsafe = cluster.tandem({"status"});
+    EXPECT_THAT(unsafe.out, AllOf(HasSubstr("NOT healthy"), HasSubstr("\n  - ")));
+    EXPECT_EQ(cluster.tandem({"status", "--json"}).json().at("can_lose"), 0);
+}
+
+TEST_F(Boxes, RestartingEachInTurnUnderLoadLosesNothing) {
+    Load load(cluster);
+    for (const BoxId id : cluster.boxes()) {
+        load.await_a_whole_round();
+        ASSERT_EQ(cluster.shut_down(id), 0) << cluster.log_tail(id);
+        EXPECT_EQ(copies_on(id), 0) << "SIGTERM must drain first";
+        cluster.start(id);
+        cluster.wait_healthy();
+    }
+    load.stop_and_expect_each_input_once();
+}
+
+TEST_F(Boxes, OneIsReplacedByANewOneUnderLoad) {
+    Load load(cluster);
+    const std::string address = fmt::format("b5=127.0.0.1:{}", cluster.port_for(5));
+    ASSERT_THAT(cluster.tandem({"box", "add", address}), prints("b5.toml"));
+    EXPECT_THAT(cluster.tandem({"box", "add", fmt::format("b5=127.0.0.1:{}", cluster.port_for(6))}), fails_with("b5"));
+    cluster.find_new_boxes();
+    cluster.start(5);
+    ASSERT_TRUE(eventually([&] { return copies_on(5) > 0; }));
+
+    EXPECT_THAT(cluster.tandem({"box", "remove", "b0"}), fails_with("rain"));
+    ASSERT_THAT(cluster.tandem({"box", "drain", "b0"}), prints("is drained"));
+    EXPECT_EQ(copies_on(0), 0);
+    cluster.kill(0);
+    ASSERT_THAT(cluster.tandem({"box", "remove", "b0"}), prints("Removed"));
+    cluster.wait_healthy();
+    load.stop_and_expect_each_input_once();
+
+    const ClusterFile file = load_cluster_file(cluster.folder().cluster_file());
+    EXPECT_EQ(file.endpoints.front(), cluster.endpoint(1));
+    EXPECT_EQ(file.endpoints.back(), cluster.endpoint(5));
+    EXPECT_THAT(cluster.tandem({"box", "drain", "b9"}), fails_with("b9"));
+}
+
+TEST_F(Boxes, NoneIsAddedWithoutTheAuthoritysKey) {
+    std::filesystem::remove(cluster.folder().authority_key());
+    EXPECT_THAT(cluster.tandem({"box", "add", fmt::format("b5=127.0.0.1:{}", cluster.port_for(5))}),
+                fails_with("authority.key is missing"));
+    EXPECT_EQ(cluster.status().at("boxes").as_array().size(), 5);
+}
+
+TEST_F(Boxes, RecoverGoesOnWithoutAMissingBoxOnceTheRiskIsAccepted) {
+    cluster.send("tally/a", "Add", R"({"amount":7})");
+    for (const BoxId id : cluster.boxes()) cluster.freeze(id);
+    for (const BoxId id : cluster.boxes()) cluster.kill(id);
+    for (BoxId id = 0; id < 4; ++id) cluster.start(id);
+    const auto names_the_missing_box = [&] {
+        const Outcome status = cluster.tandem({"status"});
+        return status.status == 1 && status.out.find("reconnect b4") != std::string::npos;
+    };
+    ASSERT_TRUE(eventually(names_the_missing_box)) << cluster.tandem({"status"});
+
+    EXPECT_THAT(cluster.tandem({"recover", "b4"}),
+                AllOf(fails_with("acknowledged inputs are lost"), fails_with("--yes")));
+    EXPECT_NE(box(4).at("state"), "removed");
+    ASSERT_THAT(cluster.tandem({"recover", "b4", "--yes"}), prints("Recovering"));
+    cluster.wait_healthy();
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 7);
+}
+
+}  // namespace
+}  // namespace tandem::support
