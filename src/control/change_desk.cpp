@@ -18,9 +18,7 @@ ChangeResult refused(std::string why) {
 
 void ChangeDesk::submit(const change::Any& change, Done done, Instant now) {
     const auto* recover = std::get_if<change::Recover>(&change);
-    if (recover != nullptr && !(seats_.has_quorum(now) && agent_.in_touch(now))) {
-        return recover_without_etcd(*recover, std::move(done), now);
-    }
+    if (recover != nullptr) return begin_recovery(*recover, std::move(done), now);
     requested_[agent_.request(change, now)] = std::move(done);
 }
 
@@ -29,9 +27,8 @@ void ChangeDesk::on_change_done(std::uint64_t id, const std::optional<std::strin
     ended_.emplace_back(id, refusal);
 }
 
-void ChangeDesk::recover_without_etcd(const change::Recover& recover, Done done, Instant now) {
+void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Instant now) {
     if (recovery_) return done(refused("another recovery is under way"));
-    if (recover.gone.empty()) return done(refused("the cluster has no quorum: name the boxes that are gone"));
     const Map known{.boxes = seats_.boxes()};
     std::vector<BoxId> gone;
     for (const std::string& name : recover.gone) {
@@ -40,6 +37,11 @@ void ChangeDesk::recover_without_etcd(const change::Recover& recover, Done done,
         if (agent_.hears_of(*box, now)) return done(refused(fmt::format("{} is running, so it is not gone", name)));
         gone.push_back(*box);
     }
+    if (seats_.has_quorum(now) && agent_.in_touch(now)) {
+        requested_[agent_.request(recover, now)] = std::move(done);
+        return;
+    }
+    if (gone.empty()) return done(refused("the cluster has no quorum: name the boxes that are gone"));
     recovery_ = {.gone = std::move(gone), .done = std::move(done), .deadline = now + recovery_limit};
 }
 

@@ -27,7 +27,7 @@ private:
         Instant deadline;
     };
 
-    void recover_without_etcd(const change::Recover& recover, Done done, Instant now);
+    void begin_recovery(const change::Recover& recover, Done done, Instant now);
 
     Agent& agent_;
     etcd::Seats& seats_;

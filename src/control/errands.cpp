@@ -29,9 +29,10 @@ void Errands::on_newest_map(MapPtr map, WallTime now) {
     });
 }
 
-void Errands::on_adopted(std::uint64_t version) {
+void Errands::report_progress(std::uint64_t map_version, etcd::MemberId seat) {
     const std::lock_guard lock(own_mutex_);
-    own_.map_version = version;
+    own_.map_version = map_version;
+    own_.seat = seat;
 }
 
 void Errands::report(LaneId lane, LaneFigures figures) {

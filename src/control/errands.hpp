@@ -19,7 +19,7 @@ public:
     void stop();
 
     void on_newest_map(MapPtr map, WallTime now);
-    void on_adopted(std::uint64_t version);
+    void report_progress(std::uint64_t map_version, etcd::MemberId seat);
     void report(LaneId lane, LaneFigures figures);
     void upload_module(std::string bytes, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);

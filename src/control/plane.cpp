@@ -162,11 +162,12 @@ void Control::Plane::turn() {
     depart(now);
     const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
     clock_offset_ = agent_.clock_offset();
-    in_touch_until_ = agent_.in_touch(now) ? now + ClusterTuning().out_of_touch : Instant();
+    in_touch_until_ = agent_.may_serve(now) ? now + ClusterTuning().out_of_touch : Instant();
     notice_newest_map();
     desk_.tick(now);
     links_.flush();
     hand_over_map();
+    errands_.report_progress(adopted_version_, store_.seats().serving_member());
     if (due >= timer_due_) return;
     timer_due_ = due;
     run_after(timer_, due - now, [this] {
@@ -196,8 +197,7 @@ void Control::Plane::notice_newest_map() {
 void Control::Plane::hand_over_map() {
     const auto is_here = [&](const std::string& name) { return modules_.find(name) != nullptr; };
     if (!awaiting_modules_ || !std::ranges::all_of(awaiting_modules_->modules.known, is_here)) return;
-    adopted_ = true;
-    errands_.on_adopted(awaiting_modules_->version);
+    adopted_version_ = awaiting_modules_->version;
     on_map_(std::exchange(awaiting_modules_, nullptr));
 }
 
@@ -225,7 +225,7 @@ ClusterView Control::Plane::view() {
                      .now = now(),
                      .map = agent_.newest() ? agent_.newest() : first_map_,
                      .founded = agent_.newest() != nullptr,
-                     .adopted = adopted_,
+
                      .in_touch = agent_.in_touch(moment),
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),

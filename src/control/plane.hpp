@@ -88,7 +88,7 @@ private:
     std::function<void(MapPtr)> on_map_;  // Empty until the start.
     MapPtr noticed_;
     MapPtr awaiting_modules_;
-    bool adopted_ = false;
+    std::uint64_t adopted_version_ = 0;
     std::vector<std::function<void()>> on_drained_;
 
     std::mutex reports_mutex_;

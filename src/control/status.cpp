@@ -86,7 +86,7 @@ public:
             if (state == BoxState::up && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
         }
         for (const etcd::Seat& seat : view.roster.seats) {
-            if (!seat.learner && seat.box < map_.boxes.size() && map_.boxes[seat.box].serves()) ++seats_filled_;
+            seats_filled_ += is_filled(seat) ? 1 : 0;
         }
         for (const auto& [box, of_box] : figures) {
             for (const LaneFigures& lane : of_box.lanes) add_lane(box, lane);
@@ -127,14 +127,17 @@ private:
     }
     [[nodiscard]] bool is_as_mapped(BoxId box) const {
         const auto answer = figures_.find(box);
-        return answer == figures_.end() ? is_heard(box) : answer->second.incarnation == map_.boxes[box].incarnation;
+        if (answer == figures_.end()) return is_heard(box);
+        return answer->second.incarnation == map_.boxes[box].incarnation && answer->second.map_version != 0;
     }
-    [[nodiscard]] bool is_current() const {
-        return view_.in_touch && view_.quorum && view_.adopted && doubted_.empty();
+    [[nodiscard]] bool is_filled(const etcd::Seat& seat) const {
+        if (seat.learner || seat.box >= map_.boxes.size()) return false;
+        const auto answer = figures_.find(seat.box);
+        return answer == figures_.end() ? is_heard(seat.box) && map_.boxes[seat.box].serves()
+                                        : answer->second.seat == seat.member;
     }
-    [[nodiscard]] bool has_all_seats() const {
-        return seats_filled_ >= seats_wanted_ && seats_filled_ == view_.roster.seats.size();
-    }
+    [[nodiscard]] bool is_current() const { return view_.in_touch && view_.quorum && doubted_.empty(); }
+    [[nodiscard]] bool has_all_seats() const { return seats_filled_ >= seats_wanted_; }
     [[nodiscard]] std::size_t can_lose() const {
         const auto voters =
             static_cast<std::size_t>(std::ranges::count(view_.roster.seats, false, &etcd::Seat::learner));
@@ -174,7 +177,8 @@ private:
         if (!view_.quorum || !view_.founded) {
             lines.push_back(advice_without_quorum());
         } else if (!doubted_.empty()) {
-            lines.push_back(fmt::format("The map is about to change for {}.", fmt::join(names(doubted_), ", ")));
+            lines.push_back(
+                fmt::format("Waiting for {} to start serving, or to be taken out.", fmt::join(names(doubted_), ", ")));
         } else if (!has_all_seats()) {
             lines.push_back(fmt::format("etcd has {} of {} seats and is changing them. If this lasts, read etcd.log.",
                                         seats_filled_, seats_wanted_));
@@ -254,7 +258,7 @@ private:
     const std::map<BoxId, BoxFigures>& figures_;
     Health health_;
     std::vector<BoxId> unheard_;
-    std::vector<BoxId> doubted_;  // The map says that they serve, but they are silent or have restarted.
+    std::vector<BoxId> doubted_;  // The map says that they serve, but they are silent, restarted or not ready.
     std::size_t seats_wanted_ = 0;
     std::size_t seats_filled_ = 0;
     std::map<std::string, TypeCensus> types_;

@@ -17,6 +17,7 @@ namespace tandem {
 struct BoxFigures {
     std::uint64_t incarnation = 0;
     std::uint64_t map_version = 0;  // Of the map that its lanes have.
+    etcd::MemberId seat = 0;        // Zero unless it has one that answers.
     Duration uptime{};
     std::vector<LaneFigures> lanes;
 };
@@ -27,7 +28,6 @@ struct ClusterView {
     WallTime now;
     MapPtr map;  // Before there is one, the map that the cluster will start with.
     bool founded = false;
-    bool adopted = false;  // This box's lanes have a map.
     bool in_touch = false;
     std::vector<bool> heard;  // By BoxId.
     std::optional<BoxId> coordinator;

@@ -6,7 +6,16 @@
 
 namespace tandem {
 
+namespace {
+
 constexpr std::size_t most_milestones = 200;
+
+bool is_whole(const Map& map) {
+    return std::ranges::all_of(map.shards,
+                               [](const ShardPlan& shard) { return shard.complete_count() >= copies_per_shard; });
+}
+
+}  // namespace
 
 void Timeline::on_map(const MapPtr& map, WallTime now) {
     if (last_) {
@@ -14,32 +23,31 @@ void Timeline::on_map(const MapPtr& map, WallTime now) {
         if (map->modules.current != last_->modules.current) {
             add({.at = now, .kind = "deployed", .text = fmt::format("module {} is deployed", map->modules.current)});
         }
-        compare_boxes(*map, now);
+        compare_boxes(*map);
         compare_copies(*map, now);
     }
     last_ = map;
 }
 
-void Timeline::compare_boxes(const Map& map, WallTime now) {
+void Timeline::compare_boxes(const Map& map) {
     for (std::size_t id = 0; id < map.boxes.size(); ++id) {
         const Box& box = map.boxes[id];
         const Box before = id < last_->boxes.size() ? last_->boxes[id] : Box{};
         const bool restarted = box.incarnation != before.incarnation;
         if (before.serves() && (box.state == BoxState::down || restarted)) {
             const std::string_view why = name_of(restarted ? BoxFault::restarted : box.fault);
-            add({now, "failover", box.name, fmt::format("{} was taken out: {}", box.name, why)});
+            add({box.since, "failover", box.name, fmt::format("{} was taken out: {}", box.name, why)});
         }
         if (box.state != BoxState::down && (box.state != before.state || restarted)) {
             const std::string state(name_of(box.state));
-            add({now, state, box.name, fmt::format("{} is {}", box.name, state)});
+            add({box.since, state, box.name, fmt::format("{} is {}", box.name, state)});
         }
     }
 }
 
 void Timeline::compare_copies(const Map& map, WallTime now) {
-    const bool whole = std::ranges::all_of(
-        map.shards, [](const ShardPlan& shard) { return shard.complete_count() >= copies_per_shard; });
-    if (!whole && !short_since_) short_since_ = now;
+    const bool whole = is_whole(map);
+    if (!whole && is_whole(*last_)) short_since_ = now;
     if (!whole || !short_since_) return;
     add({.at = now, .kind = "repaired", .text = "every shard has three complete copies", .took = now - *short_since_});
     short_since_.reset();

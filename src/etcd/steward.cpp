@@ -56,8 +56,8 @@ Instant Steward::tick(Instant now) {
     if (!shell_.newest()) return now + round_length;
     if (now >= next_round_) {
         next_round_ = now + round_length;
-        const bool to_all = ++round_ % rounds_between_broadcasts == 0;
-        if (to_all) listed_ = false;
+        if (++round_ % rounds_between_broadcasts == 0) listed_ = false;
+        const bool to_all = !listed_ || roster_.seats.size() < most_seats;
         for (auto& [box, known] : peers_) known.unanswered += to_all || is_seated(box) ? 1 : 0;
         announce(to_all);
     }
@@ -90,7 +90,7 @@ std::optional<Step> Steward::next_step() const {
     return settled ? fill_or_retire() : std::nullopt;
 }
 
-// A seat that works but is on a box that is leaving stays until another has taken its place.
+// A seat that works stays until another has taken its place, unless its box is about to stop.
 std::optional<Step> Steward::fill_or_retire() const {
     const std::vector<Seat>& seats = roster_.seats;
     const auto wanted = [&](const Seat& seat) { return is_wanted(seat.box); };
@@ -99,12 +99,13 @@ std::optional<Step> Steward::fill_or_retire() const {
         if (const auto seat = candidate()) return Step{.kind = Step::Kind::add_learner, .seat = *seat};
     }
     if (seats.size() <= fewest_voters_by_choice || staying == 0) return std::nullopt;
-    if (!is_wanted(roster_.steward)) {
+    const auto retires = [&](BoxId box) { return !is_wanted(box) && (seats.size() > most_seats || !is_down(box)); };
+    if (retires(roster_.steward)) {
         return Step{.kind = Step::Kind::hand_over, .seat = *std::ranges::find_if(seats, wanted)};
     }
     for (const Seat& seat : seats) {
         const bool surplus = staying > most_seats && seat.box != roster_.steward;
-        if (surplus || !wanted(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
+        if (surplus || retires(seat.box)) return Step{.kind = Step::Kind::remove, .seat = seat};
     }
     return std::nullopt;
 }
@@ -150,7 +151,7 @@ bool Steward::serves(const Seat& seat) const {
 
 bool Steward::is_dead(const Seat& seat) const {
     const Peer& host = peer(seat.box);
-    if (seat.box == no_box || host.unanswered > rounds_of_silence) return true;
+    if (seat.box == no_box || host.unanswered > (is_down(seat.box) ? 1 : rounds_of_silence)) return true;
     if (seat.learner && round_ > invited_in_round_ + rounds_to_catch_up) return true;
     if (!host.standing) return false;
     const Standing& standing = *host.standing;
@@ -160,6 +161,10 @@ bool Steward::is_dead(const Seat& seat) const {
 
 bool Steward::is_wanted(BoxId box) const {
     return box != no_box && shell_.newest()->boxes[box].state == BoxState::up;
+}
+
+bool Steward::is_down(BoxId box) const {
+    return shell_.newest()->boxes[box].state == BoxState::down;
 }
 
 bool Steward::is_seated(BoxId box) const {

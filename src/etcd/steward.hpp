@@ -41,6 +41,7 @@ private:
     [[nodiscard]] bool serves(const Seat& seat) const;
     [[nodiscard]] bool is_dead(const Seat& seat) const;
     [[nodiscard]] bool is_wanted(BoxId box) const;
+    [[nodiscard]] bool is_down(BoxId box) const;
     [[nodiscard]] bool is_seated(BoxId box) const;
     [[nodiscard]] bool can_spare(const Seat& seat) const;
     [[nodiscard]] std::optional<Seat> candidate() const;

@@ -1,0 +1,1 @@
+tandem_test(control tandem_control)

@@ -1,0 +1,55 @@
+#include "control/departure.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+using Next = Departure::Next;
+
+class DepartureTest : public testing::Test {
+protected:
+    void SetUp() override { ASSERT_THAT(departure.begin(map, now, 30s), testing::ElementsAre(4, 5, 6, 0)); }
+    Next after(Duration wait) { return departure.next(facts, now += wait); }
+
+    std::shared_ptr<Map> map =
+        std::make_shared<Map>(Map{.boxes = std::vector<Box>(7, {.incarnation = 1, .state = BoxState::up})});
+    Departure::Facts facts{.map = map, .incarnation = 1, .map_can_change = true, .seated = true};
+    Departure departure{3};
+    Instant now{1h};
+};
+
+TEST_F(DepartureTest, AsksOnceAndLeavesWhenItHoldsNoShardAndNoSeat) {
+    EXPECT_EQ(after(0s), Next::wait);
+    EXPECT_EQ(after(1s), Next::ask_for_drain);
+    EXPECT_EQ(after(1s), Next::wait);
+    map->boxes[3].state = BoxState::drained;
+    EXPECT_EQ(after(1s), Next::wait);
+    facts.seated = false;
+    EXPECT_EQ(after(0s), Next::leave);
+}
+
+TEST_F(DepartureTest, GivesUpAtTheLimit) {
+    map->boxes[3].state = BoxState::draining;
+    EXPECT_EQ(after(29s), Next::wait);
+    EXPECT_EQ(after(1s), Next::leave);
+}
+
+TEST_F(DepartureTest, LeavesAtOnceWhenItsNeighboursStopToo) {
+    for (const BoxId box : {0, 1, 2}) departure.on_neighbour_leaving(box, now);
+    EXPECT_EQ(after(0s), Next::leave);
+}
+
+TEST_F(DepartureTest, LeavesAtOnceWhenTooFewBoxesWouldStay) {
+    for (const BoxId box : {0, 1, 2, 4}) map->boxes[box].state = BoxState::down;
+    EXPECT_EQ(after(0s), Next::leave);
+}
+
+TEST_F(DepartureTest, LeavesAtOnceWhenTheMapCannotChange) {
+    facts.map_can_change = false;
+    EXPECT_EQ(after(0s), Next::leave);
+}
+
+}  // namespace
+}  // namespace tandem

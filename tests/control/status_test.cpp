@@ -1,0 +1,75 @@
+#include "control/status.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class StatusTest : public testing::Test {
+protected:
+    StatusTest() {
+        for (BoxId box = 0; box < 5; ++box) {
+            map->boxes.push_back({.name = "b" + std::to_string(box), .incarnation = 1, .state = BoxState::up});
+            view.roster.seats.push_back({.box = box, .member = box + 1U});
+            figures[box] = {.incarnation = 1, .map_version = 1, .seat = box + 1U};
+        }
+        map->shards.push_back({.phase = Phase::running, .members = {{0, true}, {1, true}, {2, true}}});
+    }
+    [[nodiscard]] boost::json::value status() const {
+        return boost::json::parse(status_json(view, figures, timeline.milestones()));
+    }
+
+    std::shared_ptr<Map> map = std::make_shared<Map>();
+    ClusterView view{.map = map, .founded = true, .in_touch = true, .heard = std::vector(5, true), .quorum = true};
+    std::map<BoxId, BoxFigures> figures;
+    Timeline timeline;
+};
+
+TEST_F(StatusTest, AWholeClusterIsHealthyAndCanLoseTwoBoxes) {
+    EXPECT_EQ(status().at("healthy"), true);
+    EXPECT_EQ(status().at("can_lose"), 2);
+    EXPECT_EQ(status().at("advice"), boost::json::array());
+}
+
+TEST_F(StatusTest, APerfectMapProvesNothingOnceABoxHasRestarted) {
+    figures[3].incarnation = 2;
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("b3"));
+}
+
+TEST_F(StatusTest, ASeatThatIsListedButDeadDoesNotCount) {
+    figures[4].seat = 0;
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_EQ(status().at("can_lose"), 1);
+}
+
+TEST_F(StatusTest, WithoutAQuorumItNamesTheMissingBoxesAndTheWayOut) {
+    view.quorum = false;
+    view.heard[4] = false;
+    figures.erase(4);
+    EXPECT_EQ(status().at("can_lose"), 0);
+    EXPECT_EQ(serialize(status().at("shards").at("waiting_for")), R"(["b4"])");
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("tandem recover"));
+}
+
+TEST_F(StatusTest, TheTimelineShowsAFailoverAndHowLongItsRepairTook) {
+    timeline.on_map(std::make_shared<Map>(*map), WallTime(10s));
+    map->boxes[2].state = BoxState::down;
+    map->shards[0].members[2] = {.box = 3};
+    timeline.on_map(std::make_shared<Map>(*map), WallTime(20s));
+    map->shards[0].members[2].complete = true;
+    timeline.on_map(map, WallTime(22s));
+
+    const boost::json::array events = status().at("timeline").as_array();
+    ASSERT_EQ(events.size(), 2);
+    EXPECT_EQ(events[0].at("box"), "b2");
+    EXPECT_EQ(events[1].at("took_ms"), 2000);
+}
+
+}  // namespace
+}  // namespace tandem

@@ -1,0 +1,1 @@
+tandem_test(etcd tandem_etcd)

@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+
+#include "etcd/seat_world.hpp"
+
+namespace tandem::etcd {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::SizeIs;
+
+TEST(Seats, ANewClusterWaitsForEveryFounderAndThenFillsFiveSeats) {
+    SeatWorld world(7);
+    world.kill(6);
+    world.run_for(10s);
+    EXPECT_EQ(world.latest_founding(), 0);
+
+    world.start(6);
+    world.run_for(3s);
+    EXPECT_THAT(world.voters(), SizeIs(5));
+    EXPECT_EQ(world.latest_founding(), 1);
+}
+
+TEST(Seats, TwoDeadSeatsMoveToOtherBoxesTheLeadersIncluded) {
+    SeatWorld world(7);
+    world.run_for(3s);
+    ASSERT_THAT(world.voters(), ElementsAre(0, 1, 2, 3, 4));
+    world.kill(0);
+    world.kill(3);
+    world.run_for(4s);
+    EXPECT_THAT(world.voters(), ElementsAre(1, 2, 4, 5, 6));
+    EXPECT_EQ(world.latest_founding(), 1);
+}
+
+TEST(Seats, ARestartedBoxGetsANewSeat) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    const MemberId before = world.host(2).member;
+    world.kill(2);
+    world.start(2);
+    world.run_for(2s);
+    EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 3, 4));
+    EXPECT_NE(world.host(2).member, before);
+}
+
+TEST(Seats, ADrainingLeaderHandsOverAndGivesUpItsSeat) {
+    SeatWorld world(6);
+    world.run_for(3s);
+    world.draining = {0};
+    world.run_for(4s);
+    EXPECT_THAT(world.voters(), ElementsAre(1, 2, 3, 4, 5));
+    EXPECT_FALSE(world.host(0).seats.is_seated());
+}
+
+TEST(Seats, AMinorityFoundsNothingHoweverLongItIsCutOff) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    world.cut_off = {0, 1};
+    world.run_for(60s);
+    EXPECT_THAT(world.voters(), ElementsAre(2, 3, 4));
+
+    world.cut_off = {};
+    world.run_for(5s);
+    EXPECT_THAT(world.voters(), SizeIs(5));
+    EXPECT_EQ(world.latest_founding(), 1);
+}
+
+TEST(Seats, AFirstBoxWithAnEmptyDiskJoinsAndFoundsNothing) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    world.replace_disk(0, nullptr);
+    world.start(0);
+    world.run_for(5s);
+    EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 3, 4));
+    EXPECT_EQ(world.latest_founding(), 1);
+}
+
+TEST(Seats, AfterABlackoutTheFoundingWaitsForTheOneDiskThatHasTheNewestMap) {
+    SeatWorld world(5);
+    world.run_for(2s);
+    const MapPtr old_map = world.disk(0);
+    world.run_for(2s);
+    for (BoxId box = 0; box < 4; ++box) world.replace_disk(box, box < 2 ? nullptr : old_map);
+    world.kill(4);
+    const std::uint64_t newest = world.disk(4)->proposal;
+    for (BoxId box = 0; box < 4; ++box) world.start(box);
+    world.run_for(20s);
+    EXPECT_THAT(world.voters(), IsEmpty());
+
+    world.start(4);
+    world.run_for(3s);
+    EXPECT_THAT(world.voters(), SizeIs(5));
+    EXPECT_GT(world.disk(0)->proposal, newest);
+}
+
+TEST(Seats, AnOperatorCanNameTheMissingBoxesEvenTheFirst) {
+    SeatWorld world(7);
+    world.run_for(3s);
+    for (const BoxId box : {0, 1, 2}) world.kill(box);
+    world.run_for(10s);
+    ASSERT_THAT(world.voters(), IsEmpty());
+
+    world.recover(5, {0, 1, 2});
+    world.run_for(2s);
+    EXPECT_THAT(world.voters(), ElementsAre(3, 4, 5, 6));
+    EXPECT_EQ(world.disk(6)->boxes[0].state, BoxState::removed);
+
+    world.start(0);
+    world.run_for(10s);
+    EXPECT_THAT(world.voters(), ElementsAre(3, 4, 5, 6));
+    EXPECT_EQ(world.latest_founding(), 2);
+}
+
+void strike(SeatWorld& world, std::size_t boxes) {
+    const auto box = static_cast<BoxId>(world.draw(boxes));
+    const std::size_t kind = world.draw(10);
+    if (kind == 0) world.cut_off.insert(box);
+    if (kind == 1) world.cut_off.clear();
+    if (kind == 2) world.replace_disk(box, world.draw(2) == 0 ? nullptr : world.disk(world.draw(boxes)));
+    if (kind == 3 || kind == 4) world.kill(box);
+    for (BoxId each = 0; each < boxes && kind >= 5; ++each) {
+        if (kind == 5 && world.draw(4) > 0) world.kill(each);
+        world.start(each);
+    }
+}
+
+TEST(Seats, RandomFaultsNeverForkTheMapAndAlwaysEndWithEverySeatFilled) {
+    std::size_t refounded = 0;
+    for (std::uint64_t seed = 1; seed <= 150 && !HasFailure(); ++seed) {
+        SCOPED_TRACE("seed " + std::to_string(seed));
+        const std::size_t boxes = 3 + seed % 6;
+        SeatWorld world(boxes, seed);
+        world.loss_percent = seed % 4 * 5;
+        for (int fault = 0; fault < 40; ++fault) {
+            world.run_for(10ms * world.draw(world.draw(3) == 0 ? 200 : 15));
+            strike(world, boxes);
+        }
+        world.cut_off.clear();
+        world.loss_percent = 0;
+        for (BoxId box = 0; box < boxes; ++box) world.start(box);
+        world.run_for(10s);
+        EXPECT_THAT(world.voters(), SizeIs(std::min(boxes, most_seats)));
+        EXPECT_THAT(world.voters(), Not(Contains(SeatWorld::dead_seat)));
+        refounded += world.latest_founding() > 1 ? 1 : 0;
+    }
+    EXPECT_GT(refounded, 100);
+}
+
+TEST(Seats, RubbishFramesAreIgnored) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    for (int round = 0; round < 20'000; ++round) {
+        std::string frame(world.draw(12), '\0');
+        for (char& byte : frame) byte = static_cast<char>(0x80 | world.draw(128));
+        frame.insert(0, 1, static_cast<char>(world.draw(12)));
+        world.host(0).seats.on_frame(1, frame, {});
+    }
+    world.run_for(3s);
+    EXPECT_THAT(world.voters(), SizeIs(5));
+}
+
+}  // namespace
+}  // namespace tandem::etcd
