@@ -1,0 +1,187 @@
+#include "bench/driver.hpp"
+
+#include <numeric>
+#include <thread>
+
+#include "bench/wrong_answer.hpp"
+
+namespace tandem::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::int64_t most_in_one_turn = 8192;
+constexpr std::int64_t most_unacknowledged = 2'000'000;
+
+}  // namespace
+
+Driver::Driver(const Options& options, const Access& access, Signals& signals, std::uint32_t index)
+    : options_(options),
+      access_(access),
+      signals_(signals),
+      index_(index),
+      random_(options.seed + index + 1),
+      offset_(std::chrono::floor<Duration>(std::chrono::system_clock::now()).time_since_epoch() -
+              steady_now().time_since_epoch()) {
+    constexpr std::size_t unbounded = std::numeric_limits<std::size_t>::max();  // `drive` keeps its own bound.
+    const Range mine = share(static_cast<std::uint32_t>(signals.client_boxes.size()));
+    for (std::uint32_t place = mine.first; place < mine.first + mine.count; ++place) {
+        clients_.emplace_back(access,
+                              ClientOptions{.window = unbounded, .window_bytes = unbounded, .first_endpoint = place});
+    }
+}
+
+void Driver::name_busiest(std::string process) {
+    const std::lock_guard lock(signals_.mutex);
+    signals_.busiest_process = std::move(process);
+}
+
+std::uint64_t Driver::pending() const {
+    return std::transform_reduce(clients_.begin(), clients_.end(), std::uint64_t{0}, std::plus(),
+                                 std::mem_fn(&Client::pending));
+}
+
+void Driver::poll() {
+    if (signals_.abort) throw std::runtime_error("the run was given up");
+    for (Client& client : clients_) {
+        now_ = steady_now();
+        client.poll();
+    }
+    if (consoles_) consoles_->poll(now_);
+    if (now_ >= next_publication_) publish();
+}
+
+void Driver::publish() {
+    next_publication_ = now_ + 20ms;
+    signals_.sent += std::exchange(sent_, 0);
+    signals_.saved += std::exchange(saved_, 0);
+    signals_.records += std::exchange(records_, 0);
+    const std::lock_guard lock(signals_.mutex);
+    signals_.longest_lately = std::max(signals_.longest_lately.load(), std::exchange(longest_, {}));
+    std::size_t place = share(static_cast<std::uint32_t>(signals_.client_boxes.size())).first;
+    for (const Client& client : clients_) signals_.client_boxes[place++] = client.endpoint();
+}
+
+// Until something arrives.
+void Driver::rest(Instant until) {
+    descriptors_.clear();
+    for (const Client& client : clients_) descriptors_.push_back({.fd = client.descriptor(), .events = POLLIN});
+    if (consoles_) descriptors_.push_back({.fd = consoles_->descriptor(), .events = POLLIN});
+    client::wait_for(descriptors_, std::min(until - steady_now(), Consoles::check_interval));
+}
+
+void Driver::await(const std::function<std::uint64_t()>& missing, const std::function<std::string()>& describe) {
+    std::uint64_t least = std::numeric_limits<std::uint64_t>::max();
+    Instant progressed = steady_now();
+    for (poll(); missing() != 0; poll()) {
+        if (const std::uint64_t left = missing(); left < least) {
+            least = left;
+            progressed = now_;
+        }
+        if (now_ - progressed > options_.patience) {
+            throw std::runtime_error(
+                fmt::format("no progress for {} s: {}", in_seconds(options_.patience), describe()));
+        }
+        rest(Instant::max());
+    }
+}
+
+void Driver::send_each(std::string_view what, std::size_t count, const std::function<void(std::size_t)>& send) {
+    constexpr std::uint64_t window = 8192;
+    std::size_t next = 0;
+    await(
+        [&] {
+            for (std::uint64_t open = pending(); next < count && open < window; ++open) send(next++);
+            return count - next + pending();
+        },
+        [&] { return fmt::format("{} of {} inputs to {} have no answer", pending(), count, what); });
+}
+
+void Driver::audit(std::size_t count, const std::function<void(std::size_t, Audited)>& ask) {
+    std::vector<std::size_t> open(count);
+    std::iota(open.begin(), open.end(), 0);
+    std::string example;
+    for (Instant deadline = steady_now() + options_.patience; !open.empty();) {
+        if (steady_now() > deadline) throw WrongAnswer("{} processes lack messages: {}", open.size(), example);
+        if (!example.empty()) std::this_thread::sleep_for(100ms);
+        const std::vector<std::size_t> asked = std::exchange(open, {});
+        send_each("audit the state", asked.size(), [&](std::size_t place) {
+            ask(asked[place], [&, place](std::string shortfall) {
+                if (shortfall.empty()) return;
+                example = std::move(shortfall);
+                open.push_back(asked[place]);
+            });
+        });
+        if (open.size() < asked.size()) deadline = steady_now() + options_.patience;
+    }
+}
+
+Instant Driver::await_start() {
+    await([&] { return consoles_ ? consoles_->unattached() : 0; },
+          [&] { return "consoles cannot connect; " + (consoles_ ? consoles_->trouble() : ""); });
+    ++signals_.ready;
+    for (poll(); signals_.start.load() > now_; poll()) rest(signals_.start);
+    measured_.timeline = Timeline(signals_.start);
+    return signals_.start;
+}
+
+// A busy generator works in ticks and ignores its sockets between them, which saves both sides most of their wake-ups.
+// The delay that this adds is counted in every wait. A quiet one sends on time and wakes for each answer.
+void Driver::drive(const std::function<Instant(Instant)>& offer) {
+    Instant last_offer = steady_now();
+    for (;;) {
+        const Instant began = steady_now();
+        const Instant stop = signals_.stop;
+        const auto room = std::min(most_in_one_turn, most_unacknowledged - static_cast<std::int64_t>(pending()));
+        budget_ = room;
+        const Instant next = offer(std::min(began, stop));
+        const bool is_busy = room - budget_ > 2;
+        if (budget_ != room || next > began) last_offer = began;
+        poll();
+        if (began >= stop && (next >= stop || options_.rate == 0)) return;
+        if (began - (options_.rate == 0 ? last_offer : next) > options_.patience) {
+            throw std::runtime_error(fmt::format("the cluster is {} s behind the load, with {} inputs unacknowledged",
+                                                 in_seconds(options_.patience), pending()));
+        }
+        if (budget_ == 0 && room > 0) continue;
+        if (is_busy || next <= began) {
+            std::this_thread::sleep_until(began + options_.tick);
+        } else {
+            rest(std::min(next, stop));
+        }
+    }
+}
+
+void Driver::drain(const std::function<std::uint64_t()>& awaited, const std::function<std::string()>& describe) {
+    await([&] { return pending() + awaited(); },
+          [&] {
+              return fmt::format("{} inputs are unacknowledged and {} records never arrived. {}", pending(), awaited(),
+                                 describe());
+          });
+    measured_.drained = now_;
+    publish();
+}
+
+void Driver::acknowledge(const Outcome& outcome, Instant due) {
+    if (!outcome.saved()) throw WrongAnswer("an input was not saved: {}", outcome.detail);
+    Duration& longest = measured_.timeline.at(due).longest_acknowledgement;
+    longest = std::max(longest, now_ - due);
+    ++saved_;
+}
+
+void Driver::note_record(Instant due, bool is_bystander) {
+    const Duration wait = steady_now() - due;
+    Slot& slot = measured_.timeline.at(due);
+    slot.waits.add(wait);
+    if (is_bystander) slot.bystanders.add(wait);
+    longest_ = std::max(longest_, wait);
+    ++records_;
+}
+
+Measurements Driver::finish() {
+    for (const Client& client : clients_) measured_.client_moves += client.moves();
+    if (consoles_) measured_.console_moves = consoles_->moves();
+    return std::move(measured_);
+}
+
+}  // namespace tandem::bench

@@ -1,0 +1,127 @@
+// One generator thread's clients, clock and measurements. A load is a script that uses it: fill the state, wait for
+// the start, send until the stop, await what is missing, audit. No step waits without end.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <tandem/client.hpp>
+
+#include "bench/consoles.hpp"
+#include "bench/options.hpp"
+#include "bench/popularity.hpp"
+#include "bench/timeline.hpp"
+
+namespace tandem::bench {
+
+// What a fault is about to touch.
+struct Footprint {
+    Instant at;
+    std::vector<bool> boxes;
+    std::vector<bool> shards;
+
+    [[nodiscard]] bool touches(std::string_view process) const {
+        return shards[shard_of(process, static_cast<std::uint32_t>(shards.size()))];
+    }
+};
+
+// How the conductor and the generators talk to each other.
+struct Signals {
+    std::atomic<Instant> start{Instant::max()};
+    std::atomic<Instant> stop{Instant::max()};
+    std::atomic<bool> abort{false};
+    std::atomic<const Footprint*> footprint{nullptr};
+
+    std::atomic<std::uint32_t> ready{0};
+    std::atomic<std::uint64_t> sent{0};
+    std::atomic<std::uint64_t> saved{0};
+    std::atomic<std::uint64_t> records{0};
+    std::atomic<Duration> longest_lately{};  // The conductor clears it.
+
+    std::mutex mutex;
+    std::string busiest_process;
+    std::vector<std::size_t> client_boxes;  // Where each client that carries inputs is attached.
+};
+
+struct Measurements {
+    Timeline timeline;
+    Instant drained;  // When the last acknowledgement and the last record had arrived.
+    std::uint64_t client_moves = 0;
+    std::uint64_t console_moves = 0;
+};
+
+class Driver {
+public:
+    Driver(const Options& options, const Access& access, Signals& signals, std::uint32_t index);
+
+    [[nodiscard]] const Options& options() const { return options_; }
+    [[nodiscard]] Range share(std::uint32_t total) const { return share_of(total, index_, options_.threads); }
+    std::mt19937_64& random() { return random_; }
+    // Inputs to one process must always use the same key.
+    Client& client(std::size_t key) { return clients_[key % clients_.size()]; }
+    Consoles& open_consoles(Consoles::OnEvent on_event) { return consoles_.emplace(access_, std::move(on_event)); }
+    void name_busiest(std::string process);
+
+    // Outside the timed load: calls `send(0)` to `send(count - 1)`, a few thousand at a time, and awaits the outcomes.
+    void send_each(std::string_view what, std::size_t count, const std::function<void(std::size_t)>& send);
+    // Calls `ask(place, done)` until `done` has been told, for every place, that nothing is short.
+    using Audited = std::function<void(std::string shortfall)>;
+    void audit(std::size_t count, const std::function<void(std::size_t, Audited)>& ask);
+
+    Instant await_start();
+    // Calls `offer(limit)` again and again until the stop. It sends what is due before `limit`, and returns when it
+    // wants to send next.
+    void drive(const std::function<Instant(Instant limit)>& offer);
+    [[nodiscard]] bool has_room() const { return budget_ > 0; }
+    // Awaits every acknowledgement, and every record until `awaited` is zero.
+    void drain(const std::function<std::uint64_t()>& awaited, const std::function<std::string()>& describe);
+
+    template <class Message>
+    void send(Client& through, std::string_view process, const Message& message, Instant due, std::uint64_t messages) {
+        through.send(process, message, [this, due](const Outcome& outcome) { acknowledge(outcome, due); });
+        Slot& slot = measured_.timeline.at(due);
+        ++slot.inputs;
+        slot.messages += messages;
+        ++sent_;
+        --budget_;
+    }
+    void note_record(Instant due, bool is_bystander);
+    [[nodiscard]] const Footprint* footprint() const { return signals_.footprint; }
+
+    // Messages carry due times as times of day. The offset is fixed, so a stepped clock changes nothing.
+    [[nodiscard]] WallTime wall_time(Instant moment) const { return WallTime(moment.time_since_epoch() + offset_); }
+    [[nodiscard]] Instant instant(WallTime time) const { return Instant(time.time_since_epoch() - offset_); }
+
+    Measurements finish();
+
+private:
+    void acknowledge(const Outcome& outcome, Instant due);
+    void poll();
+    void rest(Instant until);
+    void publish();
+    void await(const std::function<std::uint64_t()>& missing, const std::function<std::string()>& describe);
+    [[nodiscard]] std::uint64_t pending() const;
+
+    const Options& options_;
+    const Access& access_;
+    Signals& signals_;
+    std::uint32_t index_;
+    std::mt19937_64 random_;
+    Duration offset_;
+    std::vector<Client> clients_;
+    std::optional<Consoles> consoles_;
+    std::vector<pollfd> descriptors_;
+    Measurements measured_;
+    Instant now_;
+    Instant next_publication_;
+    std::int64_t budget_ = 0;  // Inputs that may still be sent in this turn.
+    std::uint64_t sent_ = 0;   // These four count from the last publication.
+    std::uint64_t saved_ = 0;
+    std::uint64_t records_ = 0;
+    Duration longest_{};
+};
+
+void run_grid(Driver& driver);
+void run_relay(Driver& driver);
+
+}  // namespace tandem::bench

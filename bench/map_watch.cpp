@@ -1,0 +1,62 @@
+#include "bench/map_watch.hpp"
+
+#include <boost/json.hpp>
+
+namespace tandem::bench {
+
+using namespace std::chrono_literals;
+
+MapWatch::MapWatch(ClusterFile cluster)
+    : cluster_(std::move(cluster)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void MapWatch::avoid(std::vector<BoxId> boxes) {
+    const std::lock_guard lock(mutex_);
+    avoided_ = std::move(boxes);
+}
+
+bool MapWatch::is_avoided(std::size_t box) const {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::find(avoided_, box) != avoided_.end();
+}
+
+std::vector<Failover> MapWatch::failovers() const {
+    const std::lock_guard lock(mutex_);
+    return failovers_;
+}
+
+void MapWatch::run(const std::stop_token& stop) {
+    constexpr Duration timeout = 300ms;
+    constexpr Duration interval = 20ms;
+    for (std::size_t box = 0; !stop.stop_requested(); box = (box + 1) % cluster_.endpoints.size()) {
+        if (is_avoided(box)) continue;
+        try {
+            rest::Connection connection(cluster_, cluster_.endpoints[box], timeout);
+            while (!stop.stop_requested() && !is_avoided(box)) {
+                note(connection.call({.target = "/v1/map"}, timeout).json());
+                std::this_thread::sleep_for(interval);
+            }
+        } catch (const std::exception&) {
+            std::this_thread::sleep_for(interval);  // That box is dead or out of touch; the next may not be.
+        }
+    }
+}
+
+void MapWatch::note(const boost::json::value& map) {
+    const auto version = map.at("version").to_number<std::uint64_t>();
+    if (version <= version_) return;
+    version_ = version;
+    const Instant now = steady_now();
+    const std::lock_guard lock(mutex_);
+    for (const boost::json::value& box : map.at("boxes").as_array()) {
+        const std::string name(box.at("name").as_string());
+        if (box.at("state") != "down") {
+            serving_.insert(name);
+        } else if (serving_.erase(name) != 0) {
+            failovers_.push_back({name, now});
+        }
+    }
+    if (map.at("incomplete") != 0) return;
+    for (Failover& failover : failovers_) failover.repaired = failover.repaired.value_or(now);
+}
+
+}  // namespace tandem::bench

@@ -1,0 +1,33 @@
+// A private network: each box in a namespace of its own, routed through one that holds this program.
+// The namespaces have no names and touch nothing of the machine's, so they vanish with the program however it ends.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/options.hpp"
+#include "os/file.hpp"
+
+namespace tandem::bench {
+
+class Network {
+public:
+    // Moves the calling thread, and every thread that it starts later, into the private network. Needs root.
+    explicit Network(std::size_t boxes);
+
+    static std::string address(BoxId box);
+    // Words that run a command inside the box's namespace.
+    [[nodiscard]] std::vector<std::string> enter(BoxId box) const;
+
+    // `cut` drops all to and from the box, `one_way` all that is sent to it, and `loss` 5% of each.
+    void impair(BoxId box, Fault fault) const;
+    void mend(BoxId box) const;
+
+private:
+    [[nodiscard]] std::string handle(BoxId box) const;
+    void run_inside(BoxId box, const std::vector<std::string>& words) const;
+
+    std::vector<os::File> namespaces_;
+};
+
+}  // namespace tandem::bench

@@ -1,0 +1,207 @@
+#include "bench/options.hpp"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <random>
+
+#include "bench/relay/messages.hpp"
+#include "examples/grid/layout.hpp"
+
+namespace tandem::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+const std::vector<std::string>& load_names() {
+    static const std::vector<std::string> names{"grid", "relay", "pairs", "hot", "fan-out", "interfaces"};
+    return names;
+}
+
+const std::vector<std::string>& fault_names() {
+    static const std::vector<std::string> names{"none", "kill",    "kill-two", "pause", "rejoin",
+                                                "cut",  "one-way", "loss",     "disk"};
+    return names;
+}
+
+template <class Enum>
+CLI::Option* add_choice(CLI::App& app, const char* flag, Enum& choice, const std::vector<std::string>& names,
+                        const char* help) {
+    const auto choose = [&](const std::string& name) {
+        choice = static_cast<Enum>(std::ranges::find(names, name) - names.begin());
+    };
+    return app.add_option_function<std::string>(flag, choose, help)->check(CLI::IsMember(names));
+}
+
+CLI::Option* add_time(CLI::App& app, const char* flag, Duration& time, Duration unit, const char* help) {
+    const auto set = [&time, unit](double count) { time = std::chrono::duration_cast<Duration>(count * unit); };
+    return app.add_option_function<double>(flag, set, help)
+        ->check(CLI::Range(0.0, 1e6))
+        ->default_str(fmt::format("{}", 1.0 * time / unit));
+}
+
+void add_cluster_flags(CLI::App& app, Options& options) {
+    app.option_defaults()->group("Cluster");
+    auto* const outside = app.add_option("--cluster", options.cluster,
+                                         "Use the running cluster of this cluster.json; a fault then comes from you")
+                              ->check(CLI::ExistingFile);
+    for (auto* const flag : {
+             app.add_option("--dir", options.dir, "Where to make the cluster's folder; its logs are then kept"),
+             app.add_option("--boxes", options.boxes, "Boxes")->check(CLI::Range(3, 1000)),
+             app.add_option("--nodes", options.nodes, "Nodes on each box")->check(CLI::Range(1, 1000)),
+             app.add_option("--lanes", options.lanes, "Host threads on each box; 0 as in `tandem up`"),
+             app.add_option("--shards", options.shards, "Shards; 0 as in `tandem up`"),
+             app.add_option("--journal-bytes", options.journal_bytes, "Trim a journal above this; 0 as in `tandem up`"),
+             app.add_option("--pin", options.pin, "Pin each box to this many cores, handed out in turn"),
+         }) {
+        flag->excludes(outside);
+    }
+}
+
+void add_load_flags(CLI::App& app, Options& options) {
+    app.option_defaults()->group("Load");
+    app.add_flag("--full")->description(
+        "Default to 25 boxes of 40 nodes, 300,000 processes and 2,000,000 messages a second");
+    add_choice(app, "--load", options.load, load_names(), "The grid by default");
+    app.add_option("--processes", options.processes, "Processes")->check(CLI::Range(1, 100'000'000));
+    app.add_option("--rate", options.rate, "Messages a second. 0, the relay's default, is a closed loop")
+        ->check(CLI::Range(0.0, 1e9));
+    app.add_option("--window", options.window, "Inputs in flight in a closed loop")->check(CLI::PositiveNumber);
+    app.add_option("--skew", options.skew, "Zipf exponent of the choice of meter")->check(CLI::Range(0.0, 4.0));
+    const auto state_size = CLI::Range(0, 64 << 20);
+    app.add_option("--state-bytes", options.state_bytes, "State of each process; 0 by default outside the grid")
+        ->check(state_size);
+    app.add_option("--large", options.large, "Processes with large state: one in 10,000")->default_str("");
+    app.add_option("--large-bytes", options.large_bytes, "Their state: 256 times the others', at most 4 MiB")
+        ->check(state_size)
+        ->default_str("");
+    app.add_option("--consoles", options.consoles, "Event streams: four to a substation, at most 12,000")
+        ->default_str("");
+    app.add_option("--commands", options.commands, "Commands a second: one for 200 messages, at most 1,000")
+        ->check(CLI::Range(0.0, 1e6))
+        ->default_str("");
+    app.add_option("--devices", options.devices, "Meters whose output a device reads");
+    app.add_flag("--grouped", options.grouped, "Keep each substation's tree in one shard");
+    app.add_option("--seed", options.seed, "New in each run by default")->default_str("");
+    app.add_option("--threads", options.threads, "Generator threads; 0 chooses by the load")->check(CLI::Range(0, 256));
+    app.add_option("--clients", options.clients, "Connections for inputs; 0 is one for each box");
+    add_time(app, "--tick-ms", options.tick, 1ms, "How often a busy generator sends and reads");
+}
+
+void add_run_flags(CLI::App& app, Options& options) {
+    app.option_defaults()->group("Run");
+    add_time(app, "--seconds", options.length, 1s, "How long to measure; longer if the faults need it")
+        ->check(CLI::PositiveNumber);
+    add_time(app, "--warm-up", options.warm_up, 1s, "Seconds of load before measuring");
+    add_choice(app, "--fault", options.fault, fault_names(), "cut, one-way, loss and disk need root");
+    app.add_option("--kills", options.kills, "Kill so many boxes in turn, with a rejoin between them")
+        ->check(CLI::Range(1, 1000));
+    add_time(app, "--fault-seconds", options.fault_length, 1s, "How long a pause, cut, loss or stuck disk lasts");
+    app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
+                 "Warm up until every journal has been trimmed; the default with several kills");
+    add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
+    app.add_flag("--json", options.json, "Print the figures as one JSON object");
+    app.add_option("--timeline", options.timeline, "Write the waits of each 100 ms to this CSV file");
+    app.add_flag("--quiet", options.quiet, "Print no progress");
+    app.add_flag("--demo", options.demo, "A short run with a kill, told in plain words");
+}
+
+void choose_size(const CLI::App& app, Options& options) {
+    const auto by_default = [&](const char* flag, auto& value, auto chosen) {
+        if (app.count(flag) == 0) value = static_cast<std::remove_reference_t<decltype(value)>>(chosen);
+    };
+    if (app.count("--full") != 0) {
+        by_default("--boxes", options.boxes, 25);
+        by_default("--nodes", options.nodes, 40);
+        by_default("--processes", options.processes, 300'000);
+        by_default("--rate", options.rate, 2e6);
+    }
+    if (options.load != Load::grid) by_default("--state-bytes", options.state_bytes, 0);
+    if (options.load == Load::relay) {
+        by_default("--processes", options.processes, 300'000);
+        by_default("--rate", options.rate, 0);
+    }
+    if (options.load == Load::fan_out) {
+        by_default("--processes", options.processes, 20'000);
+        by_default("--rate", options.rate, 400'000);
+    }
+    by_default("--large", options.large, options.processes / 10'000);
+    by_default("--large-bytes", options.large_bytes, 256 * std::min(options.state_bytes, 16U << 10U));
+    by_default("--consoles", options.consoles, std::min(4 * substations_of(options), 12'000U));
+    by_default("--commands", options.commands, std::clamp(options.rate / 200, 1.0, 1000.0));
+    if (options.demo || options.kills > 1) by_default("--fault", options.fault, Fault::kill);
+    if (options.kills > 1) by_default("--after-trim", options.after_trim, true);
+    if (options.demo) by_default("--seconds", options.length, 12s);
+    std::random_device entropy;
+    by_default("--seed", options.seed, entropy());
+    if (!options.cluster.empty()) options.district = fmt::format("{:05x}-", entropy() % 0x100000);
+}
+
+void choose_threads(Options& options) {
+    constexpr double inputs_for_one_thread = 250'000;
+    constexpr std::uint32_t threads_for_closed_loop = 6;
+    const double for_inputs = std::ceil(options.rate / messages_per_input(options) / inputs_for_one_thread);
+    const std::uint32_t for_processes = std::min(1 + options.processes / 100'000, 4U);
+    if (options.threads == 0 && options.rate == 0) options.threads = threads_for_closed_loop;
+    if (options.threads == 0) options.threads = std::max(static_cast<std::uint32_t>(for_inputs), for_processes);
+    options.threads = options.load == Load::fan_out ? 1 : std::min(options.threads, substations_of(options));
+}
+
+void check(const Options& options) {
+    const auto require = [](bool holds, const char* flag, const char* rule) {
+        if (!holds) throw CLI::ValidationError(flag, rule);
+    };
+    const bool is_tree = options.load == Load::grid || options.load == Load::relay;
+    require(options.rate > 0 || options.load != Load::grid, "--rate", "the grid is an open loop and needs a rate");
+    require(!options.grouped || is_tree, "--grouped", "only the grid and the relay are trees");
+    require(options.kills == 1 || options.fault == Fault::kill, "--kills", "goes with --fault kill");
+    require(!options.demo || options.load == Load::grid, "--demo", "shows the grid");
+    require(options.fault == Fault::none || options.load != Load::interfaces, "--fault",
+            "interfaces are timed without");
+    if (!options.cluster.empty()) return;
+    require(options.fault == Fault::none || options.boxes >= 4, "--boxes", "it takes four boxes to outlive one");
+    require(options.fault != Fault::kill_two || options.boxes >= 5, "--boxes", "it takes five boxes to outlive two");
+}
+
+}  // namespace
+
+std::string_view name_of(Load load) {
+    return load_names()[static_cast<std::size_t>(load)];
+}
+
+std::string_view name_of(Fault fault) {
+    return fault_names()[static_cast<std::size_t>(fault)];
+}
+
+std::uint32_t substations_of(const Options& options) {
+    constexpr std::uint32_t tree = grid::meters_per_substation + grid::feeders_per_substation + 1;
+    if (options.load == Load::grid) return std::max(options.processes / tree, 1U);
+    return options.load == Load::hot ? 1 : (options.processes - 1) / relay::meters_per_substation + 1;
+}
+
+// The relay counts its input as a message, because the systems that it is compared with do.
+double messages_per_input(const Options& options) {
+    if (options.load == Load::fan_out) return 2.0 * options.processes;
+    return options.load == Load::relay ? 3 : 4;
+}
+
+std::variant<Options, int> parse_options(int argc, char** argv) {
+    Options options;
+    CLI::App app("Drive a cluster with the grid, check every answer and print the figures.", "tandem bench");
+    app.option_defaults()->always_capture_default();
+    add_cluster_flags(app, options);
+    add_load_flags(app, options);
+    add_run_flags(app, options);
+    try {
+        app.parse(argc, argv);
+        choose_size(app, options);
+        choose_threads(options);
+        check(options);
+    } catch (const CLI::ParseError& error) {
+        return app.exit(error);
+    }
+    return options;
+}
+
+}  // namespace tandem::bench

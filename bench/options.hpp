@@ -1,0 +1,71 @@
+// What one run of the benchmark does.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <variant>
+
+#include "base/ids.hpp"
+
+namespace tandem::bench {
+
+enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, interfaces };
+enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk };
+
+struct Options {
+    // The cluster.
+    std::filesystem::path cluster;  // Of one that is already running. Otherwise the benchmark starts its own.
+    std::filesystem::path dir;
+    std::uint16_t boxes = 5;
+    std::uint16_t nodes = 2;
+    LaneId lanes = 0;
+    std::uint32_t shards = 0;
+    std::uint64_t journal_bytes = 0;
+    std::uint32_t pin = 0;  // Cores for each box; zero leaves it to the kernel.
+
+    // The load.
+    Load load = Load::grid;
+    std::uint32_t processes = 3000;
+    double rate = 20'000;  // Messages a second. Zero means a closed loop.
+    std::uint32_t window = 131'072;
+    double skew = 0.99;
+    std::uint32_t state_bytes = 16U << 10U;
+    std::uint32_t large = 0;
+    std::uint32_t large_bytes = 0;
+    std::uint32_t consoles = 0;
+    double commands = 0;
+    std::uint32_t devices = 1000;
+    bool grouped = false;
+    std::uint64_t seed = 0;
+    std::string district;  // Keeps this run's processes apart from others in the same cluster.
+
+    // The generator.
+    std::uint32_t threads = 0;
+    std::uint32_t clients = 0;  // Connections that carry inputs; zero is one for each box.
+    Duration tick{2000};
+
+    // The schedule.
+    Duration warm_up{2'000'000};
+    Duration length{10'000'000};
+    Fault fault = Fault::none;
+    std::uint32_t kills = 1;
+    Duration fault_length{15'000'000};
+    bool after_trim = false;
+    Duration patience{30'000'000};
+
+    // The report.
+    bool json = false;
+    bool quiet = false;
+    bool demo = false;
+    std::filesystem::path timeline;
+};
+
+// The options, with every default worked out, or the exit status once help or an error has been printed.
+std::variant<Options, int> parse_options(int argc, char** argv);
+
+std::string_view name_of(Load load);
+std::string_view name_of(Fault fault);
+std::uint32_t substations_of(const Options& options);
+double messages_per_input(const Options& options);
+
+}  // namespace tandem::bench

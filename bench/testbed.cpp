@@ -1,0 +1,86 @@
+#include "bench/testbed.hpp"
+
+#include <cstdlib>
+#include <thread>
+
+#include "os/error.hpp"
+
+namespace tandem::bench {
+namespace {
+
+bool is_in_network(Fault fault) {
+    return fault == Fault::cut || fault == Fault::one_way || fault == Fault::loss;
+}
+
+}  // namespace
+
+bool ends_in_kill(Fault fault) {
+    return fault == Fault::kill || fault == Fault::kill_two || fault == Fault::rejoin;
+}
+
+Testbed::Folder::Folder(const Options& options) : keep_logs_(!options.dir.empty()) {
+    const std::filesystem::path parent = keep_logs_ ? options.dir : std::filesystem::temp_directory_path();
+    std::filesystem::create_directories(parent);
+    std::string name = std::filesystem::absolute(parent) / "tandem-bench-XXXXXX";
+    os::checked(::mkdtemp(name.data()) == nullptr ? -1 : 0, "cannot make a folder in {}", parent.string());
+    path_ = name;
+}
+
+Testbed::Folder::~Folder() {
+    const bool has_failed = std::uncaught_exceptions() > 0;
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::directory_iterator(path_, ignored)) {
+        const bool is_kept = entry.path().extension() == ".log" && (keep_logs_ || has_failed);
+        if (!is_kept) std::filesystem::remove_all(entry, ignored);
+    }
+    if (!std::filesystem::remove(path_, ignored)) fmt::print(stderr, "The boxes' logs are in {}\n", path_.string());
+}
+
+Testbed::Testbed(const Options& options)
+    : fault_(options.fault),
+      folder_(options),
+      network_(is_in_network(fault_) ? std::make_unique<Network>(options.boxes) : nullptr),
+      ports_(std::size_t{etcd_peer_port + 1} * options.boxes),
+      cluster_(plan(options)) {
+    if (fault_ == Fault::disk) disk_.emplace(cluster_.data(box_with_loop_disk));
+    cluster_.start_all();
+}
+
+Testbed::~Testbed() {
+    if (disk_) disk_->thaw();
+}
+
+LocalCluster::Options Testbed::plan(const Options& options) {
+    LocalCluster::Options plan{.folder = folder_.path()};
+    plan.spec = {.boxes = loopback_boxes(options.boxes, ports_.first()),
+                 .nodes = options.nodes,
+                 .shards = options.shards,
+                 .lanes = options.lanes,
+                 .module = options.load == Load::grid ? grid_module() : grid_module().replace_filename("relay.so")};
+    if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;
+    if (network_) {
+        for (BoxId box = 0; box < options.boxes; ++box) plan.spec.boxes[box].address = Network::address(box);
+        plan.prefix = [this](BoxId box) { return network_->enter(box); };
+    }
+    plan.adjust = [cores = options.pin](BoxConfig& config) {
+        for (std::uint32_t core = 0; core < cores; ++core) {
+            config.cpus.push_back(static_cast<int>((config.self * cores + core) % std::thread::hardware_concurrency()));
+        }
+    };
+    return plan;
+}
+
+void Testbed::harm(BoxId box) {
+    if (network_) return network_->impair(box, fault_);
+    if (disk_) return disk_->freeze();
+    cluster_.freeze(box);
+}
+
+void Testbed::release(BoxId box) {
+    if (network_) return network_->mend(box);
+    if (disk_) return disk_->thaw();
+    if (ends_in_kill(fault_)) return cluster_.kill(box);
+    cluster_.thaw(box);
+}
+
+}  // namespace tandem::bench

@@ -1,0 +1,54 @@
+// The benchmark's own cluster, in a new folder, and the means to harm it. Only its logs can outlive it.
+#pragma once
+
+#include <optional>
+
+#include "bench/loop_disk.hpp"
+#include "bench/network.hpp"
+#include "launch/free_ports.hpp"
+#include "launch/local_cluster.hpp"
+
+namespace tandem::bench {
+
+class Testbed {
+public:
+    explicit Testbed(const Options& options);
+    Testbed(const Testbed&) = delete;
+    Testbed& operator=(const Testbed&) = delete;
+    ~Testbed();
+
+    LocalCluster& cluster() { return cluster_; }
+    static constexpr BoxId box_with_loop_disk = 0;
+
+    // Starts the options' fault. One that ends in a kill starts as a freeze, so that the box says no last words.
+    void harm(BoxId box);
+    // Ends it: by the kill, or by letting the box carry on.
+    void release(BoxId box);
+
+private:
+    class Folder {
+    public:
+        explicit Folder(const Options& options);
+        Folder(const Folder&) = delete;
+        Folder& operator=(const Folder&) = delete;
+        ~Folder();
+        [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+    private:
+        std::filesystem::path path_;
+        bool keep_logs_;
+    };
+
+    LocalCluster::Options plan(const Options& options);
+
+    Fault fault_;
+    Folder folder_;
+    std::unique_ptr<Network> network_;
+    FreePorts ports_;
+    std::optional<LoopDisk> disk_;
+    LocalCluster cluster_;
+};
+
+bool ends_in_kill(Fault fault);
+
+}  // namespace tandem::bench

@@ -1,0 +1,87 @@
+#include "bench/timeline.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace tandem::bench {
+namespace {
+
+// A bin is a value's exponent and its leading bits, as in a floating-point number.
+constexpr unsigned precise_bits = 5;
+constexpr std::uint64_t bins_per_doubling = 1U << precise_bits;
+constexpr Duration resolution{16};
+
+std::size_t bin_of(Duration value) {
+    const auto units = static_cast<std::uint64_t>(value / resolution);
+    const std::uint64_t shift = std::bit_width(units >> (precise_bits + 1));
+    return shift * bins_per_doubling + (units >> shift);
+}
+
+Duration top_of(std::size_t bin) {
+    const std::uint64_t shift = std::max<std::uint64_t>(bin / bins_per_doubling, 1) - 1;
+    return resolution * static_cast<std::int64_t>((bin - shift * bins_per_doubling + 1) << shift);
+}
+
+}  // namespace
+
+void Histogram::add(Duration value) {
+    const std::size_t bin = bin_of(std::max(value, Duration{}));
+    if (bin >= bins_.size()) bins_.resize(bin + 1);
+    ++bins_[bin];
+    ++count_;
+    longest_ = std::max(longest_, value);
+}
+
+void Histogram::merge(const Histogram& other) {
+    bins_.resize(std::max(bins_.size(), other.bins_.size()));
+    for (std::size_t bin = 0; bin < other.bins_.size(); ++bin) bins_[bin] += other.bins_[bin];
+    count_ += other.count_;
+    longest_ = std::max(longest_, other.longest_);
+}
+
+Duration Histogram::quantile(double fraction) const {
+    const auto wanted = static_cast<std::uint64_t>(std::ceil(fraction * static_cast<double>(count_)));
+    std::uint64_t passed = 0;
+    for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
+        passed += bins_[bin];
+        if (passed >= wanted) return std::min(top_of(bin), longest_);
+    }
+    return longest_;
+}
+
+void Slot::merge(const Slot& other) {
+    inputs += other.inputs;
+    messages += other.messages;
+    waits.merge(other.waits);
+    bystanders.merge(other.bystanders);
+    longest_acknowledgement = std::max(longest_acknowledgement, other.longest_acknowledgement);
+}
+
+std::size_t Timeline::place_of(Instant moment) const {
+    return static_cast<std::size_t>(std::max(moment - start_, Duration{}) / slot_length);
+}
+
+Instant Timeline::align(Instant moment) const {
+    return start_ + slot_length * static_cast<std::int64_t>(place_of(moment + slot_length - Duration{1}));
+}
+
+Slot& Timeline::at(Instant due) {
+    const std::size_t place = place_of(due);
+    if (place >= slots_.size()) slots_.resize(place + 1);
+    return slots_[place];
+}
+
+void Timeline::merge(const Timeline& other) {
+    slots_.resize(std::max(slots_.size(), other.slots_.size()));
+    for (std::size_t place = 0; place < other.slots_.size(); ++place) slots_[place].merge(other.slots_[place]);
+}
+
+Slot Timeline::between(Instant from, Instant to) const {
+    Slot sum;
+    const std::size_t end = std::min(place_of(align(to)), slots_.size());
+    for (std::size_t place = place_of(align(from)); place < end; ++place) sum.merge(slots_[place]);
+    return sum;
+}
+
+}  // namespace tandem::bench

@@ -1,0 +1,65 @@
+// What the clients saw, filed by the tenth of a second in which each input was due. Every figure about waiting is a
+// summary of some stretch of it.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tandem::bench {
+
+// Quantiles are rounded up, by at most 3%. The longest is exact.
+class Histogram {
+public:
+    void add(Duration value);
+    void merge(const Histogram& other);
+
+    [[nodiscard]] std::uint64_t count() const { return count_; }
+    [[nodiscard]] Duration longest() const { return longest_; }
+    [[nodiscard]] Duration quantile(double fraction) const;
+
+private:
+    std::vector<std::uint32_t> bins_;
+    std::uint64_t count_ = 0;
+    Duration longest_{};
+};
+
+struct Slot {
+    std::uint64_t inputs = 0;
+    std::uint64_t messages = 0;  // That those inputs cause.
+    Histogram waits;             // From the time due until a reader had the record.
+    Histogram bystanders;        // Those of `waits` whose path a faulty box did not touch.
+    Duration longest_acknowledgement{};
+
+    void merge(const Slot& other);
+};
+
+class Timeline {
+public:
+    static constexpr Duration slot_length{100'000};
+
+    explicit Timeline(Instant start = {}) : start_(start) {}
+
+    Slot& at(Instant due);
+    void merge(const Timeline& other);
+    // The slots that begin at or after `from`, and before `to`.
+    [[nodiscard]] Slot between(Instant from, Instant to) const;
+    // The first moment, from `moment` on, at which a slot begins.
+    [[nodiscard]] Instant align(Instant moment) const;
+
+private:
+    [[nodiscard]] std::size_t place_of(Instant moment) const;
+
+    Instant start_;
+    std::vector<Slot> slots_;
+};
+
+inline double in_milliseconds(Duration time) {
+    return std::chrono::duration<double, std::milli>(time).count();
+}
+
+inline double in_seconds(Duration time) {
+    return std::chrono::duration<double>(time).count();
+}
+
+}  // namespace tandem::bench

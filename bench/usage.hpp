@@ -1,0 +1,46 @@
+// What a local cluster takes from the machine, as the kernel counts it.
+#pragma once
+
+#include <map>
+
+#include "launch/local_cluster.hpp"
+
+namespace tandem::bench {
+
+// Seconds of processor time, user and system together, or cores.
+struct Processors {
+    double hosts = 0;  // With their gateways.
+    double nodes = 0;
+    double etcd = 0;
+    double generator = 0;
+    double machine = 0;  // Everything, strangers and the kernel's own threads included.
+
+    [[nodiscard]] double cluster() const { return hosts + nodes + etcd; }
+};
+
+struct Usage {
+    Instant at;
+    Processors seconds;
+    std::uint64_t memory_bytes = 0;  // Resident, less what is mapped from files.
+    std::uint64_t disk_bytes = 0;
+};
+
+Processors cores_between(const Usage& earlier, const Usage& later);
+
+class UsageMeter {
+public:
+    // The time of a process that has ended stays counted, up to its last sample.
+    Usage sample(const LocalCluster* cluster);
+
+private:
+    void add_process(const std::filesystem::path& folder, const std::vector<pid_t>& groups);
+
+    std::map<pid_t, double> seconds_by_process_;
+    Usage usage_;
+    Instant next_disk_sample_;
+};
+
+// Such as "32 cores of AMD EPYC 7B13, 126 GiB".
+std::string describe_hardware();
+
+}  // namespace tandem::bench
