@@ -1,4 +1,4 @@
-tandem_library(gateway tandem_cluster tandem_config $<TARGET_NAME_IF_EXISTS:tandem_control> tandem_dispatch tandem_schema Boost::json Boost::url OpenSSL::SSL
+tandem_library(gateway tandem_cluster tandem_config tandem_control tandem_dispatch tandem_schema Boost::json Boost::url OpenSSL::SSL
                spdlog::spdlog)
 
 file(GLOB dashboard CONFIGURE_DEPENDS dashboard/*)

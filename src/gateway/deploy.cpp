@@ -19,7 +19,7 @@ public:
     Rollout(Services& services, const Map& map, std::string module, OnEnd on_end)
         : services_(services), version_(map.version), module_(std::move(module)), on_end_(std::move(on_end)) {}
 
-    void start() { ask_all(request::Prepare{hash_of_module(module_)}, &Rollout::on_prepared); }
+    void start() { ask_all(request::Prepare{hash_of_module(module_), version_}, &Rollout::on_prepared); }
 
 private:
     void ask_all(const request::Any& request, void (Rollout::*next)(std::size_t silent)) {
@@ -36,7 +36,7 @@ private:
     void on_prepared(std::size_t silent) {
         if (refusal_ && !some_switched_) return end_in_map(false);
         if (refusal_ || silent > 0) return leave_unfinished(silent);
-        ask_all(request::Switch{hash_of_module(module_)}, &Rollout::on_switched);
+        ask_all(request::Switch{hash_of_module(module_), version_}, &Rollout::on_switched);
     }
 
     void on_switched(std::size_t silent) {

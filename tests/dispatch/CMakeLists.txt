@@ -1,0 +1,1 @@
+tandem_test(dispatch tandem_dispatch)

@@ -1,0 +1,116 @@
+#include <gmock/gmock.h>
+
+#include "rig.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct CallsTest : testing::Test {
+    bool send(std::uint64_t seq) {
+        return rig.dispatcher.calls().send_input({"meter/1", producer_id("p"), seq, "body"}, outcomes, seq);
+    }
+    // The numbers of the inputs sent since the last call.
+    std::vector<std::uint64_t> sent() {
+        std::vector<std::uint64_t> numbers;
+        for (const SentRequest& request : rig.sent()) {
+            numbers.push_back(request.as<request::Input>().seq);
+            id_of[numbers.back()] = request.id;
+        }
+        return numbers;
+    }
+    void send_through(std::uint64_t last) {
+        for (std::uint64_t seq = 1; seq <= last; ++seq) EXPECT_TRUE(send(seq));
+        EXPECT_EQ(sent().size(), last);
+    }
+
+    Rig rig{{.calls = 16}};
+    std::shared_ptr<Outcomes> outcomes = std::make_shared<Outcomes>();
+    std::map<std::uint64_t, RequestId> id_of;
+};
+
+TEST_F(CallsTest, ANewPrimaryGetsTheUnansweredInputsInOrder) {
+    send_through(3);
+    rig.answer(id_of[1], answer::Saved{});
+    rig.fail_over();
+    EXPECT_THAT(sent(), ElementsAre(2, 3));
+}
+
+TEST_F(CallsTest, OnlyABrokenLinkToThePrimaryBringsAResend) {
+    send_through(1);
+    rig.dispatcher.deliver(Rig::frame_of(to_gateway::LinkBroke{3}));
+    EXPECT_THAT(sent(), IsEmpty());
+    rig.dispatcher.deliver(Rig::frame_of(to_gateway::LinkBroke{rig.primary}));
+    EXPECT_THAT(sent(), ElementsAre(1));
+}
+
+TEST_F(CallsTest, OurOwnRepeatIsNotReportedAsTheClients) {
+    send_through(2);
+    rig.answer(id_of[1], answer::Duplicate{});
+    rig.fail_over();
+    rig.answer(id_of[2], answer::Duplicate{});
+    rig.answer(id_of[2], answer::Saved{});
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 duplicate", "2 saved"));
+}
+
+TEST_F(CallsTest, AGapBehindAnInputThatWasTurnedAwayIsClosedHere) {
+    send_through(2);
+    rig.dispatcher.deliver(Rig::frame_of(to_gateway::Busy{id_of[1]}));
+    rig.answer(id_of[2], answer::Gap{1});
+    rig.pass(30ms);
+    EXPECT_THAT(sent(), ElementsAre(1, 2));
+    EXPECT_THAT(outcomes->seen, IsEmpty());
+}
+
+TEST_F(CallsTest, TheClientsOwnGapIsPassedOn) {
+    EXPECT_TRUE(send(5));
+    sent();
+    rig.answer(id_of[5], answer::Gap{1});
+    EXPECT_THAT(outcomes->seen, ElementsAre("5 gap"));
+}
+
+TEST_F(CallsTest, HeldAcknowledgementsAreWaitedForDuringRepair) {
+    rig.fail_over(false);
+    send_through(1);
+    rig.pass(2900ms);
+    EXPECT_THAT(sent(), IsEmpty());
+    EXPECT_TRUE(rig.dispatcher.calls().in_touch(0));
+}
+
+TEST_F(CallsTest, SilenceBringsEverSlowerResendsAndThenUnknown) {
+    send_through(1);
+    rig.pass(9900ms);
+    EXPECT_THAT(sent(), ElementsAre(1, 1, 1));
+    EXPECT_FALSE(rig.dispatcher.calls().in_touch(0));
+    rig.pass(200ms);
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 unknown"));
+    EXPECT_EQ(rig.dispatcher.tick_interval(), std::nullopt);
+}
+
+TEST_F(CallsTest, AnInputThatIsAlwaysTurnedAwayEndsAsBusy) {
+    EXPECT_TRUE(send(1));
+    for (int step = 0; step < 300; ++step) {
+        if (!sent().empty()) rig.answer(id_of[1], answer::Busy{});
+        rig.pass(10ms);
+    }
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 busy"));
+}
+
+TEST_F(CallsTest, OneShardTakesOnlyItsShareOfTheLimit) {
+    send_through(4);
+    EXPECT_FALSE(send(5));
+    rig.answer(id_of[1], answer::Saved{});
+    EXPECT_TRUE(send(5));
+}
+
+TEST_F(CallsTest, GivingUpTellsEveryClientUnknown) {
+    send_through(2);
+    rig.dispatcher.calls().give_up_inputs();
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 unknown", "2 unknown"));
+}
+
+}  // namespace
+}  // namespace tandem

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+
+#include "rig.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+struct FeedsTest : testing::Test {
+    // The id of the Subscribe that was just sent, which must ask for records after `after`.
+    RequestId expect_subscribe(std::optional<RecordNumber> after) {
+        const auto sent = rig.sent();
+        EXPECT_EQ(sent.at(sent.size() - 1).as<request::Subscribe>().after, after);
+        return sent.back().id;
+    }
+    RequestId start(Reader& who, RecordNumber position) {
+        feeds.add(who, "meter/1", std::nullopt);
+        const RequestId id = expect_subscribe(std::nullopt);
+        rig.answer(id, answer::Subscribed{position});
+        return id;
+    }
+    void emit(RequestId id, RecordNumber first, RecordNumber last) {
+        rig.answer(id, answer::Records{first, records_between(first, last)});
+    }
+
+    Reader reader;
+    Reader other;
+    Rig rig;
+    Feeds& feeds = rig.dispatcher.feeds();
+};
+
+TEST_F(FeedsTest, RepeatsAreDroppedAndAHoleIsFetched) {
+    const RequestId id = start(reader, 4);
+    emit(id, 5, 6);
+    emit(id, 6, 7);
+    emit(id, 9, 9);
+    rig.answer(expect_subscribe(7), answer::Subscribed{7, records_between(8, 9)});
+    EXPECT_THAT(reader.seen, ElementsAre("after 4", "5", "6", "7", "8", "9"));
+}
+
+TEST_F(FeedsTest, LevelReadersShareOneSubscription) {
+    const RequestId id = start(reader, 4);
+    start(other, 4);
+    EXPECT_EQ(feeds.subscriptions(), 1);
+    emit(id, 5, 5);
+    EXPECT_THAT(other.seen, ElementsAre("after 4", "5"));
+    feeds.remove(reader);
+    feeds.remove(other);
+    EXPECT_EQ(rig.sent().back().as<request::Unsubscribe>().subscription, id);
+}
+
+TEST_F(FeedsTest, AReaderThatStartsNowGetsNothingOlder) {
+    const RequestId id = start(reader, 4);
+    start(other, 5);
+    emit(id, 5, 5);
+    EXPECT_THAT(other.seen, ElementsAre("after 5"));
+    EXPECT_EQ(feeds.subscriptions(), 1);
+}
+
+TEST_F(FeedsTest, ASlowReaderHoldsUpNobodyAndIsToldWhatItMissed) {
+    const RequestId id = start(reader, 0);
+    start(other, 0);
+    other.full = true;
+    emit(id, 1, 1);
+    emit(id, 2, 4);
+    other.full = false;
+    feeds.resume(other);
+    rig.answer(expect_subscribe(1), answer::Subscribed{3, records_between(4, 4)});
+    EXPECT_THAT(reader.seen, ElementsAre("after 0", "1", "2", "3", "4"));
+    EXPECT_THAT(other.seen, ElementsAre("after 0", "1", "missed 2-3", "4"));
+}
+
+TEST_F(FeedsTest, ASecondAnswerToStartingNowIsNotTakenForAGap) {
+    const RequestId id = start(reader, 4);
+    rig.answer(id, answer::Subscribed{6});
+    expect_subscribe(4);
+    EXPECT_THAT(reader.seen, ElementsAre("after 4"));
+}
+
+TEST_F(FeedsTest, ARenewalFindsLostRecordsAndEndsStraySubscriptions) {
+    const RequestId id = start(reader, 4);
+    rig.pass(Feeds::renewal_interval / 2 + 300ms);
+    rig.answer(rig.sent().at(0).id, answer::Renewed{{{77, 0}, {id, 5}}});
+    const auto sent = rig.sent();
+    EXPECT_EQ(sent.at(1).as<request::Subscribe>().after, 4);
+    EXPECT_EQ(sent.at(2).as<request::Unsubscribe>().subscription, 77);
+}
+
+}  // namespace
+}  // namespace tandem

@@ -1,0 +1,129 @@
+// A dispatcher with one shard, stepped by hand.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "dispatch/dispatcher.hpp"
+#include "protocol/gateway_frames.hpp"
+
+namespace tandem {
+
+struct SentRequest {
+    RequestId id = 0;
+    request::Any request;
+
+    template <class Kind>
+    [[nodiscard]] bool is() const {
+        return std::holds_alternative<Kind>(request);
+    }
+    template <class Kind>
+    [[nodiscard]] const Kind& as() const {
+        return std::get<Kind>(request);
+    }
+};
+
+class Rig {
+public:
+    explicit Rig(CallLimits limits = {}) : dispatcher(1, 1000, limits) { fail_over(); }
+
+    // Gives the shard a new primary.
+    void fail_over(bool repaired = true) {
+        primary = static_cast<BoxId>((primary + 1) % 3);
+        reign_ = next(reign_);
+        Map map;
+        map.shards.push_back({reign_, reign_, Phase::running, {{primary, true}, {3, true}, {4, repaired}}});
+        dispatcher.set_map(std::make_shared<const Map>(std::move(map)));
+    }
+
+    void pass(Duration time) {
+        for (const Instant end = now_ + time; now_ < end;) {
+            now_ += std::chrono::milliseconds(10);
+            dispatcher.set_time(now_);
+            dispatcher.tick();
+        }
+    }
+
+    // What the dispatcher has sent since the last call.
+    std::vector<SentRequest> sent() {
+        const std::string& frames = kept_.emplace_back(dispatcher.outbox().view());
+        dispatcher.outbox().clear();
+        std::vector<SentRequest> requests;
+        wire::for_each_frame<from_gateway::Any>(frames, [&](const from_gateway::Request& frame) {
+            wire::for_each_frame<request::Any>(frame.payload, [&](const auto& kind) {
+                requests.push_back({frame.id, kind});
+            });
+        });
+        return requests;
+    }
+
+    template <class Answer>
+    static std::string answer_frame(RequestId id, const Answer& answer) {
+        Buffer payload;
+        wire::put_frame<answer::Any>(payload, answer);
+        return frame_of(to_gateway::Answer{id, payload.view()});
+    }
+    template <class Frame>
+    static std::string frame_of(const Frame& frame) {
+        Buffer bytes;
+        wire::put_frame<to_gateway::Any>(bytes, frame);
+        return std::string(bytes.view());
+    }
+    template <class Answer>
+    void answer(RequestId id, const Answer& answer) {
+        dispatcher.deliver(answer_frame(id, answer));
+    }
+
+    Dispatcher dispatcher;
+    BoxId primary = 0;
+
+private:
+    Epoch reign_{};
+    Instant now_;
+    std::deque<std::string> kept_;  // Requests point into these.
+};
+
+// Notes how each call ended, as "TAG saved" and the like.
+class Outcomes : public Caller {
+public:
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override {
+        note(tag,
+             std::visit(wire::Overloaded{[](const answer::Saved&) { return "saved"; },
+                                         [](const answer::Duplicate&) { return "duplicate"; },
+                                         [](const answer::Gap&) { return "gap"; }, [](const auto&) { return "other"; }},
+                        answer));
+    }
+    void on_failure(std::uint64_t tag, Failure failure) override {
+        note(tag, failure == Failure::busy ? "busy" : "unknown");
+    }
+
+    std::vector<std::string> seen;
+
+private:
+    void note(std::uint64_t tag, const char* word) { seen.push_back(std::to_string(tag) + " " + word); }
+};
+
+// Record n holds the text of n.
+inline std::string records_between(RecordNumber first, RecordNumber last) {
+    Buffer list;
+    for (RecordNumber number = first; number <= last; ++number) wire::put(list, std::to_string(number));
+    return std::string(list.view());
+}
+
+class Reader : public FeedReader {
+public:
+    void on_start(RecordNumber after) override { seen.push_back("after " + std::to_string(after)); }
+    void on_record(RecordNumber number, ByteView message) override {
+        seen.emplace_back(std::to_string(number) == message ? message : "a misnumbered record");
+    }
+    void on_missed(RecordNumber first, RecordNumber last) override {
+        seen.push_back("missed " + std::to_string(first) + "-" + std::to_string(last));
+    }
+    [[nodiscard]] bool is_full() const override { return full; }
+
+    std::vector<std::string> seen;
+    bool full = false;
+};
+
+}  // namespace tandem
