@@ -14,9 +14,7 @@
 #ifdef HAVE_host
 #include "host/host.hpp"
 #endif
-#ifdef HAVE_module
 #include "module/commands.hpp"
-#endif
 
 namespace tandem::cli {
 namespace {
@@ -264,17 +262,19 @@ private:
 
     void add_tools() {
         heading_ = "Develop";
+        command(app_, "new", "Write a small project with a failover test",
+                [this] { return new_project(path_, session_.json); })
+            .add_option("DIR", path_, "A new folder, which also names the project")
+            ->required();
         command(app_, "bench", "Load a cluster, inject a fault and check every answer", nullptr);  // Run by main.
 
         heading_ = "";  // Hides those that only Tandem itself runs.
-#ifdef HAVE_module
         command(app_, "check-module", "", [this] { return run_check_module(path_); })
             .add_option("FILE", path_)
             ->required();
         command(app_, "describe-module", "", [this] { return run_describe_module(path_); })
             .add_option("FILE", path_)
             ->required();
-#endif
     }
 
     CLI::App app_{"Tandem runs millions of small processes on a cluster, and hides the death of its machines.",

@@ -14,6 +14,7 @@
 #include "os/child.hpp"
 #include "os/error.hpp"
 #include "rest/client.hpp"
+#include "scaffold/scaffold.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -116,6 +117,16 @@ void leave_terminal(const ClusterFolder& folder, os::Fd parent, char status) {
 }
 
 }  // namespace
+
+int new_project(const std::filesystem::path& folder, bool json) {
+    write_new_project(folder, installation_prefix());
+    if (json) {
+        say_json({{"project", std::filesystem::absolute(folder).string()}});
+    } else {
+        say("Wrote a project. {} says how to build, test and run it.", (folder / "README.md").string());
+    }
+    return EXIT_SUCCESS;
+}
 
 int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json) {
     check_module(spec.module);

@@ -1,4 +1,4 @@
-// The commands that work on a cluster's folder on this machine. Each returns the exit status or throws.
+// The commands that work on a folder on this machine. Each returns the exit status or throws.
 #pragma once
 
 #include <filesystem>
@@ -6,6 +6,8 @@
 #include "config/founding.hpp"
 
 namespace tandem::cli {
+
+int new_project(const std::filesystem::path& folder, bool json);
 
 int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json);
 

@@ -8,17 +8,13 @@
 #ifdef HAVE_bench
 #include "bench/bench.hpp"
 #endif
-#ifdef HAVE_node
 #include "node/node.hpp"
-#endif
 
 int main(int argc, char** argv) {
     try {
         // A machine may run a thousand nodes, so they do not pay for building the command line's parser.
-        [[maybe_unused]] const std::string_view command = argc > 1 ? argv[1] : "";
-#ifdef HAVE_node
+        const std::string_view command = argc > 1 ? argv[1] : "";
         if (command == "node") return tandem::run_node(argc - 1, argv + 1);
-#endif
 #ifdef HAVE_bench
         if (command == "bench") return tandem::bench::run(argc - 1, argv + 1);
 #endif

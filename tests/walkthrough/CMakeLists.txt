@@ -1,0 +1,6 @@
+# A user's project cannot link libraries that were built with sanitizers.
+if(NOT TANDEM_SANITIZE)
+    tandem_test(walkthrough tandem_test_cluster)
+    add_dependencies(walkthrough_test product)
+    target_compile_definitions(walkthrough_test PRIVATE WALKTHROUGH="${PROJECT_SOURCE_DIR}/docs/walkthrough.md")
+endif()
