@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include <ranges>
-#include <tandem/context.hpp>
+#include <tandem/encoding.hpp>
 
 #include "runtime/pressure.hpp"
 
@@ -210,9 +210,7 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
 }
 
 std::string exited_message(std::string_view process) {
-    detail::Scratch message;
-    detail::put_message(message, Exited{std::string(process)});
-    return std::string(message.view());
+    return encode_message(Exited{std::string(process)});
 }
 
 const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint) {

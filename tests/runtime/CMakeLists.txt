@@ -1,0 +1,5 @@
+add_library(runtime_rig STATIC rig.cpp workers.cpp)
+target_include_directories(runtime_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(runtime_rig PUBLIC tandem_runtime)
+
+tandem_test(runtime runtime_rig)

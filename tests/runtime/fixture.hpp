@@ -1,0 +1,45 @@
+// Every story ends with the same check: the backup is byte for byte the primary, and has raised no alarm.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "runtime/rig.hpp"
+
+namespace tandem::rig {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using enum Verb;
+
+class Story : public testing::Test {
+protected:
+    void TearDown() override {
+        EXPECT_THAT(rig.divergences, IsEmpty());
+        for (ShardId shard = 0; shard < shard_count; ++shard) {
+            EXPECT_TRUE(rig.snapshot_of(shard, true) == rig.snapshot_of(shard, false)) << "shard " << shard;
+        }
+    }
+
+    // Leaves nothing in memory that did not come through a snapshot.
+    void restart_from_snapshots() {
+        for (int copy = 0; copy < 2; ++copy) {
+            for (ShardId shard = 0; shard < shard_count; ++shard) rig.reload_backup(shard);
+            rig.fail_over();
+        }
+    }
+
+    static std::string refusal(const answer::Any& answer) {
+        return std::string(std::get<answer::Refused>(answer).detail);
+    }
+
+    Rig rig;
+    const std::string a = name_on(0);
+    const std::string beside_a = name_on(0, 1);
+    const std::string b = name_on(1);
+    const std::string c = name_on(2);
+};
+
+}  // namespace tandem::rig

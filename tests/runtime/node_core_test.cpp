@@ -1,0 +1,161 @@
+#include <random>
+
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+// A node that is handed frames directly.
+class Node : public testing::Test {
+protected:
+    void queue(const auto& order) { wire::put_frame<to_node::Any>(orders, order); }
+
+    void queue_input(ShardId shard, std::uint64_t index, std::vector<Action> actions) {
+        Buffer request;
+        wire::put_frame<request::Any>(
+            request, request::Input{name_on(shard), {}, index, encode_message(Script{std::move(actions)})});
+        queue_entry(shard, index, event::Request{{}, index, request.view()});
+    }
+
+    void queue_entry(ShardId shard, std::uint64_t index, const auto& event) {
+        Buffer events;
+        wire::put_frame<event::Any>(events, event);
+        queue(to_node::Execute{wire::encode(Entry{shard, {Epoch{1}, LogIndex{index}}, {}, {}, events.view()})});
+    }
+
+    void flush() {
+        out.clear();
+        orders.consume(core.receive(orders.view(), out));
+    }
+
+    template <class Report>
+    std::vector<Report> reports() {
+        std::vector<Report> found;
+        wire::for_each_frame<from_node::Any>(
+            out.view(), wire::Overloaded{[&](const Report& report) { found.push_back(report); }, [](const auto&) {}});
+        return found;
+    }
+
+    std::string complaint_about(ByteView snapshot) {
+        queue(to_node::Load{.snapshot = snapshot});
+        flush();
+        const auto diverged = reports<from_node::Diverged>();
+        return diverged.empty() ? "" : std::string(diverged.front().detail);
+    }
+
+    static std::string rich_snapshot() {
+        Rig rig;
+        rig.stopped = {1};
+        rig.ask(request::Subscribe{name_on(0), std::nullopt});
+        rig.run(name_on(0), {{emit, 70}, {watch, 0, name_on(2)}, {reply}, {after, 9000}});
+        rig.run(name_on(0, 1), {{send, 0, name_on(1)}});
+        rig.run(name_on(0, 2), {{fail}});
+        rig.pass(2s);
+        return rig.snapshot_of(0, true);
+    }
+
+    static std::string with_checksum(const std::string& body) {
+        return body + wire::encode(wire::Fixed64{hash64(body)});
+    }
+
+    NodeCore core{{shard_count, first_version, test_module}};
+    Buffer orders;
+    Buffer out;
+};
+
+TEST_F(Node, AShardWithABacklogDoesNotHoldUpAnother) {
+    queue(to_node::Load{.shard = 0});
+    queue(to_node::Load{.shard = 1});
+    for (std::uint64_t index = 1; index <= 1000; ++index) queue_input(0, index, {});
+    queue(to_node::TakeSnapshot{0});
+    queue_input(1, 1, {});
+    flush();
+    const auto executed = reports<from_node::Executed>();
+    ASSERT_THAT(executed, SizeIs(2));
+    EXPECT_LT(executed[0].index, LogIndex{200});
+    EXPECT_EQ(executed[1].shard, 1);
+
+    while (core.has_backlog()) core.work(out);
+    EXPECT_EQ(reports<from_node::Snapshot>().at(0).position.index, LogIndex{1000});
+}
+
+TEST_F(Node, AFrameThatIsCutShortIsLeftForLater) {
+    queue(to_node::Load{});
+    const std::size_t whole = orders.size();
+    queue_input(0, 1, {});
+    EXPECT_EQ(core.receive(orders.view().substr(0, orders.size() - 1), out), whole);
+}
+
+TEST_F(Node, AFaultWithholdsItsEntrysOutputsAndStopsTheShard) {
+    queue(to_node::Load{});
+    queue(to_node::Lead{0, 7});
+    queue_input(0, 1, {});
+    queue_input(0, 2, {{fail}});
+    queue_input(0, 3, {});
+    flush();
+    EXPECT_EQ(reports<from_node::Executed>().back().index, LogIndex{1});
+    const auto faulted = reports<from_node::Faulted>().at(0);
+    EXPECT_EQ(faulted.generation, 7);
+    EXPECT_EQ(faulted.step, (Step{LogIndex{2}, 0}));
+}
+
+TEST_F(Node, AProcessWhoseConstructorFailedParksWithoutAState) {
+    queue(to_node::Load{.parks = {{{LogIndex{1}, 0}, "its constructor crashed"}}});
+    queue(to_node::Lead{});
+    queue_input(0, 1, {});
+    flush();
+    const auto workers = reports<from_node::Census>().back().types.at(0);
+    EXPECT_EQ(workers.parked, 1);
+    EXPECT_EQ(workers.processes, 0);
+}
+
+TEST_F(Node, ACopyThatLacksAModuleOrAnEntrySaysSo) {
+    Buffer prepare;
+    wire::put_frame<request::Any>(prepare, request::Prepare{ModuleHash{99}});
+    queue(to_node::Load{.shard = 0});
+    queue_entry(0, 1, event::Request{{}, 1, prepare.view()});
+    queue(to_node::Load{.shard = 1});
+    queue_input(1, 2, {});
+    flush();
+    const auto diverged = reports<from_node::Diverged>();
+    EXPECT_EQ(diverged.at(0).detail, "no such module");
+    EXPECT_EQ(diverged.at(1).detail, "an entry came out of order");
+}
+
+TEST_F(Node, ASnapshotWithAnyByteFlippedIsRefused) {
+    const std::string snapshot = rich_snapshot();
+    EXPECT_EQ(complaint_about(snapshot), "");
+    for (std::size_t place = 0; place < snapshot.size(); ++place) {
+        std::string damaged = snapshot;
+        damaged[place] ^= 0x10;
+        ASSERT_THAT(complaint_about(damaged), HasSubstr("checksum"));
+    }
+    EXPECT_THAT(complaint_about(with_checksum("\x02")), HasSubstr("format 2"));
+}
+
+TEST_F(Node, AMutatedSnapshotWithAGoodChecksumIsRefusedOrReadSafely) {
+    const std::string snapshot = rich_snapshot();
+    std::mt19937 random(1);
+    int refused = 0;
+    for (int round = 0; round < 3000; ++round) {
+        std::string body = snapshot.substr(0, snapshot.size() - 8);
+        body[random() % body.size()] = static_cast<char>(random());
+        refused += complaint_about(with_checksum(body)).empty() ? 0 : 1;
+    }
+    EXPECT_GT(refused, 100);
+}
+
+TEST_F(Story, MutatedRequestsHarmNoCopy) {
+    Buffer input;
+    wire::put_frame<request::Any>(input, request::Input{a, {}, 0, encode_message(Report{1, "text"})});
+    std::mt19937 random(1);
+    for (int round = 0; round < 2000; ++round) {
+        std::string payload(input.view().substr(0, input.size() - random() % 3));
+        for (int flip = 0; flip < 2; ++flip) payload[random() % payload.size()] = static_cast<char>(random() % 9);
+        rig.ask_encoded(0, payload);
+    }
+    EXPECT_THAT(rig.faults, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tandem::rig

@@ -1,0 +1,79 @@
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class Outputs : public Story {
+protected:
+    answer::Subscribed subscribe(std::optional<RecordNumber> after) {
+        return std::get<answer::Subscribed>(rig.ask(request::Subscribe{a, after}));
+    }
+    std::size_t renew() { return std::get<answer::Renewed>(rig.ask(0, request::Renew{})).subscriptions.size(); }
+};
+
+TEST_F(Outputs, AReaderStartsNowOrWhereItAsks) {
+    for (int record = 0; record < 200; ++record) rig.run(a, {{add, 1}, {emit, 1}});
+    EXPECT_EQ(subscribe(std::nullopt).after, 200);
+    EXPECT_EQ(subscribe(std::nullopt).records, "");
+    for (const std::int64_t after : {0, 63, 64, 65, 199}) {
+        const std::vector<Report> reports = reports_in(subscribe(after).records);
+        EXPECT_EQ(reports.size(), 200 - after);
+        EXPECT_EQ(reports.at(0).number, after + 1);
+    }
+}
+
+TEST_F(Outputs, ASubscriptionPrecedesItsProcessAndSurvivesAFailover) {
+    subscribe(std::nullopt);
+    const std::uint64_t id = rig.last_id();
+    rig.run(a, {{emit, 1}});
+    rig.reload_backup(0);
+    rig.fail_over();
+    rig.run(a, {{emit, 1}});
+    rig.ask(0, request::Unsubscribe{id});
+    rig.run(a, {{emit, 1}});
+
+    const std::vector<answer::Any> answers = rig.answers_to(id);
+    ASSERT_THAT(answers, SizeIs(4));
+    EXPECT_EQ(std::get<answer::Records>(answers[1]).first, 1);
+    EXPECT_EQ(std::get<answer::Reminder>(answers[2]).latest, 1);
+    EXPECT_EQ(std::get<answer::Records>(answers[3]).first, 2);
+}
+
+TEST_F(Outputs, ALeaseLastsOnlyWhileItIsRenewed) {
+    subscribe(std::nullopt);
+    for (int round = 0; round < 5; ++round) {
+        rig.jump(20s);
+        EXPECT_EQ(renew(), 1);
+    }
+    rig.jump(61s);
+    EXPECT_EQ(renew(), 0);
+}
+
+TEST_F(Outputs, FiveMinutesAndAThousandRecordsAreKept) {
+    rig.run(a, {{emit, 3000}});
+    rig.jump(299s);
+    EXPECT_EQ(subscribe(0).after, 0);
+    rig.jump(24h);
+    const answer::Subscribed late = subscribe(0);
+    EXPECT_GT(late.after, 1900);
+    EXPECT_LE(late.after, 2000);
+    EXPECT_EQ(late.after + reports_in(late.records).size(), 3000);
+}
+
+TEST_F(Outputs, ALongBacklogComesInPages) {
+    rig.run(a, {{emit, 100, std::string(10'000, 'x')}});
+    RecordNumber read = 0;
+    int pages = 0;
+    for (bool more = true; more; ++pages) {
+        EXPECT_EQ(renew(), 0);
+        const answer::Subscribed page = subscribe(read);
+        read += reports_in(page.records).size();
+        more = page.more;
+    }
+    EXPECT_EQ(read, 100);
+    EXPECT_EQ(pages, 4);
+    EXPECT_EQ(renew(), 1);
+}
+
+}  // namespace
+}  // namespace tandem::rig

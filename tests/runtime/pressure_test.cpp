@@ -1,0 +1,113 @@
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class Pressure : public Story {
+protected:
+    bool is_pressed(std::string_view process) { return is<answer::Busy>(rig.run(process, {})); }
+    const Action megabyte{add, 1, std::string(1'000'000, 'x')};
+};
+
+TEST_F(Pressure, AFailoverPressesNobody) {
+    rig.stopped = {1};
+    for (int round = 0; round < 9; ++round) {
+        EXPECT_TRUE(is<answer::Saved>(rig.run(a, {{send_each, 100, b}, {add, 1}})));
+        rig.pass(100ms);
+    }
+}
+
+TEST_F(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkToIt) {
+    rig.stopped = {1};
+    rig.run(a, {{after, 1500}, {add, 1}});
+    rig.run(a, {{send, 0, b}});
+    rig.run(beside_a, {{send, 0, c}});
+    rig.pass(2s);
+    restart_from_snapshots();
+    rig.pass(1s);
+    EXPECT_TRUE(is_pressed(a));
+    EXPECT_EQ(rig.state(a).total, 0);
+    EXPECT_FALSE(is_pressed(beside_a));
+
+    rig.stopped.clear();
+    rig.pass(200ms);
+    EXPECT_FALSE(is_pressed(a));
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
+TEST_F(Pressure, ItPassesUpstreamToThoseThatFeedTheCongestion) {
+    const std::string source = name_on(3);
+    const std::string bystander = name_on(3, 1);
+    const std::vector<Action> chain{{send, 0, c}, {send, 0, a}, {send, 0, b}};
+    rig.stopped = {1};
+    rig.run(source, chain);
+    rig.pass(1500ms);
+    rig.run(bystander, {{send, 0, a}, {add, 1}});
+    for (int hop = 0; hop < 2; ++hop) EXPECT_TRUE(is<answer::Saved>(rig.run(source, chain)));
+    rig.pass(10s);
+    restart_from_snapshots();
+    EXPECT_TRUE(is_pressed(source));
+    EXPECT_FALSE(is_pressed(bystander));
+
+    rig.stopped.clear();
+    rig.pass(200ms);
+    EXPECT_FALSE(is_pressed(source));
+    EXPECT_FALSE(is_pressed(c));
+}
+
+TEST_F(Pressure, ACycleDoesNotKeepItselfPressed) {
+    rig.stopped = {1};
+    rig.run(a, {{send, 0, b}});
+    rig.pass(1500ms);
+    rig.run(name_on(3), {{send, 0, c}, {send, 0, a}, {send, 0, b}});
+    rig.run(name_on(3, 1), {{send, 0, c}, {send, 0, a}, {send, 0, c}, {send, 0, a}, {send, 0, c}, {send, 0, a}});
+    EXPECT_TRUE(is_pressed(c));
+    rig.stopped.clear();
+    rig.pass(200ms);
+    EXPECT_FALSE(is_pressed(a));
+    EXPECT_FALSE(is_pressed(c));
+}
+
+TEST_F(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
+    rig.run(b, {{fail}});
+    rig.run(a, {{send_each, 5, b}, megabyte});
+    EXPECT_TRUE(is_pressed(b));
+    EXPECT_TRUE(is_pressed(a));
+    rig.run(c, {{send, 0, a}, {send_each, 65, b}, megabyte});
+    EXPECT_THAT(rig.summary(a).parked.value().reason, HasSubstr(b + " has over 64 MiB of mail"));
+
+    rig.ask(request::Resume{b, true, rig.fresh_key()});
+    rig.pass(200ms);
+    EXPECT_EQ(rig.state(b).total, 70);
+    EXPECT_EQ(rig.summary(a).parked, std::nullopt);
+    EXPECT_FALSE(is_pressed(a));
+}
+
+TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
+    rig.stopped = {1};
+    rig.run(a, {{send_each, 70, b}, megabyte});
+    rig.run(a, {{send_each, 70, b}, megabyte});
+    rig.pass(100ms);
+    EXPECT_THAT(rig.summary(a).parked.value().reason, HasSubstr("undelivered"));
+    EXPECT_THAT(refusal(rig.ask(request::Resume{a, false, rig.fresh_key()})), HasSubstr("by itself"));
+    rig.run(c, {{send, 0, a}, {add, 1}});
+    EXPECT_EQ(rig.state(a).total, 0);
+
+    rig.stopped.clear();
+    rig.pass(200ms);
+    EXPECT_EQ(rig.state(a).total, 1);
+    EXPECT_EQ(rig.state(b).total, 140);
+}
+
+TEST_F(Pressure, OneThatFloodsItselfLevelsOff) {
+    rig.run(a, {{spin, 2, std::string(100'000, 'x')}});
+    rig.pass(1s);
+    const std::int64_t total = rig.state(a).total;
+    rig.pass(1s);
+    EXPECT_EQ(rig.state(a).total, total);
+    EXPECT_NE(rig.summary(a).parked, std::nullopt);
+    EXPECT_FALSE(is_pressed(beside_a));
+}
+
+}  // namespace
+}  // namespace tandem::rig

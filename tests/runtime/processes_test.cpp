@@ -1,0 +1,176 @@
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+using Processes = Story;
+
+TEST_F(Processes, AMessageCarriesItsSenderWithinAndBetweenShards) {
+    rig.run(a, {{emit_context}, {send, 0, beside_a}, {emit_context}, {send, 0, b}, {emit_context}});
+    const std::int64_t now = rig.now.time_since_epoch().count();
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{now, ""}));
+    EXPECT_THAT(rig.records(beside_a), ElementsAre(Report{now, a}));
+    EXPECT_THAT(rig.records(b), ElementsAre(Report{now, beside_a}));
+    EXPECT_EQ(rig.shards[0].last_sent, 1);
+}
+
+TEST_F(Processes, AReplyGoesToTheSendingProcess) {
+    rig.run(a, {{send, 0, b}, {add, 9}, {reply}});
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{9, ""}));
+}
+
+TEST_F(Processes, TheClockNeverGoesBack) {
+    rig.run(a, {{emit_context}});
+    rig.jump(-5s);
+    rig.run(a, {{emit_context}});
+    const std::vector<Report> times = rig.records(a);
+    EXPECT_EQ(times.at(0), times.at(1));
+}
+
+TEST_F(Processes, RandomValuesDifferAndBackupsDrawTheSame) {
+    rig.run(a, {{emit_random}, {emit_random}});
+    const std::vector<Report> drawn = rig.records(a);
+    EXPECT_NE(drawn.at(0), drawn.at(1));
+    rig.fail_over();
+    EXPECT_EQ(rig.records(a), drawn);
+}
+
+TEST_F(Processes, ANewPrimarySendsWhatIsUnconfirmedAndNoMore) {
+    rig.stopped = {1};
+    rig.run(a, {{send_each, 3, b}, {add, 1}});
+    rig.run(a, {{send_each, 4, c}, {add, 1}});
+    rig.pass(100ms);
+    rig.run(a, {{send, 0, c}, {add, 1}});
+    restart_from_snapshots();
+    EXPECT_EQ(rig.shards[0].sends_when_leading, 3 + 1);
+    rig.stopped.clear();
+    rig.pass(100ms);
+    EXPECT_EQ(rig.state(b).total, 3);
+    EXPECT_EQ(rig.state(c).total, 5);
+    rig.fail_over();
+    EXPECT_EQ(rig.shards[0].sends_when_leading, 0);
+}
+
+TEST_F(Processes, SendNumbersJumpAfterALoss) {
+    rig.log(0, event::Begin{{}, true});
+    rig.run(a, {{send, 0, b}});
+    EXPECT_EQ(rig.shards[0].last_sent, (SendNumber{1} << 40U) + 1);
+}
+
+TEST_F(Processes, OneThatMessagesItselfForEverStarvesNobody) {
+    rig.run(a, {{spin, 1}});
+    rig.run(beside_a, {{after, 150}, {send, 0, name_on(0, 2)}, {add, 1}});
+    const std::int64_t before = rig.state(a).total;
+    restart_from_snapshots();
+    rig.pass(300ms);
+    EXPECT_EQ(rig.state(name_on(0, 2)).total, 1);
+    EXPECT_GT(rig.state(a).total, before + 1000);
+}
+
+TEST_F(Processes, TimersFireOnceInOrderAndNeverEarly) {
+    for (const std::int64_t delay : {3000, 1000, 2000}) rig.run(a, {{after, delay}, {emit, 1, std::to_string(delay)}});
+    rig.jump(999ms);
+    rig.tick(0);
+    EXPECT_THAT(rig.records(a), IsEmpty());
+    restart_from_snapshots();
+    rig.pass(5s);
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{0, "1000"}, Report{0, "2000"}, Report{0, "3000"}));
+}
+
+TEST_F(Processes, AWatchdogThatIsPutOffLeavesNothingBehind) {
+    for (int reading = 0; reading < 500; ++reading) {
+        rig.run(a, {{cancel}, {after, 2000}, {emit, 1}});
+        rig.jump(10ms);
+    }
+    EXPECT_EQ(rig.summary(a).timers, 1);
+    EXPECT_LT(rig.wakes, 100);
+    rig.pass(1900ms);
+    EXPECT_THAT(rig.records(a), IsEmpty());
+    rig.pass(100ms);
+    EXPECT_THAT(rig.records(a), SizeIs(1));
+}
+
+TEST_F(Processes, MoreTimersThanOneTickCanFireAllFire) {
+    rig.run(a, {{send_each, 3000, beside_a}, {after, 1000}, {add, 1}});
+    rig.pass(3s);
+    EXPECT_EQ(rig.state(beside_a).total, 3000);
+}
+
+TEST_F(Processes, AnIdleShardAsksForNoTicks) {
+    rig.run(a, {{send, 0, b}});
+    rig.pass(5s);
+    for (const Rig::Shard& shard : rig.shards) EXPECT_EQ(shard.wake, std::nullopt);
+}
+
+TEST_F(Processes, AnExitFreesStateAndTimersAndRecordNumbersCarryOn) {
+    rig.run(a, {{add, 4}, {emit, 1}, {after, 100}, {emit, 1}});
+    rig.run(a, {{exit}});
+    rig.pass(1s);
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{a})));
+    rig.run(a, {{emit, 1}});
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{4, ""}, Report{0, ""}));
+}
+
+TEST_F(Processes, AnExitLeavesNoRecordBehind) {
+    const auto start_and_exit = [&](int first, int last) {
+        for (int nth = first; nth < last; ++nth) rig.run(a, {{send, 0, name_on(1, nth)}, {exit}});
+        return rig.snapshot_of(1, true).size();
+    };
+    const std::size_t size = start_and_exit(0, 1);
+    EXPECT_EQ(start_and_exit(1, 50), size);
+}
+
+TEST_F(Processes, AWatcherHearsOfAnExitOnce) {
+    rig.run(a, {{watch, 0, b}, {watch, 0, b}});
+    rig.run(c, {{watch, 0, b}});
+    rig.run(c, {{exit}});
+    restart_from_snapshots();
+    rig.run(b, {{exit}});
+    rig.run(b, {{exit}});
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{0, b}));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{c})));
+}
+
+TEST_F(Processes, AKillIsAnExitAndItsRepeatSparesTheSuccessor) {
+    rig.run(b, {{add, 1}});
+    rig.run(a, {{watch, 0, b}});
+    const request::Kill kill{b, rig.fresh_key()};
+    EXPECT_TRUE(is<answer::Done>(rig.ask(kill)));
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{0, b}));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Kill{b, rig.fresh_key()})));
+    rig.run(b, {{add, 2}});
+    EXPECT_TRUE(is<answer::Done>(rig.ask(kill)));
+    EXPECT_EQ(rig.state(b).total, 2);
+}
+
+TEST_F(Processes, AListIsFilteredSortedAndPaged) {
+    std::set<std::string> sorted;
+    for (int nth = 0; nth < 5; ++nth) rig.run(*sorted.insert(name_on(0, nth)).first, {});
+    rig.input(name_on(0, 0, "account"), v1::Pay{});
+    rig.run(b, {{send_each, 7, beside_a}});
+    const auto names = [&](const request::List& list) {
+        const auto page = std::get<answer::Processes>(rig.ask(0, list));
+        EXPECT_EQ(page.matching, 5);
+        std::vector<std::string> listed(page.processes.size());
+        std::ranges::transform(page.processes, listed.begin(), &ProcessSummary::name);
+        return listed;
+    };
+    const std::vector<std::string> all(sorted.begin(), sorted.end());
+    EXPECT_THAT(names({.prefix = "w/", .limit = 2}), ElementsAre(all[0], all[1]));
+    EXPECT_THAT(names({.prefix = "w/", .after = all[2], .limit = 9}), ElementsAre(all[3], all[4]));
+    EXPECT_THAT(names({.prefix = "w/", .order = ProcessOrder::busiest, .limit = 1}), ElementsAre(beside_a));
+    EXPECT_EQ(rig.summary(beside_a).events_per_second, 8);
+    rig.pass(2s);
+    EXPECT_EQ(rig.summary(beside_a).events_per_second, 0);
+}
+
+TEST_F(Processes, TheCensusCatchesUpAfterTheLastEvent) {
+    rig.run(a, {{emit, 3}, {send, 0, beside_a}});
+    rig.pass(2s);
+    const auto& workers = rig.shards[0].census.at(0);
+    EXPECT_EQ(std::tie(workers.type, workers.processes, workers.inputs, workers.messages, workers.records),
+              std::make_tuple("w", 2U, 1U, 1U, 3U));
+}
+
+}  // namespace
+}  // namespace tandem::rig

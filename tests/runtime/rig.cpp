@@ -1,0 +1,225 @@
+#include "runtime/rig.hpp"
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+
+namespace tandem::rig {
+
+using namespace std::chrono_literals;
+
+std::string name_on(ShardId shard, int nth, std::string_view type) {
+    for (int key = 0;; ++key) {
+        std::string name = fmt::format("{}/{}", type, key);
+        if (shard_of(name, shard_count) == shard && nth-- == 0) return name;
+    }
+}
+
+std::vector<Report> reports_in(ByteView records) {
+    std::vector<Report> reports;
+    for (wire::Reader reader(records); !reader.done();) {
+        reports.push_back(decode_message<Report>(reader.get<ByteView>()).value());
+    }
+    return reports;
+}
+
+template <class Order>
+void Rig::order(NodeCore& node, const Order& order) {
+    Buffer frames;
+    Buffer reports;
+    wire::put_frame<to_node::Any>(frames, order);
+    TANDEM_CHECK(node.receive(frames.view(), reports) == frames.size());
+    hear(reports.view(), &node == primary_.get());
+}
+
+Rig::Rig(ModuleHash first_module) {
+    const NodeOptions options{shard_count, first_module, test_module};
+    primary_ = std::make_unique<NodeCore>(options);
+    backup_ = std::make_unique<NodeCore>(options);
+    for (ShardId shard = 0; shard < shard_count; ++shard) {
+        replay(shard);
+        begin_epoch(shard);
+    }
+}
+
+void Rig::hear(ByteView reports, bool from_primary) {
+    const wire::Overloaded on_report{
+        [&](const from_node::Executed& executed) {
+            TANDEM_CHECK(from_primary || executed.outputs.empty());
+            take_outputs(executed.shard, executed.outputs);
+        },
+        [&](const from_node::Leading& leading) {
+            Shard& shard = shards[leading.shard];
+            shard.undelivered.clear();
+            shard.taken.clear();
+            for (const auto& [from, highest] : leading.taken) shard.taken[from] = highest;
+            take_outputs(leading.shard, leading.outputs);
+            shard.sends_when_leading = shard.undelivered.size();
+        },
+        [&](const from_node::Wake& wake) {
+            shards[wake.shard].wake = wake.at;
+            ++wakes;
+        },
+        [&](const from_node::Propose& propose) {
+            if (!drops_notes) proposals_.emplace_back(propose.shard, propose.payload);
+        },
+        [&](const from_node::Snapshot& snapshot) { last_snapshot_ = snapshot.state; },
+        [&](const from_node::Faulted& faulted) {
+            fault_ = {faulted.shard, {faulted.step, std::string(faulted.reason)}};
+        },
+        [&](const from_node::Diverged& diverged) { divergences.emplace_back(diverged.detail); },
+        [&](const from_node::Census& census) { shards[census.shard].census = census.types; },
+    };
+    TANDEM_CHECK(wire::for_each_frame<from_node::Any>(reports, on_report).empty());
+}
+
+void Rig::take_outputs(ShardId from, ByteView outputs) {
+    Shard& shard = shards[from];
+    const wire::Overloaded on_output{
+        [&](const output::Send& send) {
+            TANDEM_CHECK(shard.undelivered.empty() || shard.undelivered.rbegin()->first < send.number);
+            shard.undelivered[send.number] = {send.to, std::string(send.payload)};
+            shard.last_sent = std::max(shard.last_sent, send.number);
+            shard.needs_confirmation = true;
+        },
+        [&](const output::Answer& answer) {
+            heard.push_back({answer.id, answer.acknowledges, std::string(answer.payload)});
+        },
+    };
+    TANDEM_CHECK(wire::for_each_frame<output::Any>(outputs, on_output).empty());
+}
+
+void Rig::append(ShardId id, ByteView events) {
+    Shard& shard = shards[id];
+    shard.position.index = shard.position.index + 1;
+    shard.entries.push_back(wire::encode(Entry{id, shard.position, shard.position.epoch, now, events}));
+    order(*primary_, to_node::Execute{shard.entries.back()});
+    order(*backup_, to_node::Execute{shard.entries.back()});
+    while (fault_) {
+        faults.push_back(fault_->second.reason);
+        shard.parks.push_back(std::exchange(fault_, std::nullopt)->second);
+        replay(id);
+    }
+}
+
+void Rig::replay(ShardId id) {
+    const Shard& shard = shards[id];
+    for (NodeCore* const node : {primary_.get(), backup_.get()}) {
+        order(*node, to_node::Load{id, 0, shard.snapshot_position, shard.snapshot, shard.parks});
+        for (const std::string& entry : shard.entries) order(*node, to_node::Execute{entry});
+    }
+    order(*primary_, to_node::Lead{id, 0});
+}
+
+void Rig::begin_epoch(ShardId shard) {
+    Epoch& epoch = shards[shard].position.epoch;
+    epoch = next(epoch);
+    log(shard, event::Begin{wire::Fixed64{static_cast<std::uint64_t>(epoch) * shard_count + shard}});
+}
+
+bool Rig::deliver_one() {
+    for (ShardId from = 0; from < shard_count; ++from) {
+        auto& undelivered = shards[from].undelivered;
+        const auto send =
+            std::ranges::find_if(undelivered, [&](auto& any) { return !stopped.contains(any.second.first); });
+        if (send == undelivered.end()) continue;
+        const auto taken = undelivered.extract(send);
+        const auto& [to, payload] = taken.mapped();
+        if (taken.key() <= shards[to].taken[from]) return true;
+        shards[to].taken[from] = taken.key();
+        Buffer events;
+        wire::put_frame<event::Any>(events, event::Message{from, taken.key(), payload});
+        append(to, events.view());
+        return true;
+    }
+    return false;
+}
+
+void Rig::settle() {
+    while (deliver_one()) {
+    }
+    while (!proposals_.empty()) {
+        const auto [shard, payload] = std::move(proposals_.front());
+        proposals_.pop_front();
+        ++notes;
+        log(shard, event::Note{payload});
+    }
+}
+
+void Rig::confirm(ShardId id) {
+    Shard& shard = shards[id];
+    event::Confirmed confirmed{shard.last_sent, {}};
+    std::set<ShardId> listed;
+    for (const auto& [number, send] : shard.undelivered) {
+        if (listed.insert(send.first).second) confirmed.lagging.push_back({send.first, number});
+    }
+    shard.needs_confirmation = !listed.empty();
+    log(id, confirmed);
+}
+
+void Rig::pass(Duration time) {
+    for (const WallTime end = now + time; now < end;) {
+        now = std::min(end, now + 100ms);
+        settle();
+        for (ShardId id = 0; id < shard_count; ++id) {
+            if (shards[id].needs_confirmation) confirm(id);
+            if (shards[id].wake.value_or(WallTime::max()) > now) continue;
+            shards[id].wake.reset();
+            tick(id);
+        }
+    }
+}
+
+answer::Any Rig::ask_encoded(ShardId shard, ByteView payload) {
+    const std::size_t faults_before = faults.size();
+    log(shard, event::Request{{}, ++last_id_, payload});
+    const std::vector<answer::Any> answers = answers_to(last_id_);
+    if (!answers.empty()) return answers.front();
+    return faults.size() == faults_before ? answer::Done{} : ask_encoded(shard, payload);  // A gateway asks again.
+}
+
+std::vector<answer::Any> Rig::answers_to(std::uint64_t id) const {
+    std::vector<answer::Any> answers;
+    for (const Heard& answer : heard) {
+        if (answer.id != id) continue;
+        wire::for_each_frame<answer::Any>(answer.payload, [&](const auto& frame) { answers.emplace_back(frame); });
+    }
+    return answers;
+}
+
+ProcessSummary Rig::summary(std::string_view process) {
+    return std::get<answer::State>(ask(request::Read{process, false})).process;
+}
+
+std::vector<Report> Rig::records(std::string_view process) {
+    const auto subscribed = std::get<answer::Subscribed>(ask(request::Subscribe{process, 0}));
+    ask(shard_of(process, shard_count), request::Unsubscribe{last_id_});
+    return reports_in(subscribed.records);
+}
+
+std::string Rig::snapshot_of(ShardId shard, bool primary) {
+    last_snapshot_.clear();
+    order(primary ? *primary_ : *backup_, to_node::TakeSnapshot{shard});
+    return last_snapshot_;
+}
+
+void Rig::reload_backup(ShardId id) {
+    Shard& shard = shards[id];
+    shard.snapshot = snapshot_of(id, false);
+    shard.snapshot_position = shard.position;
+    shard.entries.clear();
+    shard.parks.clear();
+    order(*backup_, to_node::Load{id, 0, shard.position, shard.snapshot, {}});
+}
+
+void Rig::fail_over() {
+    std::swap(primary_, backup_);
+    for (ShardId shard = 0; shard < shard_count; ++shard) {
+        shards[shard].wake.reset();
+        order(*backup_, to_node::Follow{shard});
+        order(*primary_, to_node::Lead{shard, 0});
+    }
+    for (ShardId shard = 0; shard < shard_count; ++shard) begin_epoch(shard);
+}
+
+}  // namespace tandem::rig

@@ -1,0 +1,133 @@
+// A stand-in for the hosts, stepped by hand. It feeds each entry to a primary node and a backup node, carries sends
+// between shards, logs ticks, notes and confirmations, and parks after a fault.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "runtime/workers.hpp"
+
+namespace tandem::rig {
+
+inline constexpr std::uint32_t shard_count = 4;
+
+// The nth name of that type on that shard.
+std::string name_on(ShardId shard, int nth = 0, std::string_view type = "w");
+
+class Rig {
+public:
+    struct Heard {
+        std::uint64_t id = 0;
+        bool acknowledges = false;
+        std::string payload;
+    };
+    struct Shard {
+        Position position;
+        Position snapshot_position;
+        std::string snapshot;
+        std::vector<std::string> entries;  // Since the snapshot.
+        std::vector<event::Park> parks;
+        std::optional<WallTime> wake;
+        std::map<SendNumber, std::pair<ShardId, std::string>> undelivered;
+        SendNumber last_sent = 0;
+        bool needs_confirmation = false;
+        std::map<ShardId, SendNumber> taken;
+        std::vector<from_node::Census::OfType> census;
+        std::size_t sends_when_leading = 0;
+    };
+
+    explicit Rig(ModuleHash first_module = first_version);
+
+    // Logs the request and whatever follows from it at once. Returns its first answer, which lasts as long as the rig.
+    template <class Request>
+    answer::Any ask(ShardId shard, const Request& request) {
+        Buffer payload;
+        wire::put_frame<request::Any>(payload, request);
+        return ask_encoded(shard, payload.view());
+    }
+    template <class Request>
+    answer::Any ask(const Request& request) {
+        return ask(shard_of(request.process, shard_count), request);
+    }
+    answer::Any ask_encoded(ShardId shard, ByteView payload);
+
+    // Under a new idempotency key.
+    template <class Message>
+    answer::Any input(std::string_view process, const Message& message) {
+        return ask(request::Input{process, fresh_key(), 0, encode_message(message)});
+    }
+    answer::Any run(std::string_view process, std::vector<Action> actions) {
+        return input(process, Script{std::move(actions)});
+    }
+    ProducerId fresh_key() { return ProducerId{++last_key_}; }
+
+    template <class State = Worker>
+    State state(std::string_view process) {
+        State state;
+        if (!decode_value(std::get<answer::State>(ask(request::Read{process})).state, state)) {
+            throw std::runtime_error("the state is of another type");
+        }
+        return state;
+    }
+    ProcessSummary summary(std::string_view process);
+    std::vector<Report> records(std::string_view process);
+    [[nodiscard]] std::uint64_t last_id() const { return last_id_; }
+    [[nodiscard]] std::vector<answer::Any> answers_to(std::uint64_t id) const;
+
+    // In steps of 100 ms, each with at most one tick for each shard.
+    void pass(Duration time);
+    void jump(Duration time) { now += time; }
+    void tick(ShardId shard) { log(shard, event::Tick{}); }
+    template <class Event>
+    void log(ShardId shard, const Event& event) {
+        Buffer events;
+        wire::put_frame<event::Any>(events, event);
+        append(shard, events.view());
+        settle();
+    }
+
+    // The backup's snapshot replaces the backup, and is where any replay begins.
+    void reload_backup(ShardId shard);
+    void fail_over();
+    std::string snapshot_of(ShardId shard, bool primary);
+
+    WallTime now{std::chrono::hours(500'000)};
+    std::set<ShardId> stopped;  // These take no messages.
+    std::vector<Shard> shards{shard_count};
+    std::deque<Heard> heard;
+    std::vector<std::string> faults;
+    std::vector<std::string> divergences;
+    std::size_t wakes = 0;
+    std::size_t notes = 0;
+    bool drops_notes = false;
+
+private:
+    template <class Order>
+    void order(NodeCore& node, const Order& order);
+    void hear(ByteView reports, bool from_primary);
+    void take_outputs(ShardId shard, ByteView outputs);
+    void append(ShardId shard, ByteView events);
+    void begin_epoch(ShardId shard);
+    void replay(ShardId shard);
+    bool deliver_one();
+    void confirm(ShardId shard);
+    void settle();
+
+    std::unique_ptr<NodeCore> primary_;
+    std::unique_ptr<NodeCore> backup_;
+    std::deque<std::pair<ShardId, std::string>> proposals_;
+    std::optional<std::pair<ShardId, event::Park>> fault_;
+    std::string last_snapshot_;
+    std::uint64_t last_id_ = 0;
+    std::uint64_t last_key_ = 1'000'000;
+};
+
+std::vector<Report> reports_in(ByteView records);
+
+template <class Answer>
+bool is(const answer::Any& answer) {
+    return std::holds_alternative<Answer>(answer);
+}
+
+}  // namespace tandem::rig

@@ -1,0 +1,105 @@
+#include "runtime/workers.hpp"
+
+#include "module/module.hpp"
+
+namespace tandem::rig {
+namespace {
+
+std::int64_t unsteady() {
+    static std::int64_t calls = 0;
+    return ++calls;
+}
+
+// False if the action has passed on the rest of the script.
+bool perform(Worker& worker, Context& context, const Action& action, const Script& rest) {
+    switch (action.verb) {
+        case Verb::add:
+            worker.total += action.number;
+            break;
+        case Verb::send:
+            context.send(action.text, rest);
+            return false;
+        case Verb::send_each:
+            for (std::int64_t i = 0; i < action.number; ++i) context.send(action.text, rest);
+            return false;
+        case Verb::send_unwanted:
+            context.send(action.text, Action{});
+            break;
+        case Verb::reply:
+            context.reply(Report{worker.total, ""});
+            break;
+        case Verb::emit:
+            for (std::int64_t i = 0; i < action.number; ++i) context.emit(Report{worker.total, action.text});
+            break;
+        case Verb::emit_context:
+            context.emit(Report{context.now().time_since_epoch().count(), std::string(context.sender())});
+            break;
+        case Verb::emit_random:
+            context.emit(Report{static_cast<std::int64_t>(context.random()), ""});
+            break;
+        case Verb::emit_unsteady:
+            context.emit(Report{unsteady(), ""});
+            break;
+        case Verb::keep_unsteady:
+            worker.total = unsteady();
+            break;
+        case Verb::after:
+            worker.timer = context.after(std::chrono::milliseconds(action.number), rest);
+            return false;
+        case Verb::cancel:
+            context.cancel(worker.timer);
+            break;
+        case Verb::exit:
+            context.exit();
+            break;
+        case Verb::watch:
+            context.watch(action.text);
+            break;
+        case Verb::spin:
+            ++worker.total;
+            for (std::int64_t i = 0; i < action.number; ++i) context.send(context.self(), Script{{action}});
+            break;
+        case Verb::fail:
+            throw std::runtime_error("as asked");
+        case Verb::fail_while_small:
+            if (worker.total < action.number) throw std::runtime_error("too small");
+            break;
+        case Verb::grow:
+            worker.ballast.append(static_cast<std::size_t>(action.number), 'x');
+            break;
+    }
+    return true;
+}
+
+void define_first(Types& types) {
+    types.process<Worker, Script, Report>("w");
+    types.process<v1::Account, v1::Pay, v1::PayLater>("account");
+}
+
+void define_second(Types& types) {
+    types.process<v2::Account, v2::Pay, v1::PayLater>("account");
+    types.process<Worker, Script, Report>("w");
+    types.process<v1::Account, v1::Pay>("newcomer");
+}
+
+void define_third(Types& types) {
+    types.process<Worker, Script, Report>("w");
+    types.process<v3::Account, v1::Pay>("account").upgrade_from<v1::Account>();
+}
+
+}  // namespace
+
+void Worker::on(Context& context, const Script& script) {
+    for (auto action = script.actions.begin(); action != script.actions.end(); ++action) {
+        if (!perform(*this, context, *action, Script{{action + 1, script.actions.end()}})) return;
+    }
+}
+
+std::shared_ptr<const Module> test_module(ModuleHash hash) {
+    if (hash == first_version) return Module::linked(&module_entry<&define_first>);
+    if (hash == second_version) return Module::linked(&module_entry<&define_second>);
+    if (hash == third_version) return Module::linked(&module_entry<&define_third>);
+    throw std::runtime_error("no such module");
+}
+
+}  // namespace tandem::rig

@@ -1,0 +1,121 @@
+// The runtime tests' processes. A worker does whatever its message says, so each test writes its own little program.
+#pragma once
+
+#include <tandem/tandem.hpp>
+
+#include "runtime/node_core.hpp"
+
+namespace tandem::rig {
+
+enum class Verb : std::uint8_t {
+    add,            // `number`, to the total.
+    send,           // The rest of the script, to `text`.
+    send_each,      // The rest of the script, to `text`, `number` times.
+    send_unwanted,  // A message that no process accepts, to `text`.
+    reply,          // The total.
+    emit,           // `number` records of the total, with `text`.
+    emit_context,   // The sender and the time.
+    emit_random,
+    emit_unsteady,  // Something that differs from copy to copy.
+    keep_unsteady,
+    after,  // The rest of the script, in `number` milliseconds.
+    cancel,
+    exit,
+    watch,
+    spin,  // Sends itself the script `number` times, for ever.
+    fail,
+    fail_while_small,  // Throws unless the total is at least `number`.
+    grow,              // The state, by `number` bytes.
+};
+
+struct Action {
+    Verb verb = Verb::add;
+    std::int64_t number = 0;
+    std::string text;
+};
+TANDEM_FIELDS(Action, verb, number, text)
+
+struct Script {
+    std::vector<Action> actions;
+};
+TANDEM_FIELDS(Script, actions)
+
+struct Report {
+    std::int64_t number = 0;
+    std::string text;
+    friend bool operator==(const Report&, const Report&) = default;
+};
+TANDEM_FIELDS(Report, number, text)
+
+struct Worker {
+    std::int64_t total = 0;
+    TimerId timer;
+    std::string ballast;
+
+    void on(Context& context, const Script& script);
+    void on(Context& context, const Report& report) { context.emit(report); }
+    void on(Context& context, const Exited& exited) { context.emit(Report{0, exited.name}); }
+};
+TANDEM_FIELDS(Worker, total, timer, ballast)
+
+// Three versions of an account, for deploys.
+namespace v1 {
+struct Pay {
+    std::int64_t cents = 0;
+};
+TANDEM_FIELDS(Pay, cents)
+struct PayLater {
+    std::string to;
+    std::int64_t seconds = 0;
+};
+TANDEM_FIELDS(PayLater, to, seconds)
+struct Account {
+    std::int64_t cents = 0;
+    void on(Context& /*context*/, const Pay& pay) { cents += pay.cents; }
+    void on(Context& context, const PayLater& later) {
+        if (later.seconds == 0) return context.send(later.to, Pay{1});
+        context.after(std::chrono::seconds(later.seconds), Pay{1});
+    }
+};
+TANDEM_FIELDS(Account, cents)
+}  // namespace v1
+
+// Adds fields, and doubles every payment.
+namespace v2 {
+struct Pay {
+    std::int64_t tip = 0;
+    std::int64_t cents = 0;
+};
+TANDEM_FIELDS(Pay, tip, cents)
+struct Account {
+    std::int64_t tips = 100;
+    std::int64_t cents = 0;
+    void on(Context& /*context*/, const Pay& pay) {
+        tips += pay.tip;
+        cents += 2 * pay.cents;
+    }
+    void on(Context& context, const v1::PayLater& later) { context.send(later.to, Pay{5, 1}); }
+};
+TANDEM_FIELDS(Account, tips, cents)
+}  // namespace v2
+
+// Changes the state's meaning, with a hook that cannot handle a debt.
+namespace v3 {
+struct Account {
+    std::string balance;
+    void upgrade(const v1::Account& earlier) {
+        if (earlier.cents < 0) throw std::domain_error("overdrawn");
+        balance = std::to_string(earlier.cents) + " cents";
+    }
+    void on(Context& /*context*/, const v1::Pay& /*pay*/) {}
+};
+TANDEM_FIELDS(Account, balance)
+}  // namespace v3
+
+// Each has workers, "w/...", and that version of accounts, "account/...".
+inline constexpr ModuleHash first_version{1};
+inline constexpr ModuleHash second_version{2};
+inline constexpr ModuleHash third_version{3};
+std::shared_ptr<const Module> test_module(ModuleHash hash);
+
+}  // namespace tandem::rig
