@@ -55,6 +55,10 @@ Functions that IEEE 754 fixes exactly, such as `sqrt` and `floor`, still come fr
 functions are refused: they use x87 instructions whose last bit differs between makers. Modules are built with
 `-ffp-contract=off`.
 
+The promise holds for one file, not for one source. A first test compared the hash with a constant and failed in the
+sanitizer build: `-O2` gives another hash than `-O1` and `-O0`, which agree. We did not trace which function the optimiser
+changes. Every box runs the same file, so the test now runs one file under both processor settings.
+
 ## What slips through
 
 An address used as a value, uninitialised memory, a `mutable` member of a const global, and whatever a const pointer

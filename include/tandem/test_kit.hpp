@@ -50,10 +50,9 @@ public:
 
     // Boxes are numbered from 0.
     int primary_of(std::string_view process);
-    void kill(int box);     // Silently, with the loss of whatever it had not synced.
-    void restart(int box);  // From its disk.
-    void pause(int box);
-    void resume(int box);
+    void kill(int box);                                   // Silently, with the loss of whatever it had not synced.
+    void restart(int box);                                // From its disk.
+    void pause(int box, std::chrono::microseconds time);  // Returns at once; the box wakes by itself.
 
     // These wait for the process's primary to answer.
     bool is_running(std::string_view process);

@@ -6,9 +6,6 @@ add_dependencies(module_test ordinary_module careless_module)
 target_compile_definitions(module_test PRIVATE ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
                                                CARELESS_MODULE="$<TARGET_FILE:careless_module>")
 
-add_test(NAME module_on_older_processor COMMAND module_test --gtest_filter=ModuleCheck.MathGives*)
-set_tests_properties(module_on_older_processor PROPERTIES ENVIRONMENT GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA,-FMA4,-AVX)
-
 # Each mistake in mistakes.cpp.in must fail to compile, with words that explain it.
 function(expect_compile_error mistake words)
     add_test(NAME compile_error_${mistake}

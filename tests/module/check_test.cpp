@@ -1,3 +1,7 @@
+#include <unistd.h>
+
+#include <cstdlib>
+#include <iostream>
 #include <random>
 
 #include "module/driven_process.hpp"
@@ -22,9 +26,17 @@ TEST(ModuleCheck, OrdinaryCppLoadsAndRuns) {
     EXPECT_EQ(probe_ordinary_module().text, "L1 19W 3.14 1 1");
 }
 
-// CTest runs this a second time with glibc's FMA and AVX2 code switched off, as on an older processor.
-TEST(ModuleCheck, MathGivesTheSameBitsOnEveryProcessor) {
-    EXPECT_EQ(probe_ordinary_module().math_hash, 1216640815983569952U);
+// A death test of this style starts the program again, here with glibc's FMA and AVX2 code switched off.
+TEST(ModuleCheck, MathGivesTheSameBitsOnAnOlderProcessor) {
+    GTEST_FLAG_SET(death_test_style, "threadsafe");
+    const std::string hash = std::to_string(probe_ordinary_module().math_hash);
+    setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-AVX2,-FMA,-FMA4,-AVX", 1);
+    const auto print_and_exit = [&] {
+        std::cerr << hash;
+        _exit(0);
+    };
+    EXPECT_EXIT(print_and_exit(), testing::ExitedWithCode(0), testing::Eq(hash));
+    unsetenv("GLIBC_TUNABLES");
 }
 
 TEST(ModuleCheck, RefusalNamesEachSymbolAndWhatToUse) {

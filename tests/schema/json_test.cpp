@@ -1,5 +1,4 @@
 #include <boost/json/parse.hpp>
-#include <regex>
 
 #include "schema/json_reader.hpp"
 #include "schema/samples.hpp"
@@ -125,12 +124,14 @@ TEST_F(Json, WhatJsonCannotSayIsStillValidJson) {
     EXPECT_THAT(shown(value), HasSubstr(R"("text":"\ufffd\u0001\ufffd\ufffd")"));
 }
 
-bool boost_accepts(const std::string& text) {
+boost::json::error_code boost_verdict(std::string_view text) {
     boost::json::error_code error;
     boost::json::parse(text, error, {}, {.max_depth = 1000});
-    if (error != boost::json::error::exponent_overflow) return !error;
-    // A limit of Boost's, not of JSON: shorten the exponent so that it judges the rest.
-    return boost_accepts(std::regex_replace(text, std::regex("([eE][-+]?[0-9])[0-9]+"), "$1"));
+    return error;
+}
+
+bool boost_accepts(std::string_view text) {
+    return !boost_verdict(text);
 }
 
 bool reader_accepts(std::string_view text) {
@@ -148,6 +149,7 @@ TEST_F(Json, MutatedTextIsJudgedAsBoostJudgesItAndNeverYieldsABadMessage) {
     int accepted_count = 0;
     for (int round = 0; round < 10'000; ++round) {
         const std::string text = mutated(std::string(filled_json), random);
+        if (boost_verdict(text) == boost::json::error::exponent_overflow) continue;  // Boost's limit, not JSON's.
         ASSERT_EQ(reader_accepts(text), boost_accepts(text)) << text;
         if (convert(text)) continue;
         ++accepted_count;
@@ -166,7 +168,7 @@ TEST_F(Json, MutatedBytesPassValidationExactlyWhenTheModuleCanDecodeThem) {
         out.clear();
         ASSERT_EQ(valid, decode_message<Everything>(bytes).has_value()) << round;
         ASSERT_EQ(valid, !message_to_json(schema, bytes, out)) << round;
-        ASSERT_TRUE(valid ? boost_accepts(std::string(out.view())) : out.empty()) << out.view();
+        ASSERT_TRUE(valid ? boost_accepts(out.view()) : out.empty()) << out.view();
         accepted_count += valid ? 1 : 0;
     }
     EXPECT_GT(accepted_count, 1000);
