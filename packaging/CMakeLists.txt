@@ -1,4 +1,5 @@
 install(FILES tandem@.service DESTINATION lib/systemd/system)
+install(FILES alerts.yml DESTINATION share/tandem)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tandem)
 
 set(CPACK_GENERATOR DEB)
