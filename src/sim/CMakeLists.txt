@@ -1,0 +1,1 @@
+tandem_library(sim tandem_cluster tandem_replication tandem_dispatch tandem_runtime tandem_module)
