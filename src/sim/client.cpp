@@ -118,7 +118,7 @@ void Client::Connection::resume() {
 }
 
 Client::Client(World& world, const Options& options, const std::vector<Host*>& hosts, std::string_view name, BoxId box)
-    : world_(world), options_(options), hosts_(hosts), producer_(producer_id(name)), box_(box) {
+    : world_(world), options_(options), hosts_(hosts), name_(name), box_(box) {
     reconnect(box);
     world_.after(watch_interval, [this] { watch(); });
 }
@@ -127,7 +127,7 @@ Client::~Client() = default;
 
 std::uint64_t Client::send(const std::string& process, ByteView message, OnAnswer on_answer) {
     const std::uint64_t number = ++numbers_[process];
-    call(shard_of(process, options_.shards), request::Input{process, producer_, number, message},
+    call(shard_of(process, options_.shards), request::Input{process, producer_id(name_), number, message},
          [this, process, on_answer = std::move(on_answer)](const answer::Any& answer) {
              // A refusal uses up no number.
              if (std::holds_alternative<answer::Refused>(answer)) --numbers_[process];

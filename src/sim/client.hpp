@@ -37,6 +37,7 @@ public:
     void set_reading(bool reading);
 
     [[nodiscard]] std::size_t unanswered() const { return calls_.size(); }
+    [[nodiscard]] const std::string& name() const { return name_; }
     [[nodiscard]] BoxId box() const { return box_; }
 
 private:
@@ -64,7 +65,7 @@ private:
     World& world_;
     const Options& options_;
     const std::vector<Host*>& hosts_;
-    ProducerId producer_;
+    std::string name_;
     BoxId box_;
     std::vector<std::shared_ptr<Connection>> connections_;  // The last is the one in use.
     std::map<std::string, std::uint64_t> numbers_;

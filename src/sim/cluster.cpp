@@ -111,6 +111,14 @@ void Cluster::partition(const std::vector<BoxId>& side) {
     }
 }
 
+void Cluster::reconnect(BoxId box) {
+    world_.trace("b{} is linked again", box);
+    for (BoxId other = 0; other < box_count(); ++other) {
+        network_.heal(box, other);
+        network_.heal(other, box);
+    }
+}
+
 std::uint64_t Cluster::divergences() const {
     std::uint64_t count = 0;
     for (const auto& host : every_host_) {

@@ -35,6 +35,8 @@ public:
     void set_disk_stuck(BoxId box, bool stuck);
     // Between these boxes and all the others, both ways.
     void partition(const std::vector<BoxId>& side);
+    // Heals every cut to or from the box.
+    void reconnect(BoxId box);
 
     World& world() { return world_; }
     Network& network() { return network_; }

@@ -1,0 +1,250 @@
+#include "simulation/nemesis.hpp"
+
+namespace tandem::sim {
+
+using namespace std::chrono_literals;
+
+void Nemesis::play_round() {
+    favourite_ = cluster_.shard_of(cell_name(0));
+    if (affected_.empty() && !beyond_promise_since_ && random_.chance(0.15)) change_boxes();
+    if (const BoxId box = pick_victim(); random_.chance(0.7)) old_disks_[box] = cluster_.machine(box).disk;
+    if (random_.chance(0.2)) workload_.poison();
+    if (random_.chance(0.2)) workload_.client(random_.below(8)).reconnect(pick_victim());
+    if (random_.chance(0.06)) stop_map_store();
+    if (random_.chance(0.06)) split();
+    if (random_.chance(0.1)) undo_after(random_.between(0ms, 600ms), [this] { black_out(); });
+    Duration delay{};
+    for (int strikes = random_.one_of({1, 1, 1, 2, 2, 2, 2, 3, 4}); strikes > 0; --strikes) {
+        strike(pick_victim(), delay);
+        // At once, during the failover, or during the repair.
+        delay += random_.between({}, random_.one_of<Duration>({0ms, 50ms, 300ms, 600ms}));
+    }
+    cluster_.run_until([&] { return pending_ == 0; });
+    if (random_.chance(0.7)) await_repair();
+}
+
+void Nemesis::strike_at_birth() {
+    go_beyond_promise();
+    cluster_.run_for(random_.between(0ms, 200ms));
+}
+
+void Nemesis::await_repair() {
+    // A box that failed just now may be taken down only after it has returned.
+    cluster_.run_for(300ms);
+    if (!cluster_.run_until([&] { return cluster_.healthy(); }, 30s))
+        world_.fail("the cluster never became healthy again");
+    if (beyond_promise_since_) {
+        // A frame that vanished without a broken link is found only by the next renewal of a subscription.
+        workload_.history().excuse(*beyond_promise_since_, world_.now() + (scrambled_ ? 8s : 0s));
+    }
+    world_.trace("healthy");
+    beyond_promise_since_.reset();
+    scrambled_ = false;
+    affected_.clear();
+}
+
+BoxId Nemesis::pick_victim() {
+    const auto& members = cluster_.map().shards[favourite_].members;
+    const auto coordinator = std::ranges::find_if(cluster_.map().boxes, &Box::serves) - cluster_.map().boxes.begin();
+    auto box = static_cast<BoxId>(random_.below(cluster_.box_count()));
+    if (random_.chance(0.5) && !members.empty()) box = random_.among(members).box;
+    if (random_.chance(0.15)) box = cluster_.map_store().leader().value_or(box);
+    if (random_.chance(0.15)) box = static_cast<BoxId>(coordinator % cluster_.box_count());
+    return cluster_.map().boxes[box].state == BoxState::removed ? pick_victim() : box;
+}
+
+Duration Nemesis::pick_length() {
+    // Only a fault that outlasts the promised pause shows that the cluster, and not its end, brought relief.
+    if (random_.chance(0.12)) return random_.chance(0.1) ? 15s : 6s;
+    return random_.between(10ms, random_.one_of<Duration>({250ms, 500ms, 1200ms}));
+}
+
+void Nemesis::strike(BoxId victim, Duration delay) {
+    const Fault fault = random_.one_of<Fault>({&Nemesis::kill, &Nemesis::kill, &Nemesis::kill, &Nemesis::spoil_disk,
+                                               &Nemesis::spoil_disk, &Nemesis::pause, &Nemesis::pause,
+                                               &Nemesis::isolate, &Nemesis::cut_one_way, &Nemesis::cut_pair,
+                                               &Nemesis::flap, &Nemesis::bad_weather, &Nemesis::stick_disk,
+                                               &Nemesis::trouble_lane, &Nemesis::trouble_lane, &Nemesis::step_clock});
+    undo_after(delay, [=, this] {
+        affect(victim);
+        (this->*fault)(victim, pick_length());
+    });
+}
+
+std::size_t Nemesis::tolerance() const {
+    const auto& boxes = cluster_.map().boxes;
+    const auto listed =
+        boxes.size() - static_cast<std::size_t>(std::ranges::count(boxes, BoxState::removed, &Box::state));
+    return std::min<std::size_t>(2, listed - copies_per_shard);
+}
+
+void Nemesis::affect(BoxId box) {
+    affected_.insert(box);
+    if (affected_.size() > tolerance()) go_beyond_promise();
+}
+
+void Nemesis::go_beyond_promise() {
+    if (beyond_promise_since_) return;
+    world_.trace("from here on, no pause is promised");
+    beyond_promise_since_ = world_.now();
+}
+
+void Nemesis::undo_after(Duration length, Job undo) {
+    ++pending_;
+    world_.after(length, [this, undo = std::move(undo)] {
+        undo();
+        --pending_;
+    });
+}
+
+void Nemesis::kill(BoxId victim, Duration length) {
+    // A disk that is full or failing stops its host, which is a crash as well.
+    random_.chance(0.4) ? cluster_.crash(victim) : cluster_.power_off(victim);
+    undo_after(length, [=, this] { cluster_.start(victim); });
+}
+
+void Nemesis::spoil_disk(BoxId victim, Duration length) {
+    // Damage can lie unnoticed on a complete copy for long, so a run has two bad disks at most.
+    if (spoilt_.size() == 2 && !spoilt_.contains(victim)) return kill(victim, length);
+    spoilt_.insert(victim);
+    Disk& disk = cluster_.machine(victim).disk;
+    if (random_.chance(0.25)) {
+        world_.trace("bits flip on b{}'s disk", victim);
+        disk.damage(random_);
+        if (Host* host = cluster_.host(victim)) host->lane(0).kill_node(0);
+        return;
+    }
+    kill(victim, length);
+    const std::string_view harm = random_.one_of({"empty", "old", "old", "damaged"});
+    world_.trace("b{}'s disk is {}", victim, harm);
+    if (harm == "damaged") return disk.damage(random_);
+    disk = harm == "old" ? old_disks_[victim] : Disk{};
+}
+
+void Nemesis::pause(BoxId victim, Duration length) {
+    cluster_.pause(victim, length);
+    undo_after(length, [] {});
+}
+
+void Nemesis::isolate(BoxId victim, Duration length) {
+    cluster_.partition({victim});
+    undo_after(length, [=, this] { cluster_.reconnect(victim); });
+}
+
+void Nemesis::cut_one_way(BoxId victim, Duration length) {
+    const bool deaf = random_.chance(0.5);
+    world_.trace("b{} cannot {}", victim, deaf ? "receive" : "send");
+    for (BoxId other = 0; other < cluster_.box_count(); ++other) {
+        if (other != victim) cluster_.network().cut(deaf ? other : victim, deaf ? victim : other);
+    }
+    undo_after(length, [=, this] { cluster_.reconnect(victim); });
+}
+
+void Nemesis::cut_pair(BoxId victim, Duration length) {
+    const BoxId other = pick_victim();
+    if (other == victim) return;
+    affect(other);
+    const bool both_ways = random_.chance(0.5);
+    world_.trace("b{} cannot reach b{}{}", victim, other, both_ways ? ", nor be reached" : "");
+    cluster_.network().cut(victim, other);
+    if (both_ways) cluster_.network().cut(other, victim);
+    undo_after(length, [=, this] {
+        world_.trace("b{} and b{} are linked again", victim, other);
+        cluster_.network().heal(victim, other);
+        cluster_.network().heal(other, victim);
+    });
+}
+
+void Nemesis::flap(BoxId victim, Duration length) {
+    const Duration outage = random_.between(100ms, 300ms);
+    isolate(victim, outage);
+    const Duration period = outage + random_.between(20ms, 400ms);
+    if (length > period) undo_after(period, [=, this] { flap(victim, length - period); });
+}
+
+void Nemesis::bad_weather(BoxId victim, Duration length) {
+    const auto weather = random_.one_of<Weather>(
+        {{.loss = 0.05}, {.delay = random_.between(5ms, 100ms)}, {.scramble = 0.1}, {.garble = 0.3}});
+    world_.trace("b{}'s links: loss {}, delay {:.3f} s, scramble {}, garble {}", victim, weather.loss,
+                 seconds(weather.delay), weather.scramble, weather.garble);
+    if (weather.scramble > 0) {
+        scrambled_ = true;
+        go_beyond_promise();
+    }
+    cluster_.network().set_weather(victim, weather);
+    undo_after(2 * length, [=, this] { cluster_.network().set_weather(victim, {}); });
+}
+
+void Nemesis::stick_disk(BoxId victim, Duration length) {
+    cluster_.set_disk_stuck(victim, true);
+    undo_after(length, [=, this] { cluster_.set_disk_stuck(victim, false); });
+}
+
+void Nemesis::trouble_lane(BoxId victim, Duration length) {
+    Host* host = cluster_.host(victim);
+    if (host == nullptr || host->frozen()) return;
+    LaneThread& lane = host->lane(static_cast<LaneId>(random_.below(cluster_.options().lanes)));
+    const auto id = static_cast<NodeId>(random_.below(cluster_.options().nodes_per_lane));
+    NodeThread& node = lane.node(id);
+    const std::string_view trouble =
+        random_.one_of({"dead node", "dead node", "paused node", "slow node", "paused lane"});
+    world_.trace("b{} has a {} for {:.3f} s", victim, trouble, seconds(length));
+    if (trouble == "dead node") return lane.kill_node(id);
+    if (trouble == "paused node") node.pause_until(world_.now() + length);
+    if (trouble == "slow node") node.slow_down(random_.between(10ms, 200ms));
+    if (trouble == "paused lane") lane.pause_until(world_.now() + length);
+    undo_after(length, [&node] { node.slow_down({}); });
+}
+
+void Nemesis::step_clock(BoxId victim, Duration /*length*/) {
+    if (!wrong_clock_) wrong_clock_ = victim;
+    const Duration step = random_.between(-1h, 1h);
+    world_.trace("b{}'s clock steps by {:.0f} s", *wrong_clock_, seconds(step));
+    cluster_.machine(*wrong_clock_).clock_error += step;
+}
+
+void Nemesis::black_out() {
+    go_beyond_promise();
+    const auto spread = random_.one_of<Duration>({0ms, 20ms, 400ms});
+    for (BoxId box = 0; box < cluster_.box_count(); ++box) {
+        if (cluster_.map().boxes[box].state == BoxState::removed) continue;
+        undo_after(random_.between({}, spread), [=, this] {
+            cluster_.power_off(box);
+            undo_after(spread + random_.between(10ms, 500ms), [=, this] { cluster_.start(box); });
+        });
+    }
+}
+
+void Nemesis::split() {
+    std::vector<BoxId> side;
+    for (BoxId box = 0; box < cluster_.box_count(); ++box) {
+        if (random_.chance(0.5)) side.push_back(box);
+    }
+    for (const BoxId box : side) affect(box);
+    cluster_.partition(side);
+    undo_after(pick_length(), [=, this] {
+        for (const BoxId box : side) cluster_.reconnect(box);
+    });
+}
+
+void Nemesis::stop_map_store() {
+    go_beyond_promise();
+    world_.trace("the map store is down");
+    cluster_.map_store().set_down(true);
+    undo_after(pick_length(), [this] { cluster_.map_store().set_down(false); });
+}
+
+// The moves that these begin are still under way when the round's faults strike.
+void Nemesis::change_boxes() {
+    if (random_.chance(0.4)) {
+        cluster_.add_box();
+        return;
+    }
+    const BoxId box = pick_victim();
+    world_.trace("b{} is to drain", box);
+    if (cluster_.change(change::DrainBox{cluster_.map().boxes[box].name})) return;
+    affect(box);
+    undo_after(random_.between(50ms, 1s), [=, this] { kill(box, 50ms); });
+}
+
+}  // namespace tandem::sim

@@ -1,0 +1,66 @@
+// Inflicts rounds of random faults, alone and overlapping, and undoes each in the end. It knows what the cluster owes
+// in return: with two boxes affected at most, no long pause and no healthy box taken down; and always a full recovery.
+#pragma once
+
+#include <set>
+
+#include "simulation/workload.hpp"
+
+namespace tandem::sim {
+
+class Nemesis {
+public:
+    Nemesis(Cluster& cluster, Workload& workload)
+        : cluster_(cluster), workload_(workload), world_(cluster.world()), random_(world_.random()) {}
+
+    // Runs until the round's faults are over. It may leave their repair unfinished for the next round.
+    void play_round();
+    // Makes the first round fall while the cluster is being founded and its shards born.
+    void strike_at_birth();
+    // Runs until the cluster is healthy again.
+    void await_repair();
+
+private:
+    using Fault = void (Nemesis::*)(BoxId victim, Duration length);
+
+    BoxId pick_victim();
+    Duration pick_length();
+    void strike(BoxId victim, Duration delay);
+    void affect(BoxId box);
+    void go_beyond_promise();
+    void undo_after(Duration length, Job undo);
+    [[nodiscard]] std::size_t tolerance() const;
+
+    // Faults of one box.
+    void kill(BoxId victim, Duration length);
+    void spoil_disk(BoxId victim, Duration length);
+    void pause(BoxId victim, Duration length);
+    void isolate(BoxId victim, Duration length);
+    void cut_one_way(BoxId victim, Duration length);
+    void cut_pair(BoxId victim, Duration length);
+    void flap(BoxId victim, Duration length);
+    void bad_weather(BoxId victim, Duration length);
+    void stick_disk(BoxId victim, Duration length);
+    void trouble_lane(BoxId victim, Duration length);
+    void step_clock(BoxId victim, Duration length);
+    // Faults of the whole, and an operator's doings.
+    void black_out();
+    void split();
+    void stop_map_store();
+    void change_boxes();
+
+    Cluster& cluster_;
+    Workload& workload_;
+    World& world_;
+    Random& random_;
+    std::set<BoxId> affected_;  // Since the cluster was last healthy.
+    std::set<BoxId> spoilt_;    // Boxes whose disks have ever lost something synced.
+    std::optional<BoxId> wrong_clock_;
+    std::optional<Instant> beyond_promise_since_;
+    std::map<BoxId, Disk> old_disks_;
+    std::size_t pending_ = 0;
+    ShardId favourite_ = 0;
+    bool scrambled_ = false;
+};
+
+}  // namespace tandem::sim

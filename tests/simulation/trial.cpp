@@ -1,0 +1,89 @@
+#include "simulation/trial.hpp"
+
+#include "simulation/nemesis.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+void vary_shape(Options& options, Random& random) {
+    options.boxes = random.one_of<BoxId>({3, 4, 5, 5, 5, 5, 5, 5, 5, 6, 6, 7, 12});
+    options.lanes = random.one_of<LaneId>({1, 1, 1, 2});
+    options.nodes_per_lane = random.one_of<NodeId>({1, 2});
+    options.shards = random.one_of({1, 2, 3, 4, 6, 10});
+    options.wake_delay = random.one_of<Duration>({50us, 500us, 3ms});
+    options.network_delay = random.one_of<Duration>({200us, 1ms, 8ms});
+    options.sync_delay = random.one_of<Duration>({1ms, 8ms, 30ms});
+    options.swap_delay = random.one_of<Duration>({4ms, 15ms, 50ms});
+    options.entries_per_snapshot = random.one_of({3, 20, 200});
+}
+
+// Small bounds bring the paths of a heavy load within reach of a light one.
+void vary_tuning(Options& options, Random& random) {
+    const auto sometimes = [&]<class T>(T& setting, std::type_identity_t<T> other) {
+        if (random.chance(0.25)) setting = other;
+    };
+    Tuning& lane = options.lane_tuning;
+    sometimes(lane.entry_bytes, 1);
+    sometimes(lane.window_bytes, 600);
+    sometimes(lane.chunk_bytes, 2048);
+    sometimes(lane.copies_at_once, 1);
+    sometimes(lane.tail_that_slows, 1500);
+    sometimes(lane.tail_that_stops, 3000);
+    sometimes(lane.probe_after, 10ms);
+    sometimes(lane.channel_probe_after, 20ms);
+    sometimes(lane.confirmed_interval, 25ms);
+    sometimes(lane.lag_that_slows, 50ms);
+    sometimes(lane.lag_that_stops, 300ms);
+    ClusterTuning& cluster = options.cluster_tuning;
+    sometimes(cluster.silence, 120ms);
+    sometimes(cluster.stand_in, 10ms);
+    sometimes(cluster.move_gap, 20ms);
+    sometimes(cluster.moves_per_box, 1);
+    sometimes(cluster.scatter_width, 4);
+}
+
+Load load_for(Shape shape, Random& random) {
+    if (shape != Shape::small) return {.cells = 500, .clients = 20, .gap = 4ms};
+    return {.cells = random.one_of<std::uint32_t>({2, 5, 8}),
+            .gap = random.one_of<Duration>({30ms, 80ms, 150ms, 400ms}),
+            .steps = random.one_of<std::uint32_t>({1, 2, 4}),
+            .ballast = random.one_of<std::size_t>({0, 0, 1000})};
+}
+
+}  // namespace
+
+Options options_for(Shape shape, std::uint64_t seed) {
+    Options options{.seed = seed, .module = cell_module()};
+    if (shape == Shape::thousand_nodes) options = {seed, 25, 1, 40, 4000, cell_module()};
+    if (shape == Shape::four_hundred) options = {seed, 400, 1, 1, 1600, cell_module()};
+    return options;
+}
+
+Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
+    Random random(~seed);
+    Options options = options_for(shape, seed);
+    options.trace = trace;
+    if (shape == Shape::small) {
+        vary_shape(options, random);
+        vary_tuning(options, random);
+    }
+    Cluster cluster(options);
+    World& world = cluster.world();
+    world.trace("seed {}: {} boxes of {} lanes, {} shards", seed, options.boxes, options.lanes, options.shards);
+    Workload workload(cluster, load_for(shape, random));
+    Nemesis nemesis(cluster, workload);
+    workload.start();
+    if (random.chance(0.1)) {
+        nemesis.strike_at_birth();
+    } else {
+        nemesis.await_repair();
+    }
+    for (int rounds = random.one_of({1, 2, 3}); rounds > 0 && world.problems().empty(); --rounds) nemesis.play_round();
+    nemesis.await_repair();
+    const Duration longest_wait = workload.finish();
+    return {world.problems(), longest_wait, world.now().time_since_epoch(), world.fingerprint()};
+}
+
+}  // namespace tandem::sim
