@@ -45,7 +45,7 @@ public:
     // Waits until every input is saved. The messages that they caused may still be on their way.
     void run_until_saved();
     void run_for(std::chrono::microseconds time);
-    // Sets every box's clock forward at once, which is far quicker than running for days. Due timers then fire.
+    // Waits until every input is saved, then sets all clocks forward: far quicker than running for days.
     void skip(std::chrono::microseconds time);
 
     // Boxes are numbered from 0.
@@ -78,8 +78,8 @@ public:
 private:
     class Simulation;
 
-    void submit_encoded(std::string_view process, std::string message);
-    std::string call_encoded(std::string_view process, std::string message, std::uint32_t reply_fingerprint);
+    void submit_encoded(std::string_view process, std::string_view message);
+    std::string call_encoded(std::string_view process, std::string_view message, std::uint32_t reply_fingerprint);
     std::string encoded_state(std::string_view process);
     std::vector<std::string> encoded_output(std::string_view process);
     void require_decoded(bool decoded, std::string_view type) const;

@@ -1,0 +1,1 @@
+tandem_library(test_kit tandem_sim)

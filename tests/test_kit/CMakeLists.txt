@@ -1,0 +1,1 @@
+tandem_test(test_kit tandem_test_kit)
