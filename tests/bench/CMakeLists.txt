@@ -1,0 +1,2 @@
+tandem_test(bench tandem_bench tandem_test_cluster)
+target_compile_definitions(bench_test PRIVATE GRID_MODULE="$<TARGET_FILE:grid>")

@@ -1,0 +1,79 @@
+// The real command on small clusters. These check answers; speed is for real runs to judge.
+#include <gmock/gmock.h>
+
+#include "support/test_cluster.hpp"
+
+namespace tandem::bench {
+namespace {
+
+using support::Outcome;
+using testing::HasSubstr;
+
+Outcome bench(std::vector<std::string> flags) {
+    flags.insert(flags.begin(), {"bench", "--json", "--seconds=2", "--warm-up=0.5", "--state-bytes=1000", "--seed=1"});
+    return support::run_tandem(flags);
+}
+
+TEST(Bench, GridIsRightThroughASilentKill) {
+    const Outcome run = bench({"--nodes=1", "--processes=600", "--rate=4000", "--threads=2", "--fault=kill"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::value figures = run.json();
+    EXPECT_EQ(figures.at("ok"), true);
+    EXPECT_GT(figures.at("records").to_number<int>(), 200);
+    EXPECT_GT(figures.at("repair_ms").to_number<double>(), 0);
+    EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
+}
+
+class Shape : public testing::TestWithParam<const char*> {};
+
+TEST_P(Shape, CountsAddUp) {
+    const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=1500", "--rate=6000", "--load", GetParam()});
+    ASSERT_EQ(run.status, 0) << run;
+    EXPECT_GT(run.json().at("records").to_number<int>(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Bench, Shape, testing::Values("relay", "pairs", "hot", "fan-out"));
+
+TEST(Bench, TimesEveryInterface) {
+    const Outcome run = bench({"--boxes=3", "--nodes=1", "--load=interfaces"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::value figures = run.json();
+    EXPECT_EQ(figures.at("interfaces").as_array().size(), 14);
+}
+
+TEST(Bench, HasNoFiguresWhenAProcessLosesItsState) {
+    support::TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    support::Program run({support::tandem_program(), "bench", "--json", "--cluster", cluster.folder().cluster_file(),
+                          "--processes=100", "--rate=2000", "--seconds=8", "--patience=10"});
+    boost::json::value listed;
+    ASSERT_TRUE(support::eventually([&] {
+        listed = cluster.client().get("/v1/processes?prefix=substation/").at("processes");
+        return !listed.as_array().empty() && listed.at(0).at("records") != 0;
+    }));
+    cluster.client().ask({"DELETE", rest::process_path(listed.at(0).at("name").as_string())});
+
+    const Outcome outcome = run.finish();
+    EXPECT_EQ(outcome.status, 1);
+    EXPECT_EQ(outcome.json().at("ok"), false);
+    EXPECT_THAT(outcome.out, HasSubstr("wrong answer"));
+    EXPECT_THAT(outcome.out, testing::Not(HasSubstr("messages_per_second")));
+}
+
+TEST(Bench, RefusesAFaultThatTheClusterCannotOutlive) {
+    const Outcome run = bench({"--boxes=4", "--fault=kill-two"});
+    EXPECT_NE(run.status, 0);
+    EXPECT_THAT(run.err, HasSubstr("five boxes"));
+}
+
+TEST(Grid, TakesAPlainReadingWithNoSetUp) {
+    support::TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    for (int count = 0; count < 40; ++count) cluster.send("meter/17", "Reading", R"({"watt_hours":50000})");
+    EXPECT_EQ(cluster.state("meter/17").at("total"), 2'000'000);
+    const auto decisions = cluster.records("substation/0", 1);
+    ASSERT_EQ(decisions.size(), 1);
+    EXPECT_GT(decisions[0].at("body").at("shed_percent").to_number<int>(), 0);
+    EXPECT_TRUE(support::eventually([&] { return cluster.state("meter/17").at("allowed_percent") != 100; }));
+}
+
+}  // namespace
+}  // namespace tandem::bench

@@ -1,0 +1,80 @@
+#include <gtest/gtest.h>
+
+#include <boost/json.hpp>
+
+#include "bench/results.hpp"
+
+namespace tandem::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Histogram, NeverUnderstatesAQuantile) {
+    for (Duration value = 1ms; value < 100s; value += value / 7) {
+        Histogram histogram;
+        for (int count = 0; count < 99; ++count) histogram.add(value);
+        histogram.add(1000s);
+        EXPECT_GE(histogram.quantile(0.99), value);
+        EXPECT_LE(histogram.quantile(0.99), value * 1.032);
+        EXPECT_EQ(histogram.quantile(1), 1000s);
+    }
+}
+
+TEST(Popularity, SharesOfTheGeneratorsMakeUpZipfsLaw) {
+    constexpr std::uint32_t meters = 282'000;
+    constexpr int draws = 100'000;
+    std::mt19937_64 random(1);
+    double total = 0;
+    double busiest = 0;
+    for (std::uint32_t part = 0; part < 3; ++part) {
+        const Range mine = share_of(meters, part, 3);
+        const Popularity popularity(meters, mine, 0.99, 5);
+        total += popularity.share();
+        for (int draw = 0; draw < draws; ++draw) {
+            if (mine.first + popularity.draw(random) == popularity.busiest()) busiest += popularity.share() / draws;
+        }
+    }
+    EXPECT_NEAR(total, 1, 1e-9);
+    EXPECT_NEAR(busiest, 0.0716, 0.002);
+}
+
+// Ten seconds of 1,000 messages a second. Box b1 dies at 5 s, and the records due just then wait 400 ms.
+Results run_with_a_kill() {
+    const Instant start(100s);
+    Results results{.from = start, .to = start + 10s, .measured = {Timeline(start), start + 10s}};
+    for (Instant due = start; due < results.to; due += 100ms) {
+        Slot& slot = results.measured.timeline.at(due);
+        slot.messages = 100;
+        slot.waits.add(due == start + 5s ? 400ms : 10ms);
+    }
+    results.episodes = {{{"b1"}, "a box", start + 5s, start + 8s}};
+    results.failovers = {{"b1", start + 5200ms, start + 6s}};
+    results.usage = {{start}, {start + 10s, {.hosts = 20, .nodes = 10, .generator = 50}}};
+    return results;
+}
+
+TEST(Figures, TellTheSteadyWaitFromTheFault) {
+    const boost::json::object figures = figures_of({.fault = Fault::kill}, run_with_a_kill());
+    EXPECT_EQ(figures.at("messages_per_second"), 1000);
+    EXPECT_EQ(figures.at("p99_ms"), 10.0);
+    EXPECT_EQ(figures.at("longest_wait_ms"), 400.0);
+    EXPECT_EQ(figures.at("repair_ms"), 1000.0);
+    EXPECT_EQ(figures.at("needless_failovers"), 0);
+    EXPECT_EQ(figures.at("cores"), 3.0);
+}
+
+TEST(Figures, CountEveryOtherFailoverAsNeedless) {
+    Results results = run_with_a_kill();
+    results.failovers.push_back({"b2", results.from + 5500ms});
+    results.failovers.push_back({"b1", results.from + 9s});
+    EXPECT_EQ(figures_of({.fault = Fault::kill}, results).at("needless_failovers"), 2);
+}
+
+TEST(Figures, GiveNoCreditForABacklog) {
+    Results results = run_with_a_kill();
+    results.measured.drained = results.to + 10250ms;
+    EXPECT_EQ(figures_of({}, results).at("messages_per_second"), 500);
+}
+
+}  // namespace
+}  // namespace tandem::bench

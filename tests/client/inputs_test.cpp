@@ -1,0 +1,180 @@
+#include "client/inputs.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace tandem::client {
+namespace {
+
+using Status = Outcome::Status;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using to_client::Fault;
+
+struct Copy {
+    CallId id = 0;
+    std::string to;
+    std::uint64_t seq = 0;
+    std::string message;
+};
+
+// The inputs of one client, and a cluster that refuses every message that starts with "bad".
+struct Story {
+    Story() { inputs.attach(outbox); }
+
+    void send(const std::string& to, const std::string& message) {
+        inputs.add(to, message,
+                   [this, to, message](const Outcome& outcome) { outcomes[to].emplace_back(message, outcome.status); });
+    }
+
+    std::deque<Copy> take_sent() {
+        inputs.retry();
+        outbox.seal();
+        std::deque<Copy> copies;
+        while (!batches.empty()) {
+            const NextBatch batch = next_batch(batches.view(), max_client_batch_bytes);
+            const auto keep = [&](const from_client::Input& input) {
+                copies.push_back({input.id, std::string(input.to), input.seq, std::string(input.message)});
+            };
+            wire::for_each_frame<from_client::Any>(batch.frames, wire::Overloaded{keep, [](const auto&) {}});
+            batches.consume(batch.bytes_taken());
+        }
+        return copies;
+    }
+
+    void arrive_unanswered(const Copy& copy) {
+        if (!copy.message.starts_with("bad") && copy.seq == applied[copy.to].size() + 1) {
+            applied[copy.to].push_back(copy.message);
+        }
+    }
+
+    void arrive(const Copy& copy) {
+        arrive_unanswered(copy);
+        if (copy.message.starts_with("bad")) return inputs.on_failed(copy.id, Fault::refused, "no");
+        if (copy.seq > applied[copy.to].size()) return inputs.on_gap(copy.id, applied[copy.to].size() + 1);
+        inputs.on_saved(copy.id, {});
+    }
+
+    void run_until_quiet() {
+        for (int round = 0; round < 100 && inputs.size() != 0; ++round) {
+            for (const Copy& copy : take_sent()) arrive(copy);
+        }
+    }
+
+    std::deque<Copy> change_gateway() {
+        std::deque<Copy> adrift = take_sent();
+        inputs.detach();
+        inputs.attach(outbox);
+        return adrift;
+    }
+
+    Catalogue catalogue;
+    Buffer batches;
+    Outbox outbox{batches};
+    Inputs inputs{catalogue};
+    std::map<std::string, std::vector<std::string>> applied;
+    std::map<std::string, std::vector<std::pair<std::string, Status>>> outcomes;
+};
+
+TEST(Inputs, RefusedInputUsesUpNoNumber) {
+    Story story;
+    for (const char* message : {"a", "bad", "b", "bad too", "c"}) story.send("p/1", message);
+    story.run_until_quiet();
+    EXPECT_THAT(story.applied["p/1"], ElementsAre("a", "b", "c"));
+    EXPECT_THAT(story.outcomes["p/1"],
+                ElementsAre(Pair("a", Status::saved), Pair("bad", Status::refused), Pair("b", Status::saved),
+                            Pair("bad too", Status::refused), Pair("c", Status::saved)));
+}
+
+TEST(Inputs, LostAcknowledgementDoesNotDoubleAnInput) {
+    Story story;
+    story.send("p/1", "a");
+    story.send("p/1", "b");
+    story.arrive_unanswered(story.change_gateway().front());
+    story.run_until_quiet();
+    EXPECT_THAT(story.applied["p/1"], ElementsAre("a", "b"));
+    EXPECT_EQ(story.inputs.size(), 0);
+    EXPECT_EQ(story.inputs.bytes(), 0);
+}
+
+TEST(Inputs, NeverRenumbersAnInputWhoseOldCopyMayStillArrive) {
+    Story story;
+    story.send("p/1", "bad");
+    story.send("p/1", "a");
+    const std::deque<Copy> adrift = story.change_gateway();
+    story.run_until_quiet();
+    for (const Copy& copy : adrift) story.arrive_unanswered(copy);
+    EXPECT_THAT(story.applied["p/1"], IsEmpty());
+    EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("bad", Status::refused), Pair("a", Status::abandoned)));
+}
+
+TEST(Inputs, SaysSoWhenTheClusterHasForgottenItsNumbers) {
+    Story story;
+    story.send("p/1", "a");
+    story.run_until_quiet();
+    story.applied.clear();
+    story.send("p/1", "b");
+    story.run_until_quiet();
+    EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("a", Status::saved), Pair("b", Status::abandoned)));
+}
+
+TEST(Inputs, BusyProcessGetsItsBacklogInGrowingBurstsAndHoldsUpNoOther) {
+    Story story;
+    for (int count = 0; count < 1000; ++count) story.send("p/busy", "a");
+    for (const Copy& copy : story.take_sent()) story.inputs.on_failed(copy.id, Fault::busy, {});
+    story.send("p/calm", "a");
+    EXPECT_EQ(story.take_sent().size(), 1 + 64);
+    EXPECT_EQ(story.take_sent().size(), 128);
+}
+
+void suffer(Story& story, std::mt19937& random, unsigned bad_percent) {
+    std::deque<Copy> on_the_way;
+    std::vector<Copy> adrift;
+    for (int step = 0; step < 600; ++step) {
+        const auto dice = random() % 100;
+        if (dice < 25) {
+            story.send("p/" + std::to_string(random() % 3),
+                       (random() % 100 < bad_percent ? "bad" : "") + std::to_string(step));
+        } else if (dice < 35) {
+            std::ranges::move(story.take_sent(), std::back_inserter(on_the_way));
+        } else if (dice < 36) {
+            std::ranges::move(std::exchange(on_the_way, {}), std::back_inserter(adrift));
+            std::ranges::move(story.change_gateway(), std::back_inserter(adrift));
+        } else if (dice < 45 && !adrift.empty()) {
+            story.arrive_unanswered(adrift[random() % adrift.size()]);
+        } else if (!on_the_way.empty()) {
+            const Copy copy = on_the_way.front();
+            on_the_way.pop_front();
+            if (dice == 98) adrift.push_back(copy);
+            dice < 95 ? story.arrive(copy)
+                      : story.inputs.on_failed(copy.id, dice == 98 ? Fault::unknown : Fault::busy, {});
+        }
+    }
+    for (const Copy& copy : on_the_way) story.arrive(copy);
+    story.run_until_quiet();
+    for (const Copy& copy : adrift) story.arrive_unanswered(copy);
+}
+
+TEST(Inputs, ExactlyThoseReportedSavedAreAppliedWhateverGoesWrong) {
+    for (unsigned seed = 0; seed < 2000; ++seed) {
+        SCOPED_TRACE(seed);
+        std::mt19937 random(seed);
+        Story story;
+        const unsigned bad_percent = seed % 2 * 3;
+        suffer(story, random, bad_percent);
+        ASSERT_EQ(story.inputs.size(), 0);
+        for (const auto& [process, outcomes] : story.outcomes) {
+            std::vector<std::string> saved;
+            for (const auto& [message, status] : outcomes) {
+                ASSERT_TRUE(status == Status::saved || bad_percent != 0);
+                if (status == Status::saved) saved.push_back(message);
+            }
+            ASSERT_EQ(story.applied[process], saved);
+        }
+    }
+}
+
+}  // namespace
+}  // namespace tandem::client
