@@ -46,9 +46,10 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
 }
 
 void Inputs::transmit(Process& process, std::size_t most) {
-    if (outbox_ == nullptr || process.has_hole || process.abandoned != nullptr) return;
+    if (outbox_ == nullptr || process.abandoned != nullptr) return;
     for (; process.unsent != nullptr && most > 0; process.unsent = process.unsent->next, --most) {
         Call& call = *process.unsent;
+        if (call.is_hole) return;
         if (call.status) continue;
         outbox_->put(from_client::Input{call.id, process.name, call.seq, call.bytes});
         call.sent_first = &call == process.first;
@@ -73,7 +74,7 @@ void Inputs::detach() {
         if (process.first != &call) continue;
         process.copies = 0;
         process.unsent = &call;
-        if (call.status || process.has_hole) retry_soon(process);  // No answer will come to settle it.
+        if (call.status) retry_soon(process);  // No answer will come to settle it.
     }
 }
 
@@ -99,7 +100,7 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
     Process& process = *call->to;
     const bool is_news = process.unsent == nullptr || call->seq < process.unsent->seq;
     if (call->copies == 0 && !call->status && is_news) {
-        if (call->sent_first && !process.has_hole) process.abandoned = numbers_lost;
+        if (call->sent_first) process.abandoned = numbers_lost;
         Call* from = process.first;
         while (from != call && from->seq < expected) from = from->next;
         go_back(*from);
@@ -112,12 +113,9 @@ void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
     if (call == nullptr) return;
     if (fault == to_client::Fault::unknown) call->adrift = true;
     if (call->copies == 0 && !call->status) {
-        if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
-            go_back(*call);
-        } else {
-            conclude(*call, Status::refused, detail);
-            call->to->has_hole = true;
-        }
+        call->is_hole = fault != to_client::Fault::busy && fault != to_client::Fault::unknown;
+        if (call->is_hole) conclude(*call, Status::refused, detail);
+        go_back(*call);
     }
     settle(*call->to);
 }
@@ -155,22 +153,23 @@ void Inputs::conclude(Call& call, Status status, ByteView bytes) {
 }
 
 void Inputs::close_holes(Process& process) {
-    process.has_hole = false;
     process.numbered = process.saved;
     process.unsent = process.first;
     for (Call* call = process.first; call != nullptr; call = call->next) {
-        if (call->status != Status::refused) ++process.numbered;
-        const bool moves = call->seq != process.numbered && !call->status;
-        if (moves && call->adrift) process.abandoned = hole_in_failover;
-        call->seq = process.numbered;
+        call->is_hole = false;
+        call->seq = process.numbered + 1;
+        if (call->status == Status::refused) continue;
+        ++process.numbered;
+        if (call->adrift) process.abandoned = hole_in_failover;
     }
     retry_soon(process);
 }
 
 void Inputs::settle(Process& process) {
-    if (process.has_hole && process.copies == 0) close_holes(process);
     while (process.first != nullptr && process.first->copies == 0) {
         Call& call = *process.first;
+        if (call.is_hole && process.copies != 0) return;
+        if (call.is_hole) close_holes(process);
         if (!call.status && process.abandoned != nullptr) conclude(call, Status::abandoned, process.abandoned);
         if (!call.status) return;
         report_first(process);

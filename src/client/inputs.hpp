@@ -2,7 +2,7 @@
 //
 // The cluster applies a number once, so sending again is always safe. Changing an input's number is not: an old copy
 // that turned up later would be applied a second time. Yet a refused input uses up no number, so those behind it must
-// move down. They do so only once every copy of theirs has been answered.
+// move down. They do so only once all before it are saved and every copy of theirs has been answered.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -48,6 +48,7 @@ private:
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
         bool adrift = false;      // A copy was never answered for certain, so it may still arrive.
+        bool is_hole = false;     // Refused, and those behind it have not moved down yet.
         bool sent_first = false;  // All before it were saved when its latest copy was sent.
         std::string bytes;        // The message; once there is a status, the reply or the detail.
         Client::OnOutcome done;
@@ -61,8 +62,8 @@ private:
         std::uint64_t saved = 0;  // The number of the last call that left the list as saved.
         std::uint64_t numbered = 0;
         std::uint32_t copies = 0;
-        std::uint32_t burst = 0;          // How many the next retry sends. Zero unless the process is in `retrying_`.
-        bool has_hole = false;            // An input was refused and those behind it have not moved down yet.
+        std::uint32_t burst = 0;  // How many the next retry sends. Zero unless the process is in `retrying_`.
+
         const char* abandoned = nullptr;  // Why.
     };
 
