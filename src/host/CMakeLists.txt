@@ -1,0 +1,1 @@
+tandem_library(host tandem_replication tandem_pipe tandem_net tandem_storage tandem_control tandem_gateway spdlog::spdlog)

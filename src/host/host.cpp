@@ -1,0 +1,64 @@
+#include "host/host.hpp"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <list>
+
+#include "control/control.hpp"
+#include "host/lane_thread.hpp"
+#include "net/listener.hpp"
+#include "os/error.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::chrono::seconds longest_drain{60};
+
+// Threads and children inherit all of this, so it comes before any is started.
+sigset_t prepare_process(const BoxConfig& config) {
+    if (!config.cpus.empty()) {
+        cpu_set_t cpus{};
+        for (const int cpu : config.cpus) CPU_SET(cpu, &cpus);
+        os::checked(::sched_setaffinity(0, sizeof cpus, &cpus), "cannot keep to the configured cpus");
+    }
+    rlimit files{};
+    ::getrlimit(RLIMIT_NOFILE, &files);
+    files.rlim_cur = files.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &files);
+
+    std::signal(SIGPIPE, SIG_IGN);
+    sigset_t stop_signals{};
+    ::sigaddset(&stop_signals, SIGINT);
+    ::sigaddset(&stop_signals, SIGTERM);
+    ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+    return stop_signals;
+}
+
+}  // namespace
+
+int run_host(const BoxConfig& config, const std::filesystem::path& data) {
+    const sigset_t stop_signals = prepare_process(config);
+    net::Listener listener(config);
+    Control control(config, data, listener);
+    std::list<LaneThread> lanes;
+    for (LaneId lane = 0; lane < config.lanes; ++lane) lanes.emplace_back(config, lane, data, listener, control);
+    control.start([&](const MapPtr& map) {
+        for (LaneThread& lane : lanes) lane.post(map);
+    });
+
+    int signal = 0;
+    ::sigwait(&stop_signals, &signal);
+    if (signal == SIGTERM) {
+        spdlog::info("draining before the stop; a second signal stops at once");
+        control.drain(longest_drain, [] { ::kill(::getpid(), SIGINT); });
+        ::sigwait(&stop_signals, &signal);
+    }
+    control.stop();
+    return 0;
+}
+
+}  // namespace tandem

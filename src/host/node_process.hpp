@@ -1,0 +1,29 @@
+// One run of a node: the child process and the pipe to it.
+#pragma once
+
+#include "base/ids.hpp"
+#include "os/child.hpp"
+#include "pipe/host_pipe.hpp"
+
+namespace tandem {
+
+class NodeProcess {
+public:
+    explicit NodeProcess(os::Command command);
+
+    HostPipe& pipe() { return pipe_; }
+    os::Child& child() { return child_; }
+
+    // Call at intervals. Counts the calls in a row before which the node has used no processor time. Counting calls
+    // and not time keeps a pause of the whole box from looking like a stuck node.
+    unsigned count_idle_checks();
+    void forget_idle_checks() { idle_checks_ = 0; }
+
+private:
+    HostPipe pipe_;
+    os::Child child_;
+    std::int64_t cpu_nanoseconds_ = 0;
+    unsigned idle_checks_ = 0;
+};
+
+}  // namespace tandem
