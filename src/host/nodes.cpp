@@ -40,10 +40,12 @@ void Nodes::poll(Lane& lane) {
     poller_.poll(Duration{}, [&](std::uint32_t tag) {
         const auto node = static_cast<NodeId>(tag / 2);
         if (tag % 2 == 0) return static_cast<void>(receive(node, lane));
+        const auto status = nodes_[node]->child().try_wait();
+        if (!status) return;
         // Its last words may say which handler crashed.
         while (receive(node, lane)) {
         }
-        spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(nodes_[node]->child().wait()));
+        spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(*status));
         spawn(node);
         lane.on_node_restarted(node);
     });
