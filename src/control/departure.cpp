@@ -1,5 +1,7 @@
 #include "control/departure.hpp"
 
+#include "base/box_ids.hpp"
+
 namespace tandem {
 namespace {
 
@@ -49,7 +51,7 @@ bool Departure::drain_can_help(const Facts& facts) const {
     const std::vector<Box>& boxes = facts.map->boxes;
     if (self_ >= boxes.size() || boxes[self_].incarnation != facts.incarnation) return false;
     std::size_t staying = 0;
-    for (BoxId box = 0; box < boxes.size(); ++box) {
+    for (const BoxId box : box_ids(boxes.size())) {
         if (box != self_ && boxes[box].state == BoxState::up && !leaving_.contains(box)) ++staying;
     }
     return staying >= copies_per_shard;

@@ -1,5 +1,7 @@
 #include "control/errands.hpp"
 
+#include "base/box_ids.hpp"
+
 namespace tandem {
 
 constexpr Duration figures_patience = std::chrono::milliseconds(200);
@@ -82,7 +84,7 @@ void Errands::ask_for_figures() {
     ++round_;
     figures_ = {{view_.self, own_figures()}};
     awaited_.clear();
-    for (BoxId box = 0; box < view_.map->boxes.size(); ++box) {
+    for (const BoxId box : box_ids(view_.map->boxes.size())) {
         if (box == view_.self || view_.map->boxes[box].state == BoxState::removed) continue;
         if (view_.quorum && !view_.heard[box]) continue;
         awaited_.insert(box);

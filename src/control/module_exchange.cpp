@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/box_ids.hpp"
 #include "base/hash.hpp"
 #include "os/file.hpp"
 
@@ -106,7 +107,7 @@ void ModuleExchange::advance() {
     uploads_.remove_if([&](Upload& upload) { return advance(upload, now); });
     std::erase_if(next_ask_, [&](const auto& missing) { return store_.find(missing.first) != nullptr; });
     std::vector<BoxId> sources;
-    for (BoxId box = 0; map_ && box < map_->boxes.size(); ++box) {
+    for (const BoxId box : box_ids(map_ ? map_->boxes.size() : 0)) {
         if (box != self_ && map_->boxes[box].serves()) sources.push_back(box);
     }
     for (auto& [name, due] : next_ask_) {
@@ -120,7 +121,7 @@ void ModuleExchange::advance() {
 
 bool ModuleExchange::advance(Upload& upload, Instant now) {
     std::size_t lacking = 0;
-    for (BoxId box = 0; map_ && box < map_->boxes.size(); ++box) {
+    for (const BoxId box : box_ids(map_ ? map_->boxes.size() : 0)) {
         if (!map_->boxes[box].serves() || upload.holders.contains(box)) continue;
         if (++lacking > most_offers_at_once || now < upload.offered_until[box]) continue;
         upload.offered_until[box] = now + offer_patience;

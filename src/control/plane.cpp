@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/box_ids.hpp"
 #include "module/module_file.hpp"
 
 namespace tandem {
@@ -187,8 +188,8 @@ void Control::Plane::take_lane_reports(Instant now) {
 void Control::Plane::notice_newest_map() {
     const MapPtr& map = agent_.newest();
     if (map == noticed_) return;
-    for (auto box = static_cast<BoxId>(noticed_ ? noticed_->boxes.size() : 0); box < map->boxes.size(); ++box) {
-        listener_.set_address(box, etcd::address_of(map->boxes[box]));
+    for (const BoxId box : box_ids(map->boxes.size())) {
+        if (!noticed_ || box >= noticed_->boxes.size()) listener_.set_address(box, etcd::address_of(map->boxes[box]));
     }
     noticed_ = map;
     errands_.on_newest_map(map, now());
@@ -230,7 +231,7 @@ ClusterView Control::Plane::view() {
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
                      .quorum = store_.seats().has_quorum(moment)};
-    for (BoxId box = 0; box < view.map->boxes.size(); ++box) view.heard.push_back(agent_.hears_of(box, moment));
+    for (const BoxId box : box_ids(view.map->boxes.size())) view.heard.push_back(agent_.hears_of(box, moment));
     return view;
 }
 

@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/box_ids.hpp"
 #include "cluster/health.hpp"
 
 namespace tandem {
@@ -79,7 +80,7 @@ class Report {
 public:
     Report(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures)
         : view_(view), map_(*view.map), figures_(figures), health_(health_of(map_)) {
-        for (BoxId box = 0; box < map_.boxes.size(); ++box) {
+        for (const BoxId box : box_ids(map_.boxes.size())) {
             const BoxState state = map_.boxes[box].state;
             if (state != BoxState::removed && !is_heard(box)) unheard_.push_back(box);
             if (map_.boxes[box].serves() && !is_as_mapped(box)) doubted_.push_back(box);
@@ -232,7 +233,7 @@ private:
 
     [[nodiscard]] json::array boxes() const {
         json::array listed;
-        for (BoxId id = 0; id < map_.boxes.size(); ++id) {
+        for (const BoxId id : box_ids(map_.boxes.size())) {
             const Box& box = map_.boxes[id];
             json::object item{{"id", id},
                               {"name", box.name},

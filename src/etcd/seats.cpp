@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/changes.hpp"
 #include "cluster/map_codec.hpp"
@@ -227,7 +228,7 @@ Founding Seats::latest_founding() const {
 // The boxes that a founding needs, in order. The first is the founder.
 std::vector<BoxId> Seats::electorate() const {
     std::vector<BoxId> electors;
-    for (BoxId box = 0; box < boxes().size(); ++box) {
+    for (const BoxId box : box_ids(boxes().size())) {
         if (boxes()[box].state != BoxState::removed && !gone_.contains(box)) electors.push_back(box);
     }
     return electors;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/box_ids.hpp"
 #include "base/rare.hpp"
 
 namespace tandem::etcd {
@@ -70,7 +71,7 @@ Instant Steward::tick(Instant now) {
 void Steward::announce(bool to_all) {
     if (roster_.seats.empty()) return;
     const std::vector<Box>& boxes = shell_.newest()->boxes;
-    for (BoxId box = 0; box < boxes.size(); ++box) {
+    for (const BoxId box : box_ids(boxes.size())) {
         if (!is_seated(box) && (!to_all || boxes[box].state == BoxState::removed)) continue;
         peers_.try_emplace(box);
         shell_.send(box, frame::Announce{roster_});

@@ -8,6 +8,7 @@
 #include <map>
 #include <random>
 
+#include "base/box_ids.hpp"
 #include "cluster/changes.hpp"
 #include "cluster/map_codec.hpp"
 #include "etcd/seats.hpp"
@@ -76,12 +77,12 @@ public:
 
     explicit SeatWorld(std::size_t boxes, std::uint64_t seed = 1) : random_(seed), disks_(boxes), hosts_(boxes) {
         std::vector<Box> founders;
-        for (BoxId box = 0; box < boxes; ++box) {
+        for (const BoxId box : box_ids(boxes)) {
             founders.push_back(
                 {.name = "b" + std::to_string(box), .address = "10.0.0." + std::to_string(box), .port = 1});
         }
         first_map_ = first_map(founders, 1, 1, "");
-        for (BoxId box = 0; box < boxes; ++box) start(box);
+        for (const BoxId box : box_ids(boxes)) start(box);
     }
 
     void start(BoxId box) {
@@ -206,7 +207,7 @@ private:
 
     MemberId found(const SeatStart& start) {
         const MapPtr map = decode_map(*start.first_map);
-        for (BoxId box = 0; box < disks_.size(); ++box) {
+        for (const BoxId box : box_ids(disks_.size())) {
             if (!disks_[box] || map->boxes[box].state == BoxState::removed) continue;
             EXPECT_GT(map->version, disks_[box]->version);
             EXPECT_GE(map->proposal, disks_[box]->proposal) << "the founding forgets a map that b" << box << " has";
@@ -226,7 +227,7 @@ private:
         Map map = *etcd.stored;
         ++map.version;
         map.proposal = ++next_id_;
-        for (BoxId id = 0; id < map.boxes.size(); ++id) {
+        for (const BoxId id : box_ids(map.boxes.size())) {
             BoxState& state = map.boxes[id].state;
             if (state == BoxState::removed) continue;
             const BoxState serving = draining.contains(id) ? BoxState::draining : BoxState::up;

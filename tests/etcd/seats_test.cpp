@@ -120,7 +120,8 @@ void strike(SeatWorld& world, std::size_t boxes) {
     if (kind == 1) world.cut_off.clear();
     if (kind == 2) world.replace_disk(box, world.draw(2) == 0 ? nullptr : world.disk(world.draw(boxes)));
     if (kind == 3 || kind == 4) world.kill(box);
-    for (BoxId each = 0; each < boxes && kind >= 5; ++each) {
+    if (kind < 5) return;
+    for (const BoxId each : box_ids(boxes)) {
         if (kind == 5 && world.draw(4) > 0) world.kill(each);
         world.start(each);
     }
@@ -139,7 +140,7 @@ TEST(Seats, RandomFaultsNeverForkTheMapAndAlwaysEndWithEverySeatFilled) {
         }
         world.cut_off.clear();
         world.loss_percent = 0;
-        for (BoxId box = 0; box < boxes; ++box) world.start(box);
+        for (const BoxId box : box_ids(boxes)) world.start(box);
         world.run_for(10s);
         EXPECT_THAT(world.voters(), SizeIs(std::min(boxes, most_seats)));
         EXPECT_THAT(world.voters(), Not(Contains(SeatWorld::dead_seat)));
