@@ -1,0 +1,135 @@
+// The guards that matter only in races too narrow for random faults to find, stepped by hand.
+#include <gmock/gmock.h>
+
+#include "etcd/seats.hpp"
+
+namespace tandem::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Decisions : public testing::Test, public SeatShell {
+public:
+    Decisions() {
+        Map boxes;
+        for (const char* name : {"a", "b", "c", "d", "e"}) {
+            boxes.boxes.push_back({.name = name, .address = name, .state = BoxState::up});
+        }
+        map = std::make_shared<const Map>(boxes);
+    }
+
+    void send_frame(BoxId /*to*/, ByteView bytes) override {
+        wire::for_each_frame<frame::Any>(
+            bytes, wire::Overloaded{[&](const frame::Poll& sent) { poll = sent; }, [](const auto&) {}});
+    }
+    void start_seat(const SeatStart& /*start*/) override { ++seats_started; }
+    void stop_seat() override { ++seats_stopped; }
+    void take_step(const Step& step) override { steps.push_back(step); }
+    void use_roster(const Roster& /*roster*/) override {}
+    [[nodiscard]] const MapPtr& newest() const override { return map; }
+    void on_map(ByteView /*bytes*/) override {}
+    void fence(Founding founding) override { fenced_at = founding; }
+    void note(std::string_view /*line*/) override {}
+
+    MapPtr map;
+    Instant now{1h};
+    frame::Poll poll;
+    std::vector<Step> steps;
+    int seats_started = 0;
+    int seats_stopped = 0;
+    Founding fenced_at = 0;
+};
+
+class FounderTest : public Decisions {
+protected:
+    void SetUp() override {
+        ASSERT_FALSE(round());
+        for (Standing& standing : standings) standing.promised = {.founding = 2, .founder = 0};
+    }
+    std::optional<Founding> round() {
+        (void)founder.tick(survey, now += 100ms);
+        for (const BoxId box : survey.boxes) founder.on_vote(box, {.round = poll.round, .standing = standings.at(box)});
+        return founder.tick(survey, now);
+    }
+
+    Founder founder{0, *this};
+    Founder::Survey survey{.boxes = {0, 1, 2}, .map = {1, 7}};
+    std::array<Standing, 3> standings{};
+};
+
+TEST_F(FounderTest, FoundsAfterTwoFencedRounds) {
+    EXPECT_FALSE(round());
+    EXPECT_EQ(round(), 2);
+}
+
+TEST_F(FounderTest, ABoxThatRestartedBetweenTheRoundsMayHaveHadASeatMeanwhile) {
+    EXPECT_FALSE(round());
+    standings[2].incarnation = 9;
+    EXPECT_FALSE(round());
+    EXPECT_EQ(round(), 2);
+}
+
+TEST_F(FounderTest, WaitsForASeatToEndAndForANewerMapToArrive) {
+    standings[1].seat = SeatState::hung;
+    for (int rounds = 0; rounds < 3; ++rounds) EXPECT_FALSE(round());
+    standings[1] = {.promised = standings[1].promised, .map = {1, 8}};
+    for (int rounds = 0; rounds < 3; ++rounds) EXPECT_FALSE(round());
+    survey.map = {1, 8};
+    EXPECT_FALSE(round());
+    EXPECT_EQ(round(), 2);
+}
+
+TEST_F(FounderTest, APromiseToAnotherFounderDoesNotCount) {
+    standings[2].promised.founder = 1;
+    EXPECT_FALSE(round());
+    EXPECT_FALSE(founder.is_fencing());
+}
+
+TEST_F(FounderTest, FoundsNoNewClusterBesideADamagedDisk) {
+    founder.give_up();
+    survey.map = {};
+    standings[1].had_map = true;
+    EXPECT_FALSE(round());
+    EXPECT_FALSE(founder.is_fencing());
+}
+
+TEST_F(Decisions, APromiseFreezesTheMapEndsTheSeatAndOutlastsLaterInvitations) {
+    Seats seats({.self = 1, .incarnation = 5}, *this);
+    const auto deliver = [&](const auto& frame) {
+        Buffer bytes;
+        wire::put_frame<frame::Any>(bytes, frame);
+        seats.on_frame(0, bytes.view(), now);
+        seats.tick(now);
+    };
+    const auto invite = [&](MemberId member) {
+        deliver(
+            frame::Announce{{.founding = 1, .serial = member, .seats = {{.box = 1, .member = member, .invited = 5}}}});
+    };
+    invite(1);
+    deliver(frame::Poll{.founding = 2});
+    EXPECT_EQ(fenced_at, 2);
+    EXPECT_EQ(seats_stopped, 1);
+    seats.on_seat_status({}, now);
+    invite(2);
+    EXPECT_EQ(seats_started, 1);
+}
+
+TEST_F(Decisions, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
+    Steward steward({}, *this);
+    std::vector<ListedMember> members;
+    for (const Box& box : map->boxes) members.push_back({members.size() + 1, url_of(address_of(box), etcd_peer_port)});
+    const auto removes_with_answers_from = [&](BoxId boxes) {
+        for (int round = 0; round < 10; ++round) {
+            steward.on_members(members, now);
+            for (BoxId box = 0; box < boxes; ++box)
+                steward.on_present(box, {.member = box + 1U, .seat = SeatState::serving});
+            steward.tick(now += 250ms);
+        }
+        return std::ranges::count(steps, Step::Kind::remove, &Step::kind) > 0;
+    };
+    EXPECT_FALSE(removes_with_answers_from(2));
+    EXPECT_TRUE(removes_with_answers_from(3));
+}
+
+}  // namespace
+}  // namespace tandem::etcd
