@@ -50,13 +50,10 @@ public:
     void start() {
         std::vector<ShardId> shards = every_shard(services_.calls());
         silent_ = std::erase_if(shards, [&](ShardId shard) { return !services_.map().shards[shard].has_primary(); });
-        ask(shards, std::min(wanted(), 4 + 3 * wanted() / services_.config.shards));
+        ask(shards, std::min(query_.limit, 4 + 3 * query_.limit / services_.config.shards));
     }
 
 private:
-    // One more than a page shows whether there is another.
-    [[nodiscard]] std::uint32_t wanted() const { return query_.limit + 1; }
-
     [[nodiscard]] bool comes_before(const ProcessSummary& one, const ProcessSummary& other) const {
         const auto weight = [&](const ProcessSummary& process) -> std::uint64_t {
             if (query_.order == ProcessOrder::name) return 0;
@@ -81,13 +78,14 @@ private:
     void on_round_done(std::uint32_t each) {
         const std::vector<const ProcessSummary*> page = merged();
         std::vector<ShardId> may_have_more;
-        for (ShardId shard = 0; shard < found_.size() && each < wanted(); ++shard) {
+        for (ShardId shard = 0; shard < found_.size() && each < query_.limit; ++shard) {
             const std::vector<ProcessSummary>& processes = found_[shard].processes;
             if (processes.size() < each) continue;
-            if (page.size() < wanted() || comes_before(processes.back(), *page.back())) may_have_more.push_back(shard);
+            if (page.size() < query_.limit || comes_before(processes.back(), *page.back()))
+                may_have_more.push_back(shard);
         }
         if (may_have_more.empty()) return reply_with(page);
-        ask(may_have_more, wanted());
+        ask(may_have_more, query_.limit);
     }
 
     [[nodiscard]] std::vector<const ProcessSummary*> merged() const {
@@ -95,7 +93,7 @@ private:
         for (const answer::Processes& shard : found_) {
             for (const ProcessSummary& process : shard.processes) all.push_back(&process);
         }
-        const auto kept = std::min<std::ptrdiff_t>(wanted(), std::ssize(all));
+        const auto kept = std::min<std::ptrdiff_t>(query_.limit, std::ssize(all));
         std::ranges::partial_sort(all, all.begin() + kept,
                                   [&](const auto* one, const auto* other) { return comes_before(*one, *other); });
         all.erase(all.begin() + kept, all.end());
@@ -105,17 +103,16 @@ private:
     void reply_with(const std::vector<const ProcessSummary*>& page) const {
         std::uint64_t total = 0;
         for (const answer::Processes& shard : found_) total += shard.matching;
-        const std::size_t shown = std::min<std::size_t>(page.size(), query_.limit);
         Buffer body;
         body.append(R"({"processes":[)");
-        for (std::size_t place = 0; place < shown; ++place) {
+        for (std::size_t place = 0; place < page.size(); ++place) {
             body.append(place == 0 ? "{" : ",{");
             append_process_members(services_, *page[place], body);
             body.append("}");
         }
         body.append(fmt::format(R"(],"total":{},"silent_shards":{})", total, silent_));
-        if (query_.order == ProcessOrder::name && shown < std::min<std::uint64_t>(page.size(), total)) {
-            body.append(R"(,"next":)" + json_string(page[shown - 1]->name));
+        if (query_.order == ProcessOrder::name && page.size() == query_.limit && page.size() < total) {
+            body.append(R"(,"next":)" + json_string(page.back()->name));
         }
         body.append("}\n");
         reply_.send({.body = body.view()});

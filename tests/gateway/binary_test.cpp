@@ -1,0 +1,161 @@
+#include <deque>
+#include <random>
+
+#include "fixture.hpp"
+#include "protocol/client_frames.hpp"
+#include "tally.hpp"
+
+// Add, as a client that was built from another version has it.
+namespace older {
+struct Add {
+    std::int32_t amount = 0;
+};
+TANDEM_FIELDS(Add, amount)
+}  // namespace older
+
+namespace tandem {
+namespace {
+
+using to_client::Fault;
+
+template <class... Frames>
+std::string frames_of(const Frames&... frames) {
+    Buffer bytes;
+    (wire::put_frame<from_client::Any>(bytes, frames), ...);
+    return std::string(bytes.view());
+}
+
+std::string batch_of(ByteView frames) {
+    Buffer batch;
+    put_batch(batch, frames);
+    return std::string(batch.view());
+}
+
+template <class Message>
+std::string description_of() {
+    detail::Describer describer;
+    describer.message<Message>();
+    return encode_value(describer.module());
+}
+
+class Speaker {
+public:
+    Speaker(Socket socket, ByteView token) : socket_(std::move(socket)) {
+        socket_.send(client_preamble);
+        say(from_client::Hello{token, "p"});
+    }
+
+    template <class... Frames>
+    void say(const Frames&... frames) {
+        socket_.send(batch_of(frames_of(frames...)));
+    }
+    Socket& socket() { return socket_; }
+
+    // The earliest frame of that kind that has not been taken yet.
+    template <class Frame>
+    Frame next() {
+        for (;; read_batch()) {
+            const auto found =
+                std::ranges::find_if(frames_, [](auto& any) { return std::holds_alternative<Frame>(any); });
+            if (found == frames_.end()) continue;
+            const Frame frame = std::get<Frame>(*found);
+            frames_.erase(found);
+            return frame;
+        }
+    }
+
+private:
+    void read_batch() {
+        NextBatch batch;
+        while ((batch = next_batch(socket_.received, max_client_batch_bytes)).state != NextBatch::State::whole) {
+            if (!socket_.receive()) throw std::runtime_error("the connection ended");
+        }
+        wire::for_each_frame<to_client::Any>(batches_.emplace_back(batch.frames),
+                                             [&](const auto& frame) { frames_.emplace_back(frame); });
+        socket_.received.erase(0, batch.bytes_taken());
+    }
+
+    Socket socket_;
+    std::deque<std::string> batches_;  // The frames point into these.
+    std::deque<to_client::Any> frames_;
+};
+
+using Binary = GatewayTest;
+
+TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
+    Speaker client(connect(), admin_token());
+    const std::string seven = encode_message(Add{7});
+    client.say(from_client::Subscribe{9, "tally/a", 0}, from_client::Input{1, "tally/a", 1, seven},
+               from_client::Input{2, "tally/a", 1, seven}, from_client::Input{3, "tally/a", 5, seven},
+               from_client::Read{4, "tally/a"}, from_client::Read{5, "tally/none"});
+    EXPECT_EQ(client.next<to_client::Welcome>().box, "b0");
+    EXPECT_EQ(client.next<to_client::Saved>().reply, encode_message(Total{7}));
+    EXPECT_TRUE(client.next<to_client::Saved>().duplicate);
+    EXPECT_EQ(client.next<to_client::Gap>().expected, 2);
+    EXPECT_EQ(client.next<to_client::Record>().message, encode_message(Total{7}));
+    EXPECT_EQ(client.next<to_client::State>().state, encode_value(Add{7}));  // Tally has the same two fields.
+    EXPECT_EQ(client.next<to_client::Failed>().fault, Fault::not_found);
+    client.next<to_client::Describe>();
+    client.next<to_client::Heartbeat>();
+}
+
+TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {
+    Speaker client(connect(), admin_token());
+    const std::string old = encode_message(older::Add{3});
+    client.say(from_client::Input{1, "tally/a", 1, old},
+               from_client::Input{2, "tally/a", 1, encode_message(Add{}) + "x"},
+               from_client::Describe{description_of<older::Add>()}, from_client::Input{3, "tally/a", 1, old});
+    EXPECT_EQ(client.next<to_client::Failed>().id, 1);
+    EXPECT_EQ(client.next<to_client::Failed>().id, 2);
+    EXPECT_EQ(client.next<to_client::Saved>().reply, encode_message(Total{3}));
+}
+
+TEST_F(Binary, TurnsAwayWrongTokensAndDamagedBatches) {
+    EXPECT_EQ(Speaker(connect(), "wrong").next<to_client::Goodbye>().fault, Fault::unauthorized);
+
+    Speaker careless(connect(), admin_token());
+    std::string damaged = batch_of(frames_of(from_client::Read{1, "tally/a"}));
+    damaged.back() = 'b';
+    careless.socket().send(damaged);
+    EXPECT_THAT(std::string(careless.next<to_client::Goodbye>().detail), testing::HasSubstr("checksum"));
+
+    const std::string token = make_token("reader", "read", "");
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/map", {{"Authorization", "Bearer " + token}}).ok(); }));
+    Speaker reader(connect(), token);
+    reader.say(from_client::Input{1, "tally/a", 1, encode_message(Add{})});
+    EXPECT_EQ(reader.next<to_client::Failed>().fault, Fault::unauthorized);
+    ASSERT_TRUE(call("DELETE", "/v1/tokens/reader").ok());
+    EXPECT_EQ(reader.next<to_client::Goodbye>().fault, Fault::unauthorized);
+}
+
+TEST_F(Binary, NoMutationOfEitherProtocolHarmsTheBox) {
+    const std::string frames = frames_of(from_client::Describe{description_of<older::Add>()},
+                                         from_client::Input{1, "tally/a", 1, encode_message(older::Add{})},
+                                         from_client::Input{2, "tally/a", 2, encode_message(Add{1, "note"})},
+                                         from_client::Subscribe{3, "tally/a", 0}, from_client::Unsubscribe{3},
+                                         from_client::Read{4, "tally/a"});
+    const std::string body = line("a%20", 1) + "\n";
+    const std::string request = fmt::format("POST /v1/inputs?_=%41 HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n{}",
+                                            authorization(), body.size(), body);
+    for (unsigned seed = 0; seed < 500; ++seed) {
+        std::mt19937 random(seed);
+        const auto mutated = [&](std::string bytes) {
+            for (auto left = 1 + random() % 3; left > 0; --left)
+                bytes[random() % bytes.size()] = static_cast<char>(random());
+            return bytes;
+        };
+        Speaker binary(connect(), admin_token());
+        binary.socket().send(batch_of(mutated(frames)));
+        binary.socket().stop_sending();
+        Socket http = connect();
+        http.send(mutated(request));
+        http.stop_sending();
+        binary.socket().to_the_end();
+        http.to_the_end();
+    }
+    EXPECT_EQ(add(1, "{}", "after").status, 200);
+    EXPECT_EQ(cluster.status().at("parked"), 0);
+}
+
+}  // namespace
+}  // namespace tandem

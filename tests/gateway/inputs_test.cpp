@@ -1,0 +1,122 @@
+#include "fixture.hpp"
+
+namespace tandem {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+using Inputs = GatewayTest;
+
+std::vector<std::string> statuses(const rest::Response& response) {
+    std::vector<std::string> words;
+    std::istringstream lines(response.body);
+    for (std::string line; std::getline(lines, line);)
+        words.emplace_back(rest::parse_json(line).at("status").as_string());
+    return words;
+}
+
+TEST_F(Inputs, CountOnceWhicheverBoxTakesThem) {
+    const std::string reply = R"("reply":{"total":9007199254740993},"reply_type":"Total"})";
+    EXPECT_EQ(add(1, R"({"amount":9007199254740993})").body, R"({"status":"saved",)" + reply + "\n");
+    gateway = 1;
+    EXPECT_EQ(add(1, R"({"amount":9007199254740993})").body, R"({"status":"duplicate",)" + reply + "\n");
+    EXPECT_THAT(add(3, "{}"), IsProblem(409, "send from number 2"));
+    EXPECT_EQ(add(3, "{}").json().at("expected"), 2);
+
+    const auto keyed = [&] {
+        return call("POST", "/v1/processes/tally/a/inputs/Add", R"({"amount":1})", {{"Idempotency-Key", "k"}}).json();
+    };
+    EXPECT_EQ(keyed().at("status"), "saved");
+    EXPECT_EQ(keyed().at("status"), "duplicate");
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 9007199254740994);
+
+    EXPECT_EQ(call("DELETE", "/v1/producers/p").status, 200);
+    EXPECT_EQ(add(1, "{}").json().at("status"), "saved");
+}
+
+TEST_F(Inputs, InvalidOnesNameTheCauseAndUseNoNumber) {
+    EXPECT_THAT(add(1, R"({"amuont":1})"), IsProblem(400, "amuont"));
+    EXPECT_THAT(add(1, R"({"amount":"1"})"), IsProblem(400, "amount"));
+    EXPECT_THAT(add(1, R"({"amount":1e30})"), IsProblem(400, "amount"));
+    EXPECT_THAT(add(1, R"({"amount":1)"), IsProblem(400, ""));
+    EXPECT_THAT(add(1, R"({"note":)" + std::string(100'000, '[')), IsProblem(400, "note"));
+    EXPECT_THAT(add(0, "{}"), IsProblem(400, "Tandem-Seq"));
+    EXPECT_THAT(add(1, "{}", std::string(201, 'k')), IsProblem(400, "200 bytes"));
+    EXPECT_THAT(add(1, "{}", "%FF"), IsProblem(400, "UTF-8"));
+    EXPECT_THAT(add(1, "{}", "100%"), IsProblem(400, "percent"));
+    EXPECT_THAT(add(1, std::string((1U << 20U) + 1, ' ')), IsProblem(413, "1048576"));
+    const Headers key{{"Idempotency-Key", "k"}};
+    EXPECT_THAT(call("POST", "/v1/processes/tally/a/inputs/Add", "{}"), IsProblem(400, "Idempotency-Key"));
+    EXPECT_THAT(call("POST", "/v1/processes/tally/a/inputs/Sub", "{}", key), IsProblem(400, "Sub"));
+    EXPECT_THAT(call("POST", "/v1/processes/telly/a/inputs/Add", "{}", key), IsProblem(400, "telly"));
+    EXPECT_THAT(get("/v1/processes/tally/a/inputs/Add"), IsProblem(405, "POST"));
+    EXPECT_THAT(get("/v1/processes/tally/a?stat=false"), IsProblem(400, "stat"));
+    EXPECT_THAT(get("/v1/processes/tally/a"), IsProblem(404, "not running"));
+    EXPECT_EQ(add(1, "\xEF\xBB\xBF{\r\n\"amount\": 1\r\n}\r\n").json().at("status"), "saved");
+}
+
+TEST_F(Inputs, NamesAndPayloadsStayText) {
+    const std::string name = "tally/a/b c+%\"\n{é}";
+    cluster.send(name, "Add", R"({"note":"</script>\r\nid: 9\u0000"})");
+    const auto process = cluster.inspect(name);
+    EXPECT_EQ(process.at("name").as_string(), name);
+    EXPECT_EQ(process.at("state").at("note").as_string(), std::string("</script>\r\nid: 9") + '\0');
+    EXPECT_EQ(process.at("boxes").as_array().size(), 3);
+    EXPECT_FALSE(get(rest::process_path(name) + "?state=false").json().as_object().contains("state"));
+}
+
+TEST_F(Inputs, ABatchAnswersEachLineInOrder) {
+    const std::string batch = "\xEF\xBB\xBF" + line("a", 1) + "\r\n\r\n  \n" + line("a", 1) + "\nnot json\n" +
+                              line("a", 2, R"({"amont":1})") + "\n" + line("a", 3) + "\n" + line("b", 1) + "\n" +
+                              R"({"to":"tally/a","type":"Add","body":{},"producer":"p","sequence":2})" + "\n" +
+                              line("a", 2);
+    const auto response = call("POST", "/v1/inputs", batch);
+    EXPECT_THAT(statuses(response),
+                testing::ElementsAre("saved", "duplicate", "refused", "refused", "gap", "saved", "refused", "saved"));
+    EXPECT_THAT(response.body, testing::AllOf(HasSubstr("amont"), HasSubstr("sequence"), HasSubstr(R"("expected":2)")));
+    EXPECT_EQ(call("POST", "/v1/inputs", "\n").body, "");
+}
+
+TEST_F(Inputs, ABatchOverTheLimitAppliesNothing) {
+    std::string batch;
+    for (std::uint64_t seq = 1; seq <= 10'000; ++seq) batch += line("a", seq) + "\n";
+    EXPECT_THAT(call("POST", "/v1/inputs", batch + line("a", 10'001)), IsProblem(413, "10000 lines"));
+    EXPECT_EQ(statuses(call("POST", "/v1/inputs", batch)), std::vector<std::string>(10'000, "saved"));
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 10'000);
+}
+
+TEST_F(Inputs, ComeInAllTheWaysThatHttpAllows) {
+    const std::string head = "POST /v1/processes/tally/{g}a/inputs/Add HTTP/1.1\r\nHost: x\r\n" + authorization() +
+                             "Content-Type: application/x-www-form-urlencoded\r\nTandem-Producer: p\r\nTandem-Seq: ";
+    Socket socket = connect();
+    socket.send(head + "1\r\nExpect: 100-continue\r\nContent-Length: 12\r\n\r\n");
+    EXPECT_EQ(socket.through("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
+    for (const char byte : std::string(R"({"amount":1})")) socket.send({&byte, 1});
+    EXPECT_THAT(socket.through("}\n"), HasSubstr(R"("total":1)"));
+
+    socket.send(head + "2\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{\"\r\na\r\namount\":1}\r\n0\r\n\r\n\r\n" + head +
+                "3\r\nContent-Length: 12\r\n\r\n{\"amount\":1}");
+    socket.stop_sending();
+    EXPECT_THAT(socket.through("}\n"), HasSubstr(R"("total":2)"));
+    EXPECT_THAT(socket.to_the_end(), EndsWith(R"({"total":3},"reply_type":"Total"})"
+                                              "\n"));
+}
+
+TEST_F(Inputs, OversizedAndBrokenRequestsAreRefusedBeforeTheirBodies) {
+    const auto answer_to = [&](const std::string& request) {
+        Socket socket = connect();
+        socket.send(request);
+        return socket.to_the_end();
+    };
+    const std::string post = "POST /v1/inputs HTTP/1.1\r\n" + authorization();
+    EXPECT_THAT(answer_to(post + "Content-Length: 99999999999\r\n\r\n"), StartsWith("HTTP/1.1 413"));
+    EXPECT_THAT(answer_to(post + "Transfer-Encoding: chunked\r\n\r\nffffffff\r\n"), StartsWith("HTTP/1.1 413"));
+    EXPECT_THAT(answer_to(post + "X: " + std::string(20'000, 'x') + "\r\n\r\n"), StartsWith("HTTP/1.1 431"));
+    EXPECT_THAT(answer_to("hello there\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+    EXPECT_THAT(answer_to(post), StartsWith("HTTP/1.1 408"));
+}
+
+}  // namespace
+}  // namespace tandem

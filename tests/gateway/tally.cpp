@@ -1,0 +1,40 @@
+// Version 2 counts double and adds a field. Version 3 cannot read the state of either.
+#include "tally.hpp"
+
+#include <stdexcept>
+
+struct Tally {
+    std::int64_t total = 0;
+#if TALLY_VERSION == 3
+    std::vector<double> note;
+#else
+    std::string note;
+#endif
+#if TALLY_VERSION == 2
+    std::int64_t weight = 2;
+#else
+    static constexpr std::int64_t weight = 1;
+#endif
+
+    void on(tandem::Context& ctx, const Add& add) {
+        total += weight * add.amount;
+        note.assign(add.note.begin(), add.note.end());
+        ctx.emit(Total{total});
+        ctx.reply(Total{total});
+    }
+    static void on(tandem::Context& ctx, const Say& say) {
+        for (std::uint32_t line = 0; line < say.count; ++line) ctx.emit(Line{std::string(say.bytes, 'x')});
+    }
+    static void on(tandem::Context& /*ctx*/, const Throw& /*message*/) {
+        throw std::runtime_error("as asked");
+    }
+};
+#if TALLY_VERSION == 2
+TANDEM_FIELDS(Tally, total, note, weight)
+#else
+TANDEM_FIELDS(Tally, total, note)
+#endif
+
+TANDEM_MODULE(types) {
+    types.process<Tally, Add, Say, Throw>("tally");
+}
