@@ -118,7 +118,8 @@ void ShardPlanner::grant(const Petition& petition) {
         case Petition::Kind::complete:
             return mark_complete(petition);
         case Petition::Kind::rejoin:
-            if (!names_member) return;
+            // After another's completion it waits a swap, so that a new primary was complete in a stored map.
+            if (!names_member || plan != draft_.base().shards[petition.shard]) return;
             TANDEM_RARE("map: a damaged copy rejoins");
             dismiss(plan, petition.box);
             return mend(petition.shard, std::move(plan), true);
