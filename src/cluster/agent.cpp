@@ -66,12 +66,12 @@ public:
         return wake_;
     }
 
-    // A sick box may route by an old map, or be unable to reach some primaries.
+    // A box that is down may route by an old map, or be unable to reach some primaries.
     [[nodiscard]] bool may_serve(Instant now) const {
         const Box* own = own_entry();
-        if (own == nullptr || own->incarnation != config_.incarnation || own->state == BoxState::removed) return false;
-        const bool sick = own->state == BoxState::down && own->fault > BoxFault::restarted;
-        return !sick && roster_.in_touch(now) && maps_.journal_stall(now) < config_.tuning.wide_stall;
+        if (own == nullptr || own->incarnation != config_.incarnation) return false;
+        return (own->serves() || own->state == BoxState::drained) && roster_.in_touch(now) &&
+               maps_.journal_stall(now) < config_.tuning.wide_stall;
     }
 
 private:

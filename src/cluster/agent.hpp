@@ -76,7 +76,7 @@ public:
     [[nodiscard]] const Blob& newest_bytes() const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
-    // Whether clients do well to use this box. If not, because it is out of touch or sick, it must send them away.
+    // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.
     [[nodiscard]] bool may_serve(Instant now) const;
     // Whether a majority of boxes has been heard of in the last second.
     [[nodiscard]] bool in_touch(Instant now) const;

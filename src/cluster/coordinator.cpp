@@ -57,7 +57,7 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     }
     attempt_.reset();
     work_since_ = far_ahead;
-    if (before == nullptr || before->failovers != map.failovers || before->boxes.size() != map.boxes.size()) {
+    if (before == nullptr || before->boxes != map.boxes) {
         jury_.start_afresh(now);
     }
     due_ = now;
@@ -99,6 +99,11 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& council, Instan
         plan_shards(draft, standings, rank == 0, now);
     }
     plan_changes(draft, rank == 0, now);
+    // An unanswered swap may have been made. Unless another settles that, it would spring on the next real failover.
+    if (attempt_ && !draft.changed() && roster_.in_touch(now)) {
+        TANDEM_RARE("coordinator: settles a swap that is no longer wanted");
+        draft.edit();
+    }
     if (!draft.changed()) {
         work_since_ = far_ahead;
         return;

@@ -24,7 +24,8 @@ public:
 
     // True if the report has anything in it that may call for a new map soon.
     bool take(BoxId from, agent_frame::Report report, Instant now);
-    // Stalls and absences count only from now: they may stem from this box's own pause, or a box just taken down.
+    // Stalls and absences count only from now: they may stem from this box's own pause, or a box that just came or
+    // went.
     void start_afresh(Instant now) { calm_since_ = now; }
 
     // By BoxId.

@@ -12,6 +12,7 @@
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
 #include "replication/frames.hpp"
+#include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
 #include "replication/tuning.hpp"
 
@@ -68,6 +69,7 @@ struct LaneContext {
 
     Buffer to_self;
     Buffer scratch;
+    PeerWatch peers;
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;
@@ -79,7 +81,10 @@ struct LaneContext {
 private:
     Buffer& stamped_outbox(Endpoint to, Traffic traffic) {
         Buffer& outbox = ports.peer_outbox(to, traffic);
-        if (outbox.empty() || epochs_changed) wire::put_frame<peer::Any>(outbox, peer::AfterMap{map->epoch_version});
+        if (!outbox.empty() && !epochs_changed) return outbox;
+        wire::put_frame<peer::Any>(outbox, peer::AfterMap{map->epoch_version});
+        if (traffic == Traffic::log && peers.wants_ping(to, map->lanes, now))
+            wire::put_frame<peer::Any>(outbox, peer::Ping{});
         return outbox;
     }
 };

@@ -120,7 +120,11 @@ struct Fetched {
     Epoch epoch{};
 };
 
+// Between any two lanes that have traffic, to show that it gets through.
+struct Ping {};
+struct Pong {};
+
 using Any = std::variant<AfterMap, Append, Ack, Probe, Standing, Message, Confirm, ChannelProbe, Resend, Request,
-                         Answer, Busy, Fetch, Chunk, Fetched>;
+                         Answer, Busy, Fetch, Chunk, Fetched, Ping, Pong>;
 
 }  // namespace tandem::peer

@@ -33,6 +33,8 @@ void Lane::end_turn() {
     if (lane_.now >= sweep_at_) {
         sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
         uploads_.forget_stale();
+        // Any packet will do, since it takes the next Ping along.
+        if (lane_.map) lane_.peers.sweep(*lane_.map, lane_.now, [&](Endpoint to) { lane_.send(to, peer::AfterMap{}); });
         for (Membership* membership : memberships_) {
             membership->sweep();
             if (membership->primary) touch(membership->replica.shard());
@@ -192,6 +194,10 @@ void Lane::handle(Endpoint from, const Frame& frame) {
         wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Answer{frame.id, frame.payload});
     } else if constexpr (std::is_same_v<Frame, peer::Busy>) {
         wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Busy{frame.id});
+    } else if constexpr (std::is_same_v<Frame, peer::Ping>) {
+        lane_.send(from, peer::Pong{});
+    } else if constexpr (std::is_same_v<Frame, peer::Pong>) {
+        lane_.peers.on_pong(from, lane_.map->lanes);
     } else if constexpr (std::is_same_v<Frame, peer::Fetch>) {
         if (frame.shard >= by_shard_.size() || lane_.map->shards[frame.shard].epoch != frame.epoch) return;
         if (lane_.map->shards[frame.shard].phase == Phase::recovering) return uploads_.on(from.box, frame, nullptr);
@@ -273,6 +279,7 @@ std::optional<LaneReport> Lane::take_report() {
     report_at_ = lane_.now + report_interval;
     LaneReport report;
     for (const Membership* membership : memberships_) membership->add_to(report, awake_since_);
+    lane_.peers.add_to(report, lane_.now, awake_since_);
     return report;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "protocol/requests.hpp"
 #include "replication/verdict.hpp"
 
 namespace tandem {
@@ -33,6 +34,10 @@ bool Primary::overloaded(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
     return replica_.log().bytes() + service.gate.bytes() > tuning.tail_that_slows ||
            replica_.lag() > tuning.lag_that_slows || replicator_->a_backup_is_behind();
+}
+
+bool Primary::full() const {
+    return replica_.log().bytes() > lane_.tuning.tail_that_stops || replica_.lag() > lane_.tuning.lag_that_stops;
 }
 
 template <class Event>
@@ -103,9 +108,7 @@ void Primary::on(Endpoint from, const peer::Message& message) {
     // In both cases the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    const bool full =
-        replica_.log().bytes() > lane_.tuning.tail_that_stops || replica_.lag() > lane_.tuning.lag_that_stops;
-    if (gap || full) {
+    if (gap || full()) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
         return;
@@ -140,7 +143,9 @@ void Primary::on(Endpoint /*from*/, const peer::Resend& resend) {
 void Primary::on(Endpoint from, const peer::Request& request) {
     const Service* serving = service();
     if (serving == nullptr) return defer(from, request);
-    if (overloaded(*serving)) {
+    // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
+    const bool is_input = wire::Reader(request.payload).varint() == wire::tag_of<request::Any, request::Input>;
+    if (is_input ? overloaded(*serving) : full()) {
         TANDEM_RARE("request refused as busy");
         ++lane_.figures.requests_refused;
         return lane_.send(from, peer::Busy{request.id});

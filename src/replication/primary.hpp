@@ -58,6 +58,7 @@ private:
     void set_alarm(WallTime at);
     [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica_.shard()]; }
     [[nodiscard]] bool overloaded(const Service& service) const;
+    [[nodiscard]] bool full() const;
 
     LaneContext& lane_;
     Replica& replica_;

@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr Duration watch_interval = 50ms;
 constexpr Duration gateway_silence = 200ms;
 constexpr Duration answer_patience = 2s;
+constexpr std::size_t calls_per_shard = 64;
 
 template <class Family>
 std::string encode_frame(const Family& any) {
@@ -152,14 +153,17 @@ void Client::set_reading(bool reading) {
 }
 
 void Client::transmit(std::uint64_t id, Call& call) {
+    call.to_repeat = under_way_[call.shard] >= calls_per_shard;
+    if (call.to_repeat) return;
+    ++under_way_[call.shard];
     call.sent = world_.now();
-    call.to_repeat = false;
     connections_.back()->transmit(id, call);
 }
 
 void Client::on_answer(std::uint64_t id, const std::string& bytes) {
     const auto found = calls_.find(id);
     if (found == calls_.end()) return;
+    --under_way_[found->second.shard];
     wire::for_each_frame<answer::Any>(bytes, [&]<class Answer>(const Answer& answer) {
         if constexpr (std::is_same_v<Answer, answer::Busy> || std::is_same_v<Answer, answer::Gap>) {
             found->second.to_repeat = true;
@@ -172,6 +176,7 @@ void Client::on_answer(std::uint64_t id, const std::string& bytes) {
 void Client::reconnect(BoxId box) {
     if (!connections_.empty()) connections_.back()->close();
     box_ = box;
+    under_way_.clear();
     served_at_ = world_.now();
     const auto lane = static_cast<LaneId>(world_.random().below(options_.lanes));
     connections_.push_back(std::make_shared<Connection>(*this, hosts_[box], lane));
@@ -187,7 +192,8 @@ bool Client::is_served() const {
 void Client::watch() {
     world_.after(watch_interval, [this] { watch(); });
     if (is_served()) served_at_ = world_.now();
-    const bool kept_waiting = !calls_.empty() && world_.now() - calls_.begin()->second.sent > answer_patience;
+    const bool kept_waiting = !calls_.empty() && !calls_.begin()->second.to_repeat &&
+                              world_.now() - calls_.begin()->second.sent > answer_patience;
     if (world_.now() - served_at_ >= gateway_silence || kept_waiting) {
         std::vector<BoxId> serving;
         for (BoxId box = 0; box < hosts_.size(); ++box) {

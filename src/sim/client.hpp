@@ -70,6 +70,7 @@ private:
     std::vector<std::shared_ptr<Connection>> connections_;  // The last is the one in use.
     std::map<std::string, std::uint64_t> numbers_;
     std::map<std::uint64_t, Call> calls_;
+    std::map<ShardId, std::size_t> under_way_;
     std::uint64_t last_id_ = 0;
     std::deque<Stream> streams_;
     Instant served_at_;

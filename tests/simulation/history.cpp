@@ -62,6 +62,11 @@ std::uint64_t History::notes_seen(const std::string& cell) const {
     return found == cells_.end() ? 0 : found->second.notes.size();
 }
 
+bool History::complete() const {
+    return owed_ == 0 &&
+           std::ranges::all_of(cells_, [](const auto& cell) { return cell.second.known == cell.second.notes.size(); });
+}
+
 Duration History::check() {
     for (const auto& [name, cell] : cells_) {
         check_inputs(name, cell);

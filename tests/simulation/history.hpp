@@ -29,7 +29,7 @@ public:
     void exempt(const std::string& cell) { cells_[cell].exempt = true; }
 
     // Every input, message and timer that is known of has had its note.
-    [[nodiscard]] bool complete() const { return owed_ == 0; }
+    [[nodiscard]] bool complete() const;
     // Returns the longest wait.
     Duration check();
 

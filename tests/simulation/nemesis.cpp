@@ -31,8 +31,13 @@ void Nemesis::strike_at_birth() {
 void Nemesis::await_repair() {
     // A box that failed just now may be taken down only after it has returned.
     cluster_.run_for(300ms);
-    if (!cluster_.run_until([&] { return cluster_.healthy(); }, 30s))
-        world_.fail("the cluster never became healthy again");
+    const auto is_stuck = [&] { return !cluster_.map().lost.empty() && beyond_promise_since_ && !spoilt_.empty(); };
+    // A bad disk can show a hole among entries that never committed. Only an operator may rule that they did not.
+    while (cluster_.run_until([&] { return cluster_.healthy() || is_stuck(); }, 30s) && is_stuck()) {
+        world_.trace("an operator recovers the lost shards");
+        if (cluster_.change(change::Recover{})) break;
+    }
+    if (!cluster_.healthy()) world_.fail("the cluster never became healthy again");
     if (beyond_promise_since_) {
         // A frame that vanished without a broken link is found only by the next renewal of a subscription.
         workload_.history().excuse(*beyond_promise_since_, world_.now() + (scrambled_ ? 8s : 0s));
@@ -237,7 +242,8 @@ void Nemesis::stop_map_store() {
 // The moves that these begin are still under way when the round's faults strike.
 void Nemesis::change_boxes() {
     if (random_.chance(0.4)) {
-        cluster_.add_box();
+        // Until it holds a seat of the map store, it adds nothing to what the cluster can bear.
+        affect(cluster_.add_box());
         return;
     }
     const BoxId box = pick_victim();

@@ -29,13 +29,13 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(lane.window_bytes, 600);
     sometimes(lane.chunk_bytes, 2048);
     sometimes(lane.copies_at_once, 1);
-    sometimes(lane.tail_that_slows, 1500);
-    sometimes(lane.tail_that_stops, 3000);
+
     sometimes(lane.probe_after, 10ms);
     sometimes(lane.channel_probe_after, 20ms);
     sometimes(lane.confirmed_interval, 25ms);
-    sometimes(lane.lag_that_slows, 50ms);
-    sometimes(lane.lag_that_stops, 300ms);
+    // Inputs must be slowed before messages are stopped, or they would crowd the messages out.
+    if (random.chance(0.3)) std::tie(lane.tail_that_slows, lane.tail_that_stops) = std::pair(1500, 3000);
+    if (random.chance(0.3)) std::tie(lane.lag_that_slows, lane.lag_that_stops) = std::pair(50ms, 300ms);
     ClusterTuning& cluster = options.cluster_tuning;
     sometimes(cluster.silence, 120ms);
     sometimes(cluster.stand_in, 10ms);

@@ -85,10 +85,16 @@ void Workload::poison() {
 
 void Workload::skip_poison() {
     cluster_.world().after(300ms, [this] {
-        const request::Resume resume{fragile_cell, true, ProducerId{cluster_.world().random().bits()}};
-        client(1).call(cluster_.shard_of(fragile_cell), resume, [this](const answer::Any& answer) {
-            if (std::holds_alternative<answer::Done>(answer)) --poisons_;
-            if (poisons_ > 0) skip_poison();
+        const ShardId shard = cluster_.shard_of(fragile_cell);
+        client(1).call(shard, request::Read{fragile_cell}, [this, shard](const answer::Any& read) {
+            const auto* state = std::get_if<answer::State>(&read);
+            if (state == nullptr || !state->process.parked) return skip_poison();
+            const request::Resume resume{fragile_cell, true, ProducerId{cluster_.world().random().bits()}};
+            client(1).call(shard, resume, [this](const answer::Any& answer) {
+                if (!std::holds_alternative<answer::Done>(answer))
+                    cluster_.world().fail("a parked cell was not resumed");
+                if (--poisons_ > 0) skip_poison();
+            });
         });
     });
 }

@@ -24,7 +24,7 @@ public:
     void send(Client& client, const std::string& cell, std::uint32_t steps = 0);
     void read(Client& client, const std::string& cell);
     void follow(Client& client, const std::string& cell);
-    // Parks a cell outside the routes. An operator keeps asking for the poison to be skipped.
+    // Parks a cell outside the routes. An operator finds it so, and has the poison skipped.
     void poison();
 
     // Runs until all that was begun has ended, then checks every promise. Returns the longest wait.
