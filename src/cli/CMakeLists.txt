@@ -1,13 +1,8 @@
 find_package(CLI11 REQUIRED)
-tandem_library(cli tandem_config tandem_launch tandem_module tandem_rest tandem_scaffold)
+tandem_library(cli tandem_config tandem_host tandem_launch tandem_module tandem_rest tandem_scaffold)
 target_link_libraries(tandem_cli PRIVATE CLI11::CLI11)
 target_compile_definitions(tandem_cli PRIVATE TANDEM_VERSION="${PROJECT_VERSION}")
 
 add_executable(tandem main.cpp)
-target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
+target_link_libraries(tandem PRIVATE tandem_bench tandem_cli tandem_node)
 install(TARGETS tandem)
-
-foreach(part host bench)
-    target_link_libraries(tandem_cli PUBLIC $<TARGET_NAME_IF_EXISTS:tandem_${part}>)
-    target_compile_definitions(tandem_cli PUBLIC $<$<TARGET_EXISTS:tandem_${part}>:HAVE_${part}>)
-endforeach()

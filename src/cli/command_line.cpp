@@ -10,10 +10,8 @@
 #include "cli/process_commands.hpp"
 #include "cli/terminal.hpp"
 #include "cli/watch_commands.hpp"
-#include "launch/installation.hpp"
-#ifdef HAVE_host
 #include "host/host.hpp"
-#endif
+#include "launch/installation.hpp"
 #include "module/commands.hpp"
 
 namespace tandem::cli {
@@ -138,12 +136,10 @@ private:
         add_shape(init);
         init.add_option("--box", names_, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
 
-#ifdef HAVE_host
         CLI::App& host = command(app_, "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once",
                                  [this] { return run_host(load_box_config(path_), std::filesystem::absolute(data_)); });
         host.add_option("--config", path_, "The box's .toml file")->required()->type_name("FILE");
         host.add_option("--data", data_, "The folder for all that the box stores")->required()->type_name("PATH");
-#endif
     }
 
     void add_watch_commands() {

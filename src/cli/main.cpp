@@ -3,11 +3,9 @@
 #include <exception>
 #include <string_view>
 
+#include "bench/bench.hpp"
 #include "cli/command_line.hpp"
 #include "cli/terminal.hpp"
-#ifdef HAVE_bench
-#include "bench/bench.hpp"
-#endif
 #include "node/node.hpp"
 
 int main(int argc, char** argv) {
@@ -15,9 +13,7 @@ int main(int argc, char** argv) {
         // A machine may run a thousand nodes, so they do not pay for building the command line's parser.
         const std::string_view command = argc > 1 ? argv[1] : "";
         if (command == "node") return tandem::run_node(argc - 1, argv + 1);
-#ifdef HAVE_bench
         if (command == "bench") return tandem::bench::run(argc - 1, argv + 1);
-#endif
         return tandem::cli::run_command_line(argc, argv);
     } catch (const std::exception& error) {
         tandem::cli::complain(error.what());
