@@ -26,8 +26,8 @@ std::vector<std::string> drop_on_arrival(const std::string& link, bool only_some
 
 }  // namespace
 
-Network::Network(std::size_t boxes) {
-    for (std::size_t box = 0; box < boxes; ++box) namespaces_.push_back(enter_new_namespace());
+Network::Network(BoxId boxes) {
+    for (BoxId box = 0; box < boxes; ++box) namespaces_.push_back(enter_new_namespace());
     enter_new_namespace();
     os::File("/proc/sys/net/ipv4/ip_forward", O_WRONLY).write_at(0, "1");
     for (BoxId box = 0; box < boxes; ++box) {

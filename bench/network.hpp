@@ -13,7 +13,7 @@ namespace tandem::bench {
 class Network {
 public:
     // Moves the calling thread, and every thread that it starts later, into the private network. Needs root.
-    explicit Network(std::size_t boxes);
+    explicit Network(BoxId boxes);
 
     static std::string address(BoxId box);
     // Words that run a command inside the box's namespace.

@@ -106,7 +106,7 @@ void Stage::start_load() {
 Instant Stage::start_measuring() {
     const Instant from = next_slot();
     pass_until(from);
-    samples_ = {latest_ = meter_.sample(cluster_)};
+    samples_ = {meter_.sample(cluster_)};
     return from;
 }
 

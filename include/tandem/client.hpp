@@ -143,7 +143,8 @@ public:
     void send(std::string_view process, const Message& message, OnOutcome done = {}) {
         detail::Scratch encoded;
         detail::put_message(encoded, message);
-        submit(process, client::local_type<Message>, encoded.view(), std::move(done));
+        const client::LocalType& type = client::local_type<Message>;
+        submit(process, type, encoded.view(), std::move(done));
     }
 
     // Whether `send` would return at once.
