@@ -46,6 +46,10 @@ than Boost takes to parse. It stays for what a tree cannot do. A tree keeps only
 and requires the reader to agree with Boost on what is valid. They differed on one thing: Boost refuses an exponent that
 overflows an `int`, which the grammar allows and which Tandem reports as out of range.
 
+Long strings were the slowest case, because every byte was tested by itself. Testing eight at a time took writing 64 KiB
+from 193-198 µs to 12 µs, and reading it from 60-65 µs to 9 µs (on a machine under heavy load, the two run back to back).
+That also cut "message to JSON" to 167-201 ns.
+
 A field that is left out takes its C++ default. Refusing it would catch more mistakes, but adding a field would then
 break every device in the field at the moment of the deploy. A misspelt field is still refused, as unknown, and so is an
 empty body.

@@ -153,11 +153,11 @@ void JsonReader::digits() {
 
 // Stops at a quote or a backslash.
 void JsonReader::plain_characters() {
-    while (at_ < text_.size()) {
+    while ((at_ += plain_ascii_size(text_.substr(at_))) < text_.size()) {
         const auto byte = static_cast<unsigned char>(text_[at_]);
         if (byte == '"' || byte == '\\') return;
         if (byte < 0x20) fail("a control character in a string must be escaped");
-        const std::size_t size = byte < 0x80 ? 1 : utf8_character_size(text_.substr(at_));
+        const std::size_t size = utf8_character_size(text_.substr(at_));
         if (size == 0) fail("the text is not UTF-8");
         at_ += size;
     }

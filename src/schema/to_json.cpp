@@ -123,10 +123,9 @@ private:
 void append_json_string(std::string_view text, Buffer& out) {
     write_raw(out, '"');
     std::size_t copied = 0;
-    for (std::size_t at = 0; at < text.size();) {
+    for (std::size_t at = 0; (at += plain_ascii_size(text.substr(at))) < text.size();) {
         const auto byte = static_cast<unsigned char>(text[at]);
-        const bool is_plain = byte >= 0x20 && byte != '"' && byte != '\\' && byte != 0x7F;
-        const std::size_t size = byte >= 0x80 ? utf8_character_size(text.substr(at)) : std::size_t{is_plain};
+        const std::size_t size = byte >= 0x80 ? utf8_character_size(text.substr(at)) : 0;
         at += size;
         if (size != 0) continue;
         out.append(text.substr(copied, at - copied));

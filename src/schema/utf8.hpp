@@ -1,12 +1,30 @@
-// Well-formed UTF-8: no overlong forms, no surrogates, nothing above U+10FFFF.
+// The text inside JSON strings. Well-formed UTF-8 has no overlong forms, no surrogates, nothing above U+10FFFF.
 #pragma once
 
 #include <boost/nowide/utf/utf.hpp>
+#include <cstdint>
+#include <cstring>
 #include <iterator>
 #include <string>
 #include <string_view>
 
 namespace tandem::schema {
+
+// How many of the first bytes are printable ASCII that needs no escape. Long texts are tested eight bytes at a time.
+inline std::size_t plain_ascii_size(std::string_view text) {
+    constexpr std::uint64_t each = 0x0101010101010101U;
+    std::size_t size = 0;
+    for (std::uint64_t word = 0; size + sizeof word <= text.size(); size += sizeof word) {
+        std::memcpy(&word, text.data() + size, sizeof word);
+        // Each term sets a byte's top bit for one cause: a control, a quote, a backslash, DEL, or not ASCII.
+        const std::uint64_t special =
+            (word - 0x20 * each) | ((word ^ '"' * each) - each) | ((word ^ '\\' * each) - each) | (word + each) | word;
+        if ((special & 0x80 * each) != 0) break;
+    }
+    const auto is_plain = [](unsigned char byte) { return byte >= 0x20 && byte < 0x7F && byte != '"' && byte != '\\'; };
+    while (size < text.size() && is_plain(static_cast<unsigned char>(text[size]))) ++size;
+    return size;
+}
 
 // The length of the character that opens `text`, or zero if it is malformed.
 inline std::size_t utf8_character_size(std::string_view text) {

@@ -124,6 +124,18 @@ TEST_F(Json, WhatJsonCannotSayIsStillValidJson) {
     EXPECT_THAT(shown(value), HasSubstr(R"("text":"\ufffd\u0001\ufffd\ufffd")"));
 }
 
+TEST_F(Json, EveryAsciiByteSurvivesAtEveryPlaceInALongString) {
+    for (int byte = 0; byte < 0x80; ++byte) {
+        for (std::size_t place = 0; place < 20; ++place) {
+            Everything value;
+            value.text = std::string(20, 'a').replace(place, 1, 1, static_cast<char>(byte)) + "é";
+            const std::string json = shown(value);
+            ASSERT_EQ(boost::json::parse(json).at("text").as_string(), value.text);
+            ASSERT_EQ(accepted(json).text, value.text);
+        }
+    }
+}
+
 boost::json::error_code boost_verdict(std::string_view text) {
     boost::json::error_code error;
     boost::json::parse(text, error, {}, {.max_depth = 1000});
