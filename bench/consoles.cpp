@@ -61,7 +61,9 @@ void Consoles::check(std::size_t place, Instant now) {
 // A few at a time, so that the thread keeps its schedule and no box's queue of new connections overflows.
 void Consoles::rehouse() {
     constexpr int most_at_once = 128;
-    if (std::ranges::none_of(boxes_, &Box::is_alive)) return;
+    // Otherwise all would crowd onto the box that happened to answer first.
+    const auto is_untried = [](const Box& box) { return !box.is_alive && box.next_attempt == Instant{}; };
+    if (std::ranges::any_of(boxes_, is_untried) || std::ranges::none_of(boxes_, &Box::is_alive)) return;
     for (int count = 0; count < most_at_once && !homeless_.empty();) {
         next_box_ = (next_box_ + 1) % boxes_.size();
         if (!boxes_[next_box_].is_alive) continue;
