@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t shard_share = 4;
 constexpr std::size_t kept_payload_capacity = 256;
+constexpr RequestId attempt_mask = 7;
 constexpr std::uint32_t smallest_retry_window = 64;
+constexpr std::uint32_t largest_retry_window = 65536;
 constexpr Duration retry_interval = 20ms;
 constexpr std::uint8_t most_doublings = 2;
 // While a shard is short of complete copies its acknowledgements are held on purpose.
@@ -26,7 +28,7 @@ void encode(Buffer& out, const request::Any& request) {
 }  // namespace
 
 Calls::Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits)
-    : limits_(limits), next_id_(first_id), shards_(shard_count) {}
+    : limits_(limits), next_id_(first_id & ~attempt_mask), shards_(shard_count) {}
 
 bool Calls::has_primary(ShardId shard) const {
     return map_ && map_->shards[shard].has_primary();
@@ -45,23 +47,37 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     }
     payload_.clear();
     wire::put_frame<request::Any>(payload_, input);
-    Call& call = enqueue(shard, std::move(caller), tag);
-    call.series = hash64(input.process, static_cast<std::uint64_t>(input.producer));
+    const Slot slot = enqueue(shard, std::move(caller), tag);
+    Call& call = slots_[slot];
+    call.series = hash64(input.process, static_cast<std::uint64_t>(input.producer)) | 1U;
+    call.seq = input.seq;
+    join_series(slot);
+    if (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred) {
+        defer_from(slot);
+    } else {
+        transmit(call);
+    }
     return true;
 }
 
 RequestId Calls::call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag) {
     encode(payload_, request);
-    return enqueue(shard, std::move(caller), tag).id;
+    Call& call = slots_[enqueue(shard, std::move(caller), tag)];
+    transmit(call);
+    return call.id;
 }
 
 void Calls::tell(ShardId shard, const request::Any& request) {
     if (!has_primary(shard)) return;
     encode(payload_, request);
-    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, next_id_++, payload_.view()});
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, new_id(), payload_.view()});
 }
 
-Calls::Call& Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+RequestId Calls::new_id() {
+    return std::exchange(next_id_, next_id_ + attempt_mask + 1);
+}
+
+Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
     if (free_slots_.empty()) {
         free_slots_.push_back(static_cast<Slot>(slots_.size()));
         slots_.emplace_back();
@@ -71,10 +87,11 @@ Calls::Call& Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::
 
     Queue& queue = shards_[shard];
     Call& call = slots_[slot];
-    call.id = next_id_++;
+    call.id = new_id();
     call.shard = shard;
-    call.earlier = queue.newest;
-    call.later = no_slot;
+    call.in_shard = {queue.newest, no_slot};
+    call.in_series = {};
+    call.attempt = 0;
     call.unanswered = 0;
     call.deferred = false;
     call.series = 0;
@@ -84,21 +101,42 @@ Calls::Call& Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::
     call.payload.assign(payload_.view());
     slot_of_.emplace(call.id, slot);
 
-    (queue.newest == no_slot ? queue.oldest : slots_[queue.newest].later) = slot;
+    (queue.newest == no_slot ? queue.oldest : slots_[queue.newest].in_shard.later) = slot;
     queue.newest = slot;
     ++queue.calls;
     queue.bytes += call.payload.size();
     bytes_ += call.payload.size();
     if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(shard);
-    transmit(call);
-    return call;
+    return slot;
+}
+
+void Calls::join_series(Slot slot) {
+    const auto [newest, is_first] = newest_in_series_.try_emplace(slots_[slot].series, slot);
+    if (is_first) return;
+    slots_[slot].in_series.earlier = newest->second;
+    slots_[newest->second].in_series.later = slot;
+    newest->second = slot;
+}
+
+void Calls::leave_series(const Call& call) {
+    const auto [earlier, later] = call.in_series;
+    if (earlier != no_slot) slots_[earlier].in_series.later = later;
+    if (later != no_slot) {
+        slots_[later].in_series.earlier = earlier;
+    } else if (earlier != no_slot) {
+        newest_in_series_[call.series] = earlier;
+    } else {
+        newest_in_series_.erase(call.series);
+    }
 }
 
 std::shared_ptr<Caller> Calls::release(Slot slot) {
     Call& call = slots_[slot];
     Queue& queue = shards_[call.shard];
-    (call.earlier == no_slot ? queue.oldest : slots_[call.earlier].later) = call.later;
-    (call.later == no_slot ? queue.newest : slots_[call.later].earlier) = call.earlier;
+    const auto [earlier, later] = call.in_shard;
+    (earlier == no_slot ? queue.oldest : slots_[earlier].in_shard.later) = later;
+    (later == no_slot ? queue.newest : slots_[later].in_shard.earlier) = earlier;
+    if (call.series != 0) leave_series(call);
     --queue.calls;
     if (call.deferred) --queue.deferred;
     queue.bytes -= call.payload.size();
@@ -114,28 +152,19 @@ void Calls::transmit(Call& call) {
     if (std::exchange(call.deferred, false)) --shards_[call.shard].deferred;
     if (!has_primary(call.shard)) return;
     ++call.unanswered;
-    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, call.id, call.payload});
+    if (call.series != 0) call.attempt = (call.attempt + 1U) & attempt_mask;
+    wire::put_frame<from_gateway::Any>(outbox_,
+                                       from_gateway::Request{call.shard, call.id | call.attempt, call.payload});
 }
 
 bool Calls::on_answer(RequestId id, const answer::Any& answer) {
-    const auto found = slot_of_.find(id);
+    const auto found = slot_of_.find(id & ~attempt_mask);
     if (found == slot_of_.end()) return false;
     const Slot slot = found->second;
     Call& call = slots_[slot];
     shards_[call.shard].timeouts = 0;
-    if (std::holds_alternative<answer::Busy>(answer)) {
-        turn_away(call);
-        return true;
-    }
-    if (std::holds_alternative<answer::Gap>(answer)) {
-        // It overtook an input that was lost or turned away. That gap is of our making, so we close it ourselves.
-        if (Call* overtaken = earlier_in_series(call)) {
-            TANDEM_RARE("dispatch: an input overtook an earlier one");
-            defer(*overtaken);
-            turn_away(call);
-            return true;
-        }
-    }
+    const auto* gap = std::get_if<answer::Gap>(&answer);
+    if ((gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap)) return true;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
     if (duplicate != nullptr && call.unanswered > 1) {
@@ -148,27 +177,35 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     return true;
 }
 
-Calls::Call* Calls::earlier_in_series(const Call& call) {
-    for (Slot slot = call.earlier; slot != no_slot; slot = slots_[slot].earlier) {
-        if (slots_[slot].series == call.series) return &slots_[slot];
+// `gap` is null for Busy. False if the refusal is the client's to hear.
+bool Calls::absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap) {
+    Call& call = slots_[slot];
+    if (call.unanswered > 0) --call.unanswered;
+    if (call.deferred || (id & attempt_mask) != call.attempt) return true;
+    if (gap == nullptr) {
+        shards_[call.shard].turned_away = true;
+        defer_from(slot);
+        return true;
     }
-    return nullptr;
+    Slot missing = call.in_series.earlier;
+    while (missing != no_slot && slots_[missing].seq > gap->expected) missing = slots_[missing].in_series.earlier;
+    if (missing == no_slot || slots_[missing].seq != gap->expected) return false;
+    TANDEM_RARE("dispatch: an input overtook one that was lost");
+    defer_from(missing);
+    return true;
 }
 
 void Calls::on_busy(RequestId id) {
     on_answer(id, answer::Busy{});
 }
 
-void Calls::turn_away(Call& call) {
-    if (call.unanswered > 0) --call.unanswered;
-    shards_[call.shard].turned_away = true;
-    defer(call);
-}
-
-void Calls::defer(Call& call) {
-    if (std::exchange(call.deferred, true)) return;
-    Queue& queue = shards_[call.shard];
-    if (queue.deferred++ == 0) queue.retry_at = now_ + retry_interval;
+void Calls::defer_from(Slot first) {
+    Queue& queue = shards_[slots_[first].shard];
+    if (queue.deferred == 0) queue.retry_at = now_ + retry_interval;
+    for (Slot slot = first; slot != no_slot && !slots_[slot].deferred; slot = slots_[slot].in_series.later) {
+        slots_[slot].deferred = true;
+        ++queue.deferred;
+    }
 }
 
 void Calls::set_map(MapPtr map) {
@@ -176,7 +213,7 @@ void Calls::set_map(MapPtr map) {
 }
 
 void Calls::resend_all(ShardId shard) {
-    for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].later) {
+    for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
         if (slots_[slot].unanswered > 0) ++resends_;
         transmit(slots_[slot]);
     }
@@ -185,7 +222,7 @@ void Calls::resend_all(ShardId shard) {
 void Calls::give_up_inputs() {
     std::vector<Slot> inputs;
     for (const ShardId shard : waiting_shards_) {
-        for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].later) {
+        for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
             if (slots_[slot].series != 0) inputs.push_back(slot);
         }
     }
@@ -214,7 +251,7 @@ void Calls::expire(ShardId shard) {
     Slot slot = shards_[shard].oldest;
     while (slot != no_slot && now_ - slots_[slot].made >= limits_.busy_patience) {
         const Call& call = slots_[slot];
-        const Slot later = call.later;
+        const Slot later = call.in_shard.later;
         if ((call.deferred && call.unanswered == 0) || now_ - call.made >= limits_.patience) {
             const std::uint64_t tag = call.tag;
             const Failure failure = call.deferred && call.unanswered == 0 ? Failure::busy : Failure::unknown;
@@ -242,10 +279,10 @@ void Calls::resend_if_overdue(ShardId shard) {
 void Calls::retry_deferred(Queue& queue) {
     const bool still_busy = std::exchange(queue.turned_away, false);
     queue.retry_window = std::clamp(still_busy ? queue.retry_window / 2 : queue.retry_window * 2, smallest_retry_window,
-                                    std::max(queue.calls, smallest_retry_window));
+                                    largest_retry_window);
     queue.retry_at = now_ + retry_interval;
     std::uint32_t left = std::min(queue.retry_window, queue.deferred);
-    for (Slot slot = queue.oldest; left > 0; slot = slots_[slot].later) {
+    for (Slot slot = queue.oldest; left > 0; slot = slots_[slot].in_shard.later) {
         if (!slots_[slot].deferred) continue;
         --left;
         ++resends_;

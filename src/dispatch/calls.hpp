@@ -78,14 +78,24 @@ private:
     using Slot = std::uint32_t;
     static constexpr Slot no_slot = std::numeric_limits<Slot>::max();
 
+    struct Links {
+        Slot earlier = no_slot;
+        Slot later = no_slot;
+    };
+
+    // One producer's inputs to one process form a series. An input that overtook another of its series would only be
+    // answered with a gap, so whenever one is deferred, all the later ones are too.
     struct Call {
         RequestId id = 0;
         ShardId shard = 0;
-        Slot earlier = no_slot;
-        Slot later = no_slot;
+        Links in_shard;
+        Links in_series;
+        std::uint64_t series = 0;  // Zero unless it is an input.
+        std::uint64_t seq = 0;
+        // Goes into the low bits of an input's id, to tell a refusal of the latest attempt from that of an earlier one.
+        std::uint8_t attempt = 0;
         std::uint16_t unanswered = 0;  // Attempts that may have taken effect.
-        bool deferred = false;         // Turned away, and waiting for its shard's next retry.
-        std::uint64_t series = 0;      // Alike for one producer's inputs to one process; otherwise zero.
+        bool deferred = false;         // Waiting for its shard's next retry.
         Instant made;
         Instant sent;
         std::shared_ptr<Caller> caller;
@@ -103,17 +113,19 @@ private:
         bool listed = false;        // In `waiting_shards_`.
         // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
         bool turned_away = false;  // Since the last retry.
-        std::uint32_t retry_window = 0;
+        std::uint32_t retry_window = 4096;
         Instant retry_at;
     };
 
-    Call& enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
+    RequestId new_id();
+    Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
+    void join_series(Slot slot);
+    void leave_series(const Call& call);
     std::shared_ptr<Caller> release(Slot slot);
     [[nodiscard]] bool has_primary(ShardId shard) const;
     void transmit(Call& call);
-    void defer(Call& call);
-    void turn_away(Call& call);
-    Call* earlier_in_series(const Call& call);
+    void defer_from(Slot first);
+    bool absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap);
     void expire(ShardId shard);
     void retry_deferred(Queue& queue);
     void resend_if_overdue(ShardId shard);
@@ -125,6 +137,7 @@ private:
     std::vector<Call> slots_;
     std::vector<Slot> free_slots_;
     boost::unordered_flat_map<RequestId, Slot> slot_of_;
+    boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;
     std::size_t bytes_ = 0;

@@ -53,6 +53,7 @@ public:
 
     void before_write() override {
         if (frames_.empty()) return;
+        if (connection().unsent_bytes() > limits::most_unsent_bytes) leave(Fault::busy, "answers are not being read");
         put_batch(connection().output(), frames_.view());
         if (frames_.size() > limits::message_bytes) frames_ = Buffer();
         frames_.clear();

@@ -27,7 +27,11 @@ void read(JsonReader& reader, std::string_view name, std::string& into) {
 
 void read(JsonReader& reader, std::string_view name, std::uint64_t& into) {
     expect(reader, JsonKind::number, name);
-    into = parse_count(reader.number(), name);
+    std::string_view fraction = reader.number();
+    const std::string_view written = fraction;
+    const std::string_view whole = take_until(fraction, '.');
+    // Tools that hold every number as a float write 7 as 7.0.
+    into = parse_count(fraction.find_first_not_of('0') == std::string_view::npos ? whole : written, name);
 }
 
 void read(JsonReader& reader, std::string_view name, bool& into) {

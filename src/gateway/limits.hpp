@@ -18,10 +18,12 @@ constexpr std::size_t listed_processes = 10'000;
 
 // For each gateway, so a box allows this many for each of its lanes.
 constexpr std::size_t connections = 50'000;
+constexpr std::size_t listings = 32;  // At once. Each asks every shard.
 constexpr std::size_t arriving_body_bytes = std::size_t{512} << 20U;
 
 // For each connection.
-constexpr std::size_t unsent_bytes = std::size_t{256} << 10U;  // Beyond this its requests and records wait.
+constexpr std::size_t unsent_bytes = std::size_t{256} << 10U;       // Beyond this its requests and records wait.
+constexpr std::size_t most_unsent_bytes = std::size_t{512} << 20U;  // Answers already asked for cannot wait.
 constexpr std::size_t subscriptions = 100'000;
 constexpr std::size_t pending_reads = 1024;
 constexpr std::size_t described_bytes = std::size_t{4} << 20U;

@@ -48,6 +48,7 @@ public:
         : services_(services), reply_(std::move(reply)), query_(std::move(query)), found_(services.config.shards) {}
 
     void start() {
+        ++services_.listings;
         std::vector<ShardId> shards = every_shard(services_.calls());
         silent_ = std::erase_if(shards, [&](ShardId shard) { return !services_.map().shards[shard].has_primary(); });
         ask(shards, std::min(query_.limit, 4 + 3 * query_.limit / services_.config.shards));
@@ -101,6 +102,7 @@ private:
     }
 
     void reply_with(const std::vector<const ProcessSummary*>& page) const {
+        --services_.listings;
         std::uint64_t total = 0;
         for (const answer::Processes& shard : found_) total += shard.matching;
         Buffer body;
@@ -128,6 +130,7 @@ private:
 }  // namespace
 
 void list_processes(Exchange& exchange) {
+    if (exchange.services.listings >= limits::listings) return exchange.reply.failure(Failure::busy);
     std::make_shared<Listing>(exchange.services, exchange.reply, query_of(exchange))->start();
 }
 

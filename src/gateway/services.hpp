@@ -30,6 +30,7 @@ struct Services {
     std::shared_ptr<Figures> figures;
     Catalog catalog;
     std::size_t arriving_body_bytes = 0;
+    std::size_t listings = 0;
 
     Calls& calls() { return dispatcher.calls(); }
     Feeds& feeds() { return dispatcher.feeds(); }

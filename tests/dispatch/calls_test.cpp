@@ -65,6 +65,28 @@ TEST_F(CallsTest, AGapBehindAnInputThatWasTurnedAwayIsClosedHere) {
     EXPECT_THAT(outcomes->seen, IsEmpty());
 }
 
+TEST_F(CallsTest, OneRetryPutsABusySeriesBackInStep) {
+    send_through(2);
+    const RequestId doomed = id_of[2];
+    rig.answer(id_of[1], answer::Busy{});
+    EXPECT_TRUE(send(3));
+    EXPECT_THAT(sent(), IsEmpty());
+    rig.pass(30ms);
+    EXPECT_THAT(sent(), ElementsAre(1, 2, 3));
+
+    rig.answer(doomed, answer::Gap{1});
+    EXPECT_TRUE(send(4));
+    rig.pass(100ms);
+    EXPECT_THAT(sent(), ElementsAre(4));
+}
+
+TEST_F(CallsTest, AGapShowsThatEarlierInputsWereLost) {
+    send_through(4);
+    rig.answer(id_of[4], answer::Gap{2});
+    rig.pass(30ms);
+    EXPECT_THAT(sent(), ElementsAre(2, 3, 4));
+}
+
 TEST_F(CallsTest, TheClientsOwnGapIsPassedOn) {
     EXPECT_TRUE(send(5));
     sent();

@@ -77,6 +77,9 @@ TEST_F(Inputs, ABatchAnswersEachLineInOrder) {
                 testing::ElementsAre("saved", "duplicate", "refused", "refused", "gap", "saved", "refused", "saved"));
     EXPECT_THAT(response.body, testing::AllOf(HasSubstr("amont"), HasSubstr("sequence"), HasSubstr(R"("expected":2)")));
     EXPECT_EQ(call("POST", "/v1/inputs", "\n").body, "");
+    const std::string numbered = R"({"to":"tally/c","type":"Add","body":{},"producer":"p","seq":)";
+    EXPECT_THAT(statuses(call("POST", "/v1/inputs", numbered + "1.0}\n" + numbered + "2.5}")),
+                testing::ElementsAre("saved", "refused"));
 }
 
 TEST_F(Inputs, ABatchOverTheLimitAppliesNothing) {
