@@ -164,6 +164,13 @@ constexpr std::array<Interface, 7> interfaces{{
 }};
 constexpr std::array<std::size_t, 2> payloads{32, 16U << 10U};
 
+void run_together(std::deque<Caller>& callers, const std::function<void(Caller&)>& task) {
+    std::vector<std::future<void>> running;
+    running.reserve(callers.size());
+    for (Caller& caller : callers) running.push_back(std::async(std::launch::async, task, std::ref(caller)));
+    for (auto& each : running) each.get();
+}
+
 json::object time_trial(const Options& options, const ClusterFile& cluster, const Interface& interface,
                         std::size_t bytes) {
     std::deque<Caller> callers;
@@ -174,16 +181,13 @@ json::object time_trial(const Options& options, const ClusterFile& cluster, cons
     }
     const Instant began = steady_now();
     const Instant stop = began + options.length / static_cast<std::int64_t>(interfaces.size() * payloads.size());
-    std::vector<std::future<void>> running;
-    running.reserve(callers.size());
-    for (Caller& caller : callers) running.push_back(std::async(std::launch::async, interface.use, &caller, stop));
-    for (auto& each : running) each.get();
+    run_together(callers, [&](Caller& caller) { (caller.*interface.use)(stop); });
     const double seconds = in_seconds(steady_now() - began);
+    run_together(callers, &Caller::audit);
 
     double per_second = 0;
     Histogram waits;
-    for (Caller& caller : callers) {
-        caller.audit();
+    for (const Caller& caller : callers) {
         per_second += static_cast<double>(caller.sent()) / seconds;
         waits.merge(caller.waits());
     }
