@@ -62,5 +62,8 @@ state has exactly the fields of the hook's struct. That leaves two traps, and bo
 would not match, so the deploy is refused if a field that the hook names would be dropped. And a hook whose struct equals
 the new state would run again at every deploy, so it does not compile.
 
+A third trap showed only on a running cluster. After a hook had replaced a counter's `total`, deploying the earlier module
+succeeded and set the total to 0: by name, that is just a field added. Such a rollback is now refused.
+
 The first compatibility check refused a module that drops a process type. That made any deploy that added a type
 impossible to roll back. The runtime now decides, by whether such a process is alive.

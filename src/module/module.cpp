@@ -68,6 +68,7 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
     if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process)) {
         return run_load(code(process).upgrades[*hook], object, state);
     }
+    if (auto problem = schema::check_rollback(from, saved_as, schema_, process)) return problem;
     Buffer converted;
     if (auto problem = schema::transcode(from, saved_as.state, state, schema_, process.state, converted))
         return problem;

@@ -97,6 +97,20 @@ std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, c
     return std::nullopt;
 }
 
+Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next, const Process& process) {
+    if (find_upgrade_hook(running, earlier.state, next, process)) return std::nullopt;
+    if (!find_upgrade_hook(next, process.state, running, earlier)) return std::nullopt;
+    const Type& state = next.type(process.state);
+    for (const auto& field : state.parts) {
+        if (find_field(running.type(earlier.state), field.name) != nullptr) continue;
+        return fmt::format(
+            "{}.{} would be reset, because the running version's upgrade hook replaced it. "
+            "Give this module a hook for the way back",
+            state.name, field.name);
+    }
+    return std::nullopt;
+}
+
 Problem check_upgrade(const Schema& running, const Schema& next) {
     std::vector<std::string> lines;
     for (const Process& earlier : running.processes()) {

@@ -11,6 +11,12 @@ namespace tandem::schema {
 // left to the runtime, which knows whether any such process is alive.
 [[nodiscard]] Problem check_upgrade(const Schema& running, const Schema& next);
 
+// Whether a state that was saved as `earlier` can go back to `process` without losing what a hook of `earlier`
+// converted. Matched by name, the replaced field would look newly added. This is apart from check_upgrade because it
+// matters only for states that the hook has in fact converted.
+[[nodiscard]] Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next,
+                                     const Process& process);
+
 // The place in `process.upgrades_from` of the hook for this earlier state, if there is one.
 std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to,
                                              const Process& process);

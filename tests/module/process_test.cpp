@@ -112,6 +112,13 @@ TEST_F(Processes, StateIsCarriedOverByHookOrByName) {
     EXPECT_EQ(grown.save(), encode_value(MeterWithHistory{.watt_hours = 1500}));
 }
 
+TEST_F(Processes, RollingBackPastAHookMayNotResetWhatItConverted) {
+    DrivenProcess hooked(module, "hooked");
+    DrivenProcess grown(module, "grown");
+    EXPECT_THAT(meter.take_over(hooked).value_or(""), HasSubstr("Meter.watt_hours would be reset"));
+    EXPECT_EQ(meter.take_over(grown), std::nullopt);
+}
+
 TEST_F(Processes, HookThatThrowsIsAProblem) {
     meter.handle(encode_message(Add{-1}));
     EXPECT_EQ(DrivenProcess(module, "hooked").take_over(meter), "the upgrade threw: negative");
