@@ -1,4 +1,4 @@
-tandem_library(module tandem_schema elf dw Zydis ${CMAKE_DL_LIBS})
+tandem_library(module tandem_os tandem_schema elf dw Zydis ${CMAKE_DL_LIBS})
 
 add_executable(tandem_check_module main.cpp)
 add_executable(Tandem::check_module ALIAS tandem_check_module)

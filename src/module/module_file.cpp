@@ -4,14 +4,13 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
-#include <sstream>
 #include <tandem/abi.hpp>
 
 #include "base/hash.hpp"
 #include "module/elf_file.hpp"
 #include "module/imports.hpp"
 #include "module/instructions.hpp"
+#include "os/file.hpp"
 
 namespace tandem {
 namespace {
@@ -104,11 +103,7 @@ schema::Problem check_module(ByteView file_content) {
 }
 
 std::string read_module_file(const std::filesystem::path& file) {
-    std::ifstream stream(file, std::ios::binary);
-    if (!stream) throw std::system_error(errno, std::generic_category(), "cannot read " + file.string());
-    std::ostringstream content;
-    content << stream.rdbuf();
-    return std::move(content).str();
+    return os::read_file(file);
 }
 
 }  // namespace tandem

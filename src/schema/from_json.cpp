@@ -107,7 +107,8 @@ private:
         const JsonKind found = json_.peek();
         if (found == wanted) return;
         json_.skip();  // Text that merely starts like a value, such as `nan`, is a syntax error.
-        throw BadValue(fmt::format("expected {} ({}), found {}", describe(wanted), describe(type), describe(found)));
+        const std::string detail = type.kind == Kind::text ? "" : fmt::format(" ({})", describe(type));
+        throw BadValue(fmt::format("expected {}{}, found {}", describe(wanted), detail, describe(found)));
     }
 
     void integer(const Type& type, Width width) {

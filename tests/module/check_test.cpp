@@ -54,7 +54,7 @@ TEST(ModuleCheck, RefusalNamesEachSymbolAndWhatToUse) {
 
 TEST(ModuleCheck, LoadingChecksFirst) {
     EXPECT_THAT([] { Module::load(CARELESS_MODULE); }, ThrowsMessage<std::runtime_error>(HasSubstr("is refused")));
-    EXPECT_THAT([] { Module::load("no-such.so"); }, ThrowsMessage<std::runtime_error>(HasSubstr("read no-such.so")));
+    EXPECT_THAT([] { Module::load("no-such.so"); }, ThrowsMessage<std::runtime_error>(HasSubstr("no-such.so")));
 }
 
 TEST(ModuleCheck, OtherFilesAreRefused) {
