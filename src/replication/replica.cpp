@@ -10,7 +10,7 @@
 namespace tandem {
 
 bool Replica::has_verdict_on(Step step) const {
-    return std::ranges::find(verdicts_, step, &event::Park::step) != verdicts_.end();
+    return latest_verdict_ == step || std::ranges::find(verdicts_, step, &event::Park::step) != verdicts_.end();
 }
 
 void Replica::append(const Entry& entry, ByteView bytes) {
@@ -36,6 +36,7 @@ void Replica::commit_through(LogIndex index) {
     log_.commit_through(index);
     bool new_verdict = false;
     while (!uncommitted_parks_.empty() && uncommitted_parks_.front().first <= index) {
+        latest_verdict_ = uncommitted_parks_.front().second.step;
         verdicts_.push_back(std::move(uncommitted_parks_.front().second));
         uncommitted_parks_.erase(uncommitted_parks_.begin());
         new_verdict = true;

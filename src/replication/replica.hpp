@@ -88,6 +88,8 @@ private:
     std::optional<Position> installing_;
     std::uint64_t read_ticket_ = 0;
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
+    // Outlasts the snapshot, because a backup's report of that fault may be older than the verdict.
+    std::optional<Step> latest_verdict_;
     std::optional<event::Park> fault_;
 };
 

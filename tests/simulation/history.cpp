@@ -145,7 +145,7 @@ Duration History::check_waits() {
     Wait worst;
     for (Wait wait : waits_) {
         for (const auto& [start, end] : excused_) {
-            if (start <= wait.end) wait.start = std::max(wait.start, end);
+            if (start <= wait.end) wait.start = std::max(wait.start, std::min(end, wait.end));
         }
         if (wait.end - wait.start > worst.end - worst.start) worst = wait;
     }

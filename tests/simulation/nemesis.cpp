@@ -31,11 +31,15 @@ void Nemesis::strike_at_birth() {
 void Nemesis::await_repair() {
     // A box that failed just now may be taken down only after it has returned.
     cluster_.run_for(300ms);
-    const auto is_stuck = [&] { return !cluster_.map().lost.empty() && beyond_promise_since_ && !spoilt_.empty(); };
+    const auto is_stuck = [&] {
+        return !cluster_.map().lost.empty() && cluster_.map_store().leader() && beyond_promise_since_ &&
+               !spoilt_.empty();
+    };
     // A bad disk can show a hole among entries that never committed. Only an operator may rule that they did not.
     while (cluster_.run_until([&] { return cluster_.healthy() || is_stuck(); }, 30s) && is_stuck()) {
         world_.trace("an operator recovers the lost shards");
-        if (cluster_.change(change::Recover{})) break;
+        // It is refused if a restart has meanwhile begun the recovery anew.
+        if (cluster_.change(change::Recover{}) && is_stuck()) break;
     }
     if (!cluster_.healthy()) world_.fail("the cluster never became healthy again");
     if (beyond_promise_since_) {

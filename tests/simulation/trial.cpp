@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t tight_window = 750;
+
 void vary_shape(Options& options, Random& random) {
     options.boxes = random.one_of<BoxId>({3, 4, 5, 5, 5, 5, 5, 5, 5, 6, 6, 7, 12});
     options.lanes = random.one_of<LaneId>({1, 1, 1, 2});
@@ -26,7 +28,7 @@ void vary_tuning(Options& options, Random& random) {
     };
     Tuning& lane = options.lane_tuning;
     sometimes(lane.entry_bytes, 1);
-    sometimes(lane.window_bytes, 600);
+
     sometimes(lane.chunk_bytes, 2048);
     sometimes(lane.copies_at_once, 1);
 
@@ -34,7 +36,11 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(lane.channel_probe_after, 20ms);
     sometimes(lane.confirmed_interval, 25ms);
     // Inputs must be slowed before messages are stopped, or they would crowd the messages out.
-    if (random.chance(0.3)) std::tie(lane.tail_that_slows, lane.tail_that_stops) = std::pair(1500, 3000);
+    if (random.chance(0.3)) {
+        lane.window_bytes = tight_window;
+        lane.tail_that_slows = 2 * tight_window;
+        lane.tail_that_stops = 4 * tight_window;
+    }
     if (random.chance(0.3)) std::tie(lane.lag_that_slows, lane.lag_that_stops) = std::pair(50ms, 300ms);
     ClusterTuning& cluster = options.cluster_tuning;
     sometimes(cluster.silence, 120ms);
@@ -72,7 +78,13 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     Cluster cluster(options);
     World& world = cluster.world();
     world.trace("seed {}: {} boxes of {} lanes, {} shards", seed, options.boxes, options.lanes, options.shards);
-    Workload workload(cluster, load_for(shape, random));
+    world.trace("up to {} s for a packet, {} s for a sync; windows of {} bytes; inputs slow at {} bytes",
+                seconds(options.network_delay), seconds(options.sync_delay), options.lane_tuning.window_bytes,
+                options.lane_tuning.tail_that_slows);
+    const Load load = load_for(shape, random);
+    Workload workload(cluster, load);
+    // This is more than such windows can carry. Clients are then pushed back, so all is promised but the short pause.
+    if (options.lane_tuning.window_bytes == tight_window && load.gap < 100ms) workload.history().excuse({}, never);
     Nemesis nemesis(cluster, workload);
     workload.start();
     if (random.chance(0.1)) {
