@@ -1,0 +1,30 @@
+# Streams buffer nothing in the gateway
+
+## Problem
+
+Thousands of consoles read outputs through any gateway. Each must see every record once, through failovers and lost
+frames, and one that stops reading must cost neither memory nor the others' time.
+
+## Options (reasoned)
+
+| Option | Why it lost or won |
+|---|---|
+| A subscription for each reader | A process with 1,000 readers on one box would send each record 1,000 times through its gate |
+| One subscription a process, and a ring of recent records in the gateway | A second retention policy to size, and still needs a path for readers that fall off the ring |
+| Readers at the same position share a subscription (chosen) | One mechanism covers joining, resuming and falling behind |
+
+Every reader starts with a subscription of its own, which merges into another once both are at the same record. It could
+not simply join the shared one: that may lag, and a reader who starts "now" would get a command from before it came. A
+reader with 256 KiB unsent leaves its subscription, and takes a new one from the shard's retention when it has drained.
+The price is a logged request for each join, and that a reader slower than the retention gets a `gap`.
+
+## Traps
+
+- A resent "subscribe from now" is answered twice, with two positions. Taken at face value, the second looks like a gap
+  in retention. So each subscribe has a fresh id, its first answer counts, and any other is checked like records.
+- The headers of a stream that starts now wait for its position. Otherwise a client that opens a stream and then sends an
+  input could miss the record.
+- `alive` does not ask the primary. Each question is a synced log entry: 12,000 a second for 12,000 idle consoles.
+  It is sent while the box hears a majority and the shard has let no request time out. Leases are renewed every 5 s for
+  each shard, which also finds a lost last record. So a primary that is cut off from this gateway alone, with nothing
+  else asked of it, can go unnoticed for about 6 s.
