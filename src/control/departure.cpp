@@ -10,13 +10,12 @@ using namespace std::chrono_literals;
 constexpr std::size_t neighbours = 4;
 constexpr std::size_t mass_departure = 3;  // Of those neighbours.
 constexpr Duration notice = 100ms;         // For hearing whether they were told to stop at the same moment.
-constexpr Duration memory = 2s;
+
 constexpr Duration seat_patience = 1s;
 
 }  // namespace
 
 std::vector<BoxId> Departure::begin(const MapPtr& map, Instant now, Duration limit) {
-    if (now > last_leaving_ + memory) leaving_.clear();
     ask_at_ = now + notice;
     deadline_ = now + limit;
     std::vector<BoxId> told;
@@ -25,12 +24,6 @@ std::vector<BoxId> Departure::begin(const MapPtr& map, Instant now, Duration lim
         if (map->boxes[box].serves()) told.push_back(box);
     }
     return told;
-}
-
-void Departure::on_neighbour_leaving(BoxId box, Instant now) {
-    if (now > last_leaving_ + memory) leaving_.clear();
-    last_leaving_ = now;
-    leaving_.insert(box);
 }
 
 Departure::Next Departure::next(const Facts& facts, Instant now) {
@@ -47,14 +40,19 @@ Departure::Next Departure::next(const Facts& facts, Instant now) {
 }
 
 bool Departure::drain_can_help(const Facts& facts) const {
-    if (!facts.map || !facts.map_can_change || leaving_.size() >= mass_departure) return false;
+    if (!facts.map || !facts.map_can_change) return false;
     const std::vector<Box>& boxes = facts.map->boxes;
     if (self_ >= boxes.size() || boxes[self_].incarnation != facts.incarnation) return false;
     std::size_t staying = 0;
+    std::size_t going = 0;
     for (const BoxId box : box_ids(boxes.size())) {
-        if (box != self_ && boxes[box].state == BoxState::up && !leaving_.contains(box)) ++staying;
+        if (box == self_ || !boxes[box].serves()) continue;
+        const auto said = leaving_.find(box);
+        const bool goes = said != leaving_.end() && said->second == boxes[box].incarnation;
+        going += goes ? 1 : 0;
+        staying += !goes && boxes[box].state == BoxState::up ? 1 : 0;
     }
-    return staying >= copies_per_shard;
+    return staying >= copies_per_shard && going < mass_departure;
 }
 
 }  // namespace tandem

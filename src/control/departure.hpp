@@ -2,7 +2,7 @@
 // help: not when too few boxes would be left, the cluster is out of reach, or its neighbours are stopping too.
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "cluster/map.hpp"
@@ -23,7 +23,7 @@ public:
 
     // Returns the boxes to tell, whose `on_neighbour_leaving` should then be called.
     std::vector<BoxId> begin(const MapPtr& map, Instant now, Duration limit);
-    void on_neighbour_leaving(BoxId box, Instant now);
+    void on_neighbour_leaving(BoxId box, std::uint64_t incarnation) { leaving_[box] = incarnation; }
     void on_drain_refused() { deadline_ = {}; }
     // Only after `begin`.
     Next next(const Facts& facts, Instant now);
@@ -32,8 +32,7 @@ private:
     [[nodiscard]] bool drain_can_help(const Facts& facts) const;
 
     BoxId self_;
-    std::set<BoxId> leaving_;
-    Instant last_leaving_;
+    std::map<BoxId, std::uint64_t> leaving_;  // With the incarnation that said so.
     Instant ask_at_;
     Instant deadline_;
     bool asked_ = false;

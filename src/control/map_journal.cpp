@@ -11,6 +11,7 @@ namespace tandem {
 namespace {
 
 constexpr std::uint32_t format_version = 1;
+constexpr std::array file_names{"map.0", "map.1"};
 constexpr std::size_t growth_step = std::size_t{64} << 10U;
 
 // A file holds this and then padding.
@@ -24,7 +25,7 @@ struct Record {
     std::uint64_t cluster_id = 0;
     BoxId box = 0;
     std::uint64_t number = 0;
-    ByteView map;
+    std::string map;
 };
 
 os::File open_in(const std::filesystem::path& data, const char* name) {
@@ -32,30 +33,37 @@ os::File open_in(const std::filesystem::path& data, const char* name) {
     return {data / name, O_RDWR | O_CREAT};
 }
 
-std::optional<Record> read_record(ByteView bytes, const os::File& file) {
+std::optional<Record> read_record(const std::filesystem::path& file) {
+    if (!std::filesystem::exists(file)) return std::nullopt;
+    const std::string bytes = os::read_file(file);
     const auto sealed = wire::Reader(bytes).get<Sealed>();
     if (sealed.checksum != wire::Fixed64{hash64(sealed.record, sealed.format)}) return std::nullopt;
     if (sealed.format != format_version) {
         throw std::runtime_error(fmt::format("{} has format {}, but this version of Tandem reads format {}",
-                                             file.path().string(), sealed.format, format_version));
+                                             file.string(), sealed.format, format_version));
     }
     return wire::decode<Record>(sealed.record);
+}
+
+std::optional<Record> newest_record(const std::filesystem::path& data) {
+    const std::optional<Record> first = read_record(data / file_names[0]);
+    const std::optional<Record> second = read_record(data / file_names[1]);
+    return !first || (second && second->number > first->number) ? second : first;
 }
 
 }  // namespace
 
 MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& config)
-    : cluster_id_(config.cluster_id), self_(config.self), files_{open_in(data, "map.0"), open_in(data, "map.1")} {
+    : cluster_id_(config.cluster_id),
+      self_(config.self),
+      files_{open_in(data, file_names[0]), open_in(data, file_names[1])} {
     os::sync_folder(data);
-    for (const os::File& file : files_) {
-        const std::string bytes = os::read_file(file.path());
-        const auto record = read_record(bytes, file);
-        if (!record) continue;
+    if (const auto record = newest_record(data)) {
         if (record->cluster_id != cluster_id_ || record->box != self_) {
             throw std::runtime_error(fmt::format("{} belongs to another {}: give this box its own --data folder",
                                                  data.string(), record->cluster_id == cluster_id_ ? "box" : "cluster"));
         }
-        if (record->number < writes_) continue;
+
         writes_ = record->number + 1;
         found_ = record->map;
     }
@@ -63,9 +71,13 @@ MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& confi
     damaged_ = found_.empty() && files_[1].size() > 0;
 }
 
+std::string read_journaled_map(const std::filesystem::path& data) {
+    return newest_record(data).value_or(Record{}).map;
+}
+
 void MapJournal::write(ByteView map) {
     const os::File& file = files_.at(writes_ % files_.size());
-    const std::string record = wire::encode(Record{cluster_id_, self_, writes_++, map});
+    const std::string record = wire::encode(Record{cluster_id_, self_, writes_++, std::string(map)});
     std::string bytes =
         wire::encode(Sealed{.checksum = wire::Fixed64{hash64(record, format_version)}, .record = record});
     if (bytes.size() > file.size()) bytes.resize((bytes.size() / growth_step + 1) * growth_step);

@@ -33,4 +33,7 @@ private:
     bool damaged_ = false;
 };
 
+// The newest map in a data folder, or nothing. It changes no file, so the host may be running.
+std::string read_journaled_map(const std::filesystem::path& data);
+
 }  // namespace tandem

@@ -100,7 +100,7 @@ void Control::Plane::drain(Duration limit, std::function<void()> done) {
         if (!on_map_) return done();
         on_drained_.push_back(done);
         for (const BoxId box : departure_.begin(agent_.newest(), steady_now(), limit)) {
-            links_.send(box, control_frame::Leaving{});
+            links_.send(box, control_frame::Leaving{incarnation_});
         }
         links_.flush();
     });
@@ -139,7 +139,9 @@ void Control::Plane::on_packet(Endpoint from, ByteView packet) {
         packet, wire::Overloaded{
                     [&](const control_frame::ForAgent& inner) { agent_.on_frame(from.box, inner.frame, now); },
                     [&](const control_frame::ForSeats& inner) { store_.seats().on_frame(from.box, inner.frame, now); },
-                    [&](const control_frame::Leaving&) { departure_.on_neighbour_leaving(from.box, now); }});
+                    [&](const control_frame::Leaving& leaving) {
+                        departure_.on_neighbour_leaving(from.box, leaving.incarnation);
+                    }});
 }
 
 void Control::Plane::on_link_fault(Endpoint peer, net::LinkFault fault) {

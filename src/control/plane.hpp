@@ -21,7 +21,9 @@ struct ForAgent {
 struct ForSeats {
     ByteView frame;
 };
-struct Leaving {};
+struct Leaving {
+    std::uint64_t incarnation = 0;
+};
 
 using Any = std::variant<ForAgent, ForSeats, Leaving>;
 

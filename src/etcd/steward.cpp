@@ -189,6 +189,8 @@ std::optional<Seat> Steward::candidate() const {
     for (const auto& [box, host] : peers_) {
         if (!is_wanted(box) || is_seated(box) || !host.standing || host.unanswered > 1) continue;
         if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) continue;
+        // An answer from before a restart would get an invitation that nobody can use.
+        if (host.standing->incarnation != shell_.newest()->boxes[box].incarnation) continue;
         return Seat{.box = box,
                     .address = address_of(shell_.newest()->boxes[box]),
                     .learner = true,

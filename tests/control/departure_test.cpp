@@ -37,8 +37,16 @@ TEST_F(DepartureTest, GivesUpAtTheLimit) {
 }
 
 TEST_F(DepartureTest, LeavesAtOnceWhenItsNeighboursStopToo) {
-    for (const BoxId box : {0, 1, 2}) departure.on_neighbour_leaving(box, now);
+    for (const BoxId box : {0, 1, 2}) departure.on_neighbour_leaving(box, 1);
     EXPECT_EQ(after(0s), Next::leave);
+}
+
+TEST_F(DepartureTest, NeighboursThatHaveComeBackAreNotLeaving) {
+    for (const BoxId box : {0, 1, 2}) {
+        departure.on_neighbour_leaving(box, 1);
+        map->boxes[box].incarnation = 2;
+    }
+    EXPECT_EQ(after(1s), Next::ask_for_drain);
 }
 
 TEST_F(DepartureTest, LeavesAtOnceWhenTooFewBoxesWouldStay) {

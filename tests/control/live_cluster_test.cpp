@@ -18,6 +18,17 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::SizeIs;
 
+// A host that has just been started does not listen yet.
+bool eventually_answered(const std::function<bool()>& condition) {
+    return eventually([&] {
+        try {
+            return condition();
+        } catch (const rest::Unreachable&) {
+            return false;
+        }
+    });
+}
+
 template <std::size_t Boxes>
 class LiveCluster : public testing::Test {
 protected:
@@ -62,7 +73,7 @@ protected:
         for (const BoxId box : cluster.boxes()) cluster.kill(box);
     }
     bool waits_for(std::string_view boxes) {
-        return eventually([&] { return serialize(cluster.status().at("shards").at("waiting_for")) == boxes; });
+        return eventually_answered([&] { return serialize(cluster.status().at("shards").at("waiting_for")) == boxes; });
     }
     void keep_disk(BoxId box) {
         cluster.kill(box);
@@ -110,14 +121,10 @@ TEST_F(SevenBoxes, RecoverWorksWithoutAQuorumAndTheGoneCannotComeBack) {
     expect_full_service();
 
     cluster.start(0);
-    const auto knows_it_is_removed = [&] {
-        try {
-            return cluster.call(0, {.target = "/v1/status"}).json().at("boxes").at(0).at("state") == "removed";
-        } catch (const rest::Unreachable&) {
-            return false;
-        }
+    const auto own_state = [&] {
+        return cluster.call(0, {.target = "/v1/status"}).json().at("boxes").at(0).at("state");
     };
-    EXPECT_TRUE(eventually(knows_it_is_removed));
+    EXPECT_TRUE(eventually_answered([&] { return own_state() == "removed"; }));
     EXPECT_EQ(etcd_of(0), 0);
     add_one_to_each();
     EXPECT_EQ(founding(), 2);

@@ -26,6 +26,7 @@ TEST_F(MapJournalTest, GivesBackTheLastMapWhetherItGrewOrShrank) {
         const std::string map(size, static_cast<char>(size));
         open().write(map);
         EXPECT_EQ(open().found(), map);
+        EXPECT_EQ(read_journaled_map(data.path()), map);
     }
 }
 

@@ -30,7 +30,8 @@ public:
     class Host : public SeatShell {
     public:
         Host(SeatWorld& world, BoxId self)
-            : seats({.self = self, .incarnation = ++world.next_id_, .first_map = world.first_map_}, *this),
+            : incarnation(++world.next_id_),
+              seats({.self = self, .incarnation = incarnation, .first_map = world.first_map_}, *this),
               world_(world),
               self_(self) {}
 
@@ -63,6 +64,7 @@ public:
             seats.tick(world_.now_);
         }
 
+        std::uint64_t incarnation;
         Seats seats;
         Founding founding = 0;
         MemberId member = 0;
@@ -232,6 +234,7 @@ private:
             if (state == BoxState::removed) continue;
             const BoxState serving = draining.contains(id) ? BoxState::draining : BoxState::up;
             state = hosts_[id] && linked(box, id) ? serving : BoxState::down;
+            if (state == serving) map.boxes[id].incarnation = hosts_[id]->incarnation;
         }
         etcd.stored = std::make_shared<const Map>(std::move(map));
         hosts_[box]->take(etcd.stored);
