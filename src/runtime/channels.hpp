@@ -31,6 +31,9 @@ public:
     DebtChanges confirm(const event::Confirmed& confirmed, WallTime now);
     [[nodiscard]] bool lags(ShardId to) const { return lagging_.contains(to); }
 
+    // Where the next send will be written, for prefetching.
+    [[nodiscard]] const void* end() const { return recent_.view().end(); }
+
     // Appends every kept send as an output::Send frame, in the order of their numbers.
     void append_unconfirmed(Buffer& outputs) const;
 
@@ -63,6 +66,9 @@ public:
         latest_.push_back({from, number});
         if (latest_.size() == batch) fold();
     }
+
+    // Where the next note will be written, for prefetching.
+    [[nodiscard]] const void* end() const { return std::to_address(latest_.end()); }
 
     // Sorted by shard.
     std::vector<from_node::Leading::Taken> list();

@@ -5,6 +5,7 @@
 #include "base/rare.hpp"
 #include "runtime/execution.hpp"
 #include "runtime/listing.hpp"
+#include "runtime/prefetcher.hpp"
 #include "runtime/snapshot.hpp"
 
 namespace tandem::runtime {
@@ -101,6 +102,11 @@ void Copy::take_snapshot(Buffer& out) {
     reports_.put(out, from_node::Snapshot{state_.id, generation_, state_.position, {}});
     out.truncate(out.size() - 1);  // The empty state's length, so that megabytes need not be copied in.
     put_in_place(out, [&] { save_snapshot(state_, out); });
+}
+
+void Copy::prefetch_head() const {
+    const void* const rarely_touched = &state_.random;
+    prefetch(this, static_cast<const char*>(rarely_touched) - reinterpret_cast<const char*>(this));
 }
 
 void Copy::report_as_primary(Buffer& out) {

@@ -36,6 +36,10 @@ public:
     void follow() { leading_ = false; }
     void take_snapshot(Buffer& out);
 
+    // Starts to load what every entry touches, without waiting for any of it.
+    void prefetch_head() const;
+    [[nodiscard]] const ShardState& state() const { return state_; }
+
 private:
     static constexpr WallTime never = WallTime::max();
 

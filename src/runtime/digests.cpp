@@ -65,9 +65,14 @@ Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
 }
 
 void Digests::forget_before(std::uint64_t event) {
+    const bool was_a_burst = event - forgotten_ > longest_trail / 1024;
     for (; forgotten_ < event; ++forgotten_) {
         names_.consume(trail_.front().name_size);
         trail_.pop_front();
+    }
+    if (was_a_burst && trail_.empty()) {  // The shard has gone quiet, so give the memory back.
+        trail_ = {};
+        names_ = {};
     }
     proposed_ = std::max(proposed_, forgotten_);
 }

@@ -33,6 +33,10 @@ public:
     // Compares with a logged note, as far as this copy remembers the events, and then forgets them.
     std::optional<Mismatch> check(ByteView note);
 
+    // Where the next event will be recorded, for prefetching.
+    [[nodiscard]] const void* trail_end() const { return std::to_address(trail_.end()); }
+    [[nodiscard]] const void* names_end() const { return names_.view().end(); }
+
     void save(Buffer& out) const;
     void load(wire::Reader& in);
 

@@ -189,7 +189,7 @@ constexpr abi::Calls calls{
 
 Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
     Workspace& workspace = turn.workspace;
-    if (workspace.observer != nullptr) workspace.observer->before_event(turn.shard, process, event);
+    if (workspace.observer != nullptr) workspace.observer->before_event(process, event);
     Call call(turn, process, event);
     abi::Context context{&calls, &call, to_abi(process.name), to_abi(event.sender),
                          turn.shard.now.time_since_epoch().count()};

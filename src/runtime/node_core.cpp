@@ -4,6 +4,7 @@
 
 #include "base/rare.hpp"
 #include "runtime/copy.hpp"
+#include "runtime/prefetcher.hpp"
 
 namespace tandem {
 namespace {
@@ -27,16 +28,13 @@ public:
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
-        const ByteView cut_short = wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) {
-            const ShardId shard = shard_in(order);
-            Slot& slot = slots_[shard];
-            if (slot.backlog.empty() && has_share(slot)) return obey(slot, order, out);
-            TANDEM_RARE("a shard's orders wait for its turn");
-            if (slot.backlog.empty()) waiting_.push_back(shard);
-            wire::put_frame<to_node::Any>(slot.backlog, order);
-        });
+        ByteView rest = frames;
+        for (ByteView next = prefetch(rest); !next.empty(); next = prefetch(rest)) {
+            wire::for_each_frame<to_node::Any>(next, [&](const auto& order) { this->obey_or_queue(order, out); });
+            rest.remove_prefix(next.size());
+        }
         reports_.flush(out);
-        return frames.size() - cut_short.size();
+        return frames.size() - rest.size();
     }
 
     void work(Buffer& out) {
@@ -64,6 +62,35 @@ private:
         std::int64_t share_left = 0;
         Buffer backlog;  // Frames of to_node::Any.
     };
+
+    // Prefetches for the first few whole orders, and returns those.
+    [[nodiscard]] ByteView prefetch(ByteView frames) const {
+        runtime::Prefetcher prefetcher;
+        const auto add = [&](const to_node::Execute& execute) {
+            const auto entry = wire::Reader(execute.entry).get<Entry>();
+            const auto slot = slots_.find(entry.shard);
+            if (slot == slots_.end() || !slot->second.copy) return;
+            slot->second.copy->prefetch_head();
+            prefetcher.add(slot->second.copy->state(), entry.events);
+        };
+        wire::Reader reader(frames);
+        std::size_t whole = 0;
+        while (!reader.done() && !prefetcher.is_full() &&
+               wire::read_frame<to_node::Any>(reader, wire::Overloaded{add, [](const auto& /*other*/) {}})) {
+            whole = frames.size() - reader.rest().size();
+        }
+        prefetcher.run();
+        return frames.substr(0, whole);
+    }
+
+    void obey_or_queue(const auto& order, Buffer& out) {
+        const ShardId shard = shard_in(order);
+        Slot& slot = slots_[shard];
+        if (slot.backlog.empty() && has_share(slot)) return obey(slot, order, out);
+        TANDEM_RARE("a shard's orders wait for its turn");
+        if (slot.backlog.empty()) waiting_.push_back(shard);
+        wire::put_frame<to_node::Any>(slot.backlog, order);
+    }
 
     bool has_share(Slot& slot) const {
         if (std::exchange(slot.round, round_) != round_) slot.share_left = fair_share;

@@ -47,7 +47,7 @@ std::optional<std::string> broken_quota(const Ties& ties) {
 void set_parked(Turn& turn, Process& process, Parked::Why why, std::string reason) {
     ensure(process.ties).parked = Parked{why, std::move(reason), turn.shard.now};
     turn.shard.parked.insert(process.name);
-    if (turn.workspace.observer != nullptr) turn.workspace.observer->on_parked(turn.shard, process);
+    if (turn.workspace.observer != nullptr) turn.workspace.observer->on_parked(process);
 }
 
 void clear_parked(Turn& turn, Process& process) {

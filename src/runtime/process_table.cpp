@@ -6,14 +6,35 @@ Process& ProcessTable::add(std::string_view name) {
     Process& process = *all_.emplace_back(std::make_unique<Process>());
     process.name = name;
     process.place = static_cast<std::uint32_t>(all_.size() - 1);
-    by_name_.insert(&process);
+    if (4 * all_.size() > 3 * slots_.size()) {
+        for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size()))) {
+            if (slot.process != nullptr) index(slot);
+        }
+    }
+    index({hash64(name), &process});
     return process;
+}
+
+void ProcessTable::index(Slot slot) {
+    std::size_t at = slot.hash & mask();
+    while (slots_[at].process != nullptr) at = (at + 1) & mask();
+    slots_[at] = slot;
+}
+
+void ProcessTable::unindex(const Process& process) {
+    std::size_t at = hash64(process.name) & mask();
+    while (slots_[at].process != &process) at = (at + 1) & mask();
+    slots_[at] = {};
+    // A lookup stops at a free slot, so those that follow the new one must find their places again.
+    for (at = (at + 1) & mask(); slots_[at].process != nullptr; at = (at + 1) & mask()) {
+        index(std::exchange(slots_[at], {}));
+    }
 }
 
 void ProcessTable::tidy_rare(Process& process) {
     if (process.ties && process.ties->empty()) process.ties.reset();
     if (process.instance || process.ties || process.output || !process.producers.empty()) return;
-    by_name_.erase(&process);
+    unindex(process);
     const std::uint32_t place = process.place;
     all_.back()->place = place;
     std::swap(all_[place], all_.back());

@@ -1,8 +1,8 @@
 // A shard's process records, by name and in a list. The list's order follows from the log alone, so snapshots and
-// deploys may go by it; the hash table's order is never seen.
+// deploys may go by it; the index's order is never seen.
+// The index is not a library's because a lookup must come apart into steps, so that many can wait for memory at once.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <vector>
 
 #include "runtime/process.hpp"
@@ -12,12 +12,18 @@ namespace tandem::runtime {
 class ProcessTable {
 public:
     [[nodiscard]] Process* find(std::string_view name) const {
-        const auto found = by_name_.find(name);
-        return found == by_name_.end() ? nullptr : *found;
+        const std::uint64_t hash = hash64(name);
+        return probe(hash, [&](const Process& process) { return process.name == name; });
     }
     Process& find_or_add(std::string_view name) {
         Process* const process = find(name);
         return process != nullptr ? *process : add(name);
+    }
+
+    // The steps of a lookup, for prefetching. `guess` reads no record, and so may be wrong.
+    [[nodiscard]] const void* first_slot(std::uint64_t hash) const { return &slots_[hash & mask()]; }
+    [[nodiscard]] const Process* guess(std::uint64_t hash) const {
+        return probe(hash, [](const Process& /*process*/) { return true; });
     }
 
     // Frees the parts of the record that hold nothing, and the record itself if that is all of them.
@@ -38,19 +44,27 @@ public:
     }
 
 private:
-    struct ByName {
-        using is_transparent = void;
-        using is_avalanching = void;
-        static std::string_view name_of(std::string_view name) { return name; }
-        static std::string_view name_of(const Process* process) { return process->name; }
-        std::size_t operator()(const auto& key) const { return hash64(name_of(key)); }
-        bool operator()(const auto& left, const auto& right) const { return name_of(left) == name_of(right); }
+    struct Slot {
+        std::uint64_t hash = 0;
+        Process* process = nullptr;  // Null if the slot is free.
     };
 
+    [[nodiscard]] std::size_t mask() const { return slots_.size() - 1; }
+
+    template <class Matches>
+    Process* probe(std::uint64_t hash, Matches&& matches) const {
+        for (std::size_t at = hash & mask(); slots_[at].process != nullptr; at = (at + 1) & mask()) {
+            if (slots_[at].hash == hash && matches(*slots_[at].process)) return slots_[at].process;
+        }
+        return nullptr;
+    }
+
     Process& add(std::string_view name);
+    void index(Slot slot);
+    void unindex(const Process& process);
     void tidy_rare(Process& process);
 
-    boost::unordered_flat_set<Process*, ByName, ByName> by_name_;
+    std::vector<Slot> slots_{8};  // Linear probing. A power of two of them, at most three quarters full.
     std::vector<std::unique_ptr<Process>> all_;
 };
 

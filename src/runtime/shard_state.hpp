@@ -37,10 +37,10 @@ struct ShardState {
     Taken taken;
     Outbox outbox;
     TimerQueue timers;
+    Names parked;
 
     std::uint64_t random = 0;
     WallTime next_sampled_audit;
-    Names parked;
     Keys keys;
     Subscriptions subscriptions;
     std::vector<ModuleHash> ran;  // Every module that has been `program`.

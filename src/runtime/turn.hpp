@@ -18,11 +18,11 @@ public:
     Observer& operator=(const Observer&) = delete;
     virtual ~Observer() = default;
 
-    virtual void before_event(const ShardState& shard, const Process& process, const Event& event) = 0;
+    virtual void before_event(const Process& process, const Event& event) = 0;
     // `detail` is the receiver, the record's number or the delay.
     virtual void on_effect(const Process& process, Effect effect, std::string_view detail, ByteView message) = 0;
     virtual void after_event(const Process& process, bool exits) = 0;
-    virtual void on_parked(const ShardState& shard, const Process& process) = 0;
+    virtual void on_parked(const Process& process) = 0;
 };
 
 // What a node's shards share. Nothing in it carries over from one event to the next.

@@ -3,3 +3,7 @@ target_include_directories(runtime_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(runtime_rig PUBLIC tandem_runtime)
 
 tandem_test(runtime runtime_rig)
+
+find_package(benchmark REQUIRED)
+add_executable(runtime_benchmark benchmark.cpp)
+target_link_libraries(runtime_benchmark PRIVATE tandem_runtime benchmark::benchmark_main)

@@ -1,0 +1,43 @@
+// Loads into the cache what the next few events will touch. It changes nothing.
+//
+// A node shares its core with many others, so it wakes to cold caches, and an event is then a chain of misses: shard,
+// index, record, state. Taking the next events through that chain together, a link at a time, overlaps the waits.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "runtime/shard_state.hpp"
+
+namespace tandem::runtime {
+
+class Prefetcher {
+public:
+    [[nodiscard]] bool is_full() const { return targets_.size() == capacity || shards_.size() == capacity; }
+
+    // Notes the events of an entry, as far as there is room. There must be some.
+    void add(const ShardState& shard, ByteView events);
+    // The shards must not have changed since they were added.
+    void run() const;
+
+private:
+    static constexpr std::size_t capacity = 32;
+
+    struct Target {
+        const ProcessTable* table = nullptr;
+        std::uint64_t hash = 0;
+    };
+
+    boost::container::static_vector<const ShardState*, capacity> shards_;
+    boost::container::static_vector<Target, capacity> targets_;
+};
+
+// Each cache line of these bytes, for writing.
+inline void prefetch(const void* start, std::size_t size = 1) {
+    constexpr std::uintptr_t line = 64;
+    const auto address = reinterpret_cast<std::uintptr_t>(start);
+    for (std::uintptr_t at = address & ~(line - 1); at < address + size; at += line) {
+        __builtin_prefetch(reinterpret_cast<const void*>(at), 1);
+    }
+}
+
+}  // namespace tandem::runtime

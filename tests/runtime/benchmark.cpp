@@ -1,0 +1,205 @@
+// What the runtime costs for each event and each snapshot: build/bin/runtime_benchmark.
+// A machine's thousand nodes each wake for a few events, so the cold cases, with many shards, are the real ones.
+#include <benchmark/benchmark.h>
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <random>
+#include <tandem/tandem.hpp>
+
+#include "module/module.hpp"
+#include "runtime/letters.hpp"
+#include "runtime/node_core.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Reading {
+    std::array<std::int64_t, 4> values{};
+};
+TANDEM_FIELDS(Reading, values)
+
+struct Start {
+    std::uint32_t state_bytes = 0;
+    bool watched = false;
+};
+TANDEM_FIELDS(Start, state_bytes, watched)
+
+// Does little but call the runtime: one send, and for half of the processes a watchdog.
+struct Meter {
+    std::int64_t total = 0;
+    TimerId watchdog;
+    std::string history;
+
+    void on(Context& context, const Start& start) {
+        history.assign(start.state_bytes, 'h');
+        if (start.watched) watchdog = context.after(15min, Start{});
+    }
+    void on(Context& context, const Reading& reading) {
+        total += reading.values[0];
+        context.send("meter/999999999", reading);
+        if (!watchdog) return;
+        context.cancel(watchdog);
+        watchdog = context.after(15min, Start{});
+    }
+};
+TANDEM_FIELDS(Meter, total, watchdog, history)
+
+void define(Types& types) {
+    types.process<Meter, Start, Reading>("meter");
+}
+
+struct Shape {
+    std::uint32_t shards = 0;
+    std::uint32_t processes_each = 0;
+    std::uint32_t state_bytes = 0;
+    bool watchdogs = false;
+};
+
+// One node and the log that it is fed. Every shard leads, which costs a little more than following.
+class LoadedNode {
+public:
+    explicit LoadedNode(Shape shape) : shards_(shape.shards) {
+        for (ShardId shard = 0; shard < shape.shards; ++shard) {
+            order(to_node::Load{.shard = shard});
+            order(to_node::Lead{.shard = shard});
+            for (std::uint32_t nth = 0; nth < shape.processes_each; ++nth) {
+                add_message(shard, nth, encode_message(Start{shape.state_bytes, shape.watchdogs && nth % 2 == 0}));
+            }
+            end_entry(shard);
+            run();
+            gather_notes();
+        }
+    }
+
+    // Entries for random shards, with the confirmations and notes that a host would log among them.
+    void queue_entries(int entries, int events_each, std::uint32_t processes_each) {
+        const std::string reading = encode_message(Reading{{1, 2, 3, 4}});
+        for (int entry = 0; entry < entries; ++entry) {
+            const auto id = static_cast<ShardId>(random_() % shards_.size());
+            Shard& shard = shards_[id];
+            for (int event = 0; event < events_each; ++event) add_message(id, random_() % processes_each, reading);
+            if (shard.messages % 64 < static_cast<std::uint64_t>(events_each)) {
+                const SendNumber sent = shard.messages - processes_each;
+                wire::put_frame<event::Any>(events_, event::Confirmed{sent - std::min<SendNumber>(sent, 64), {}});
+                add_note(id);
+            }
+            end_entry(id);
+        }
+    }
+
+    // Lets time pass, so that the digests are proposed, logged and forgotten.
+    void settle() {
+        for (int round = 0; round < 4; ++round) {
+            for (ShardId id = 0; id < shards_.size(); ++id) {
+                shards_[id].messages += 100;
+                add_note(id);
+                end_entry(id);
+            }
+            run();
+            gather_notes();
+        }
+    }
+
+    void order(const auto& frame) { wire::put_frame<to_node::Any>(orders_, frame); }
+
+    void run() {
+        reports_.clear();
+        orders_.consume(core_.receive(orders_.view(), reports_));
+        while (core_.has_backlog()) core_.work(reports_);
+    }
+
+    [[nodiscard]] ByteView reports() const { return reports_.view(); }
+
+    void gather_notes() {
+        const auto keep = [&](const from_node::Propose& propose) { shards_[propose.shard].note = propose.payload; };
+        wire::for_each_frame<from_node::Any>(reports(), wire::Overloaded{keep, [](const auto&) {}});
+    }
+
+private:
+    struct Shard {
+        LogIndex index{};
+        std::uint64_t messages = 0;
+        std::string note;
+    };
+
+    void add_message(ShardId shard, std::uint32_t nth, ByteView message) {
+        Buffer letter;
+        wire::put_frame<runtime::letter::Any>(
+            letter, runtime::letter::Message{fmt::format("meter/{}", 100'000 + nth), "meter/123456", message});
+        const auto from = static_cast<ShardId>(random_() % 150);
+        wire::put_frame<event::Any>(events_, event::Message{from, ++shards_[shard].messages, letter.view()});
+    }
+
+    void add_note(ShardId id) {
+        const std::string note = std::exchange(shards_[id].note, {});
+        if (!note.empty()) wire::put_frame<event::Any>(events_, event::Note{note});
+    }
+
+    void end_entry(ShardId id) {
+        Shard& shard = shards_[id];
+        shard.index = shard.index + 1;
+        const WallTime time(1600us * shard.messages);
+        order(to_node::Execute{wire::encode(Entry{id, {Epoch{1}, shard.index}, Epoch{1}, time, events_.view()})});
+        events_.clear();
+    }
+
+    NodeCore core_{{1U << 20U, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); }}};
+    std::vector<Shard> shards_;
+    std::mt19937 random_{1};
+    Buffer events_;
+    Buffer orders_;
+    Buffer reports_;
+};
+
+// The arguments are the shards, and the events in an entry.
+void events(benchmark::State& state) {
+    constexpr std::uint32_t processes_each = 75;
+    const auto events_each = static_cast<int>(state.range(1));
+    const int entries = 2048 / events_each;
+    LoadedNode node({static_cast<std::uint32_t>(state.range(0)), processes_each, 100, true});
+    for (int round = 0; round < state.range(0) / 6; ++round) {  // Past each process's first audits.
+        node.queue_entries(entries, events_each, processes_each);
+        node.run();
+        node.gather_notes();
+    }
+    for ([[maybe_unused]] auto round : state) {
+        node.queue_entries(entries, events_each, processes_each);
+        const auto start = std::chrono::steady_clock::now();
+        node.run();
+        state.SetIterationTime(std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+        node.gather_notes();
+    }
+    state.SetItemsProcessed(state.iterations() * entries * events_each);
+}
+BENCHMARK(events)->ArgsProduct({{1, 12'000}, {2, 32}})->UseManualTime()->Iterations(1000);
+
+// The arguments are the processes, and the bytes of each.
+void snapshot(benchmark::State& state) {
+    LoadedNode node({1, static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1))});
+    for ([[maybe_unused]] auto round : state) {
+        node.order(to_node::TakeSnapshot{});
+        node.run();
+    }
+    state.counters["bytes"] = static_cast<double>(node.reports().size());
+}
+BENCHMARK(snapshot)->Args({75, 16'384})->Args({2500, 100})->Unit(benchmark::kMicrosecond);
+
+// Heap bytes for each idle process, beyond its own object.
+void overhead(benchmark::State& state) {
+    constexpr Shape shape{100, 2500};
+    for ([[maybe_unused]] auto round : state) {
+        const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+        const std::size_t before = heap_bytes();
+        LoadedNode node(shape);
+        node.settle();
+        const std::size_t each = (heap_bytes() - before) / (shape.shards * shape.processes_each);
+        state.counters["bytes"] = static_cast<double>(each - sizeof(Meter));
+    }
+}
+BENCHMARK(overhead)->Iterations(1)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace tandem
