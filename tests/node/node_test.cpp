@@ -1,0 +1,145 @@
+// A real `tandem node` with a real module, and this test as its host.
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "os/child.hpp"
+#include "pipe/host_pipe.hpp"
+#include "pipe/node_pipe.hpp"
+#include "protocol/node_frames.hpp"
+#include "protocol/requests.hpp"
+#include "support/eventually.hpp"
+#include "support/temp_folder.hpp"
+#include "wrecker.hpp"
+
+namespace tandem {
+namespace {
+
+using testing::AnyOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class RealNode {
+public:
+    explicit RealNode(const std::vector<event::Park>& parks = {}) {
+        std::filesystem::copy_file(WRECKER, modules_ / "00000000000000ab.so");
+        const os::Fd node_end = pipe_.take_node_end();
+        child_.emplace(os::Command{TANDEM_PROGRAM,
+                                   {"node", "--shards", "1", "--modules", modules_.path(), "--first-module", "ab"},
+                                   {{node_end.get(), node_pipe_fd}}});
+        order(to_node::Load{.generation = 3, .parks = parks});
+        order(to_node::Lead{.generation = 3});
+    }
+
+    void input(std::string_view process, Way way) {
+        index_ = index_ + 1;
+        Buffer request;
+        Buffer events;
+        const auto key = static_cast<ProducerId>(index_);
+        wire::put_frame<request::Any>(request, request::Input{process, key, 0, encode_message(Wreck{way})});
+        wire::put_frame<event::Any>(events, event::Request{{}, 1, request.view()});
+        order(to_node::Execute{wire::encode(Entry{0, {Epoch{1}, index_}, {}, {}, events.view()})});
+    }
+
+    bool has_executed_all() {
+        return support::eventually([&] { return listen(), executed_ == index_; });
+    }
+    event::Park await_fault() {
+        EXPECT_TRUE(support::eventually([&] { return listen(), fault_.has_value(); }));
+        return fault_.value();
+    }
+    bool has_faulted() { return listen(), fault_.has_value(); }
+    os::Child& child() { return child_.value(); }
+
+private:
+    void order(const auto& frame) {
+        wire::put_frame<to_node::Any>(pipe_.outbox(), frame);
+        pipe_.flush();
+    }
+
+    void listen() {
+        pipe_.receive();
+        const wire::Overloaded on_report{
+            [&](const from_node::Executed& executed) { executed_ = executed.index; },
+            [&](const from_node::Faulted& faulted) {
+                EXPECT_EQ(faulted.generation, 3);
+                fault_ = {faulted.step, std::string(faulted.reason)};
+            },
+            [](const from_node::Diverged& diverged) { ADD_FAILURE() << diverged.detail; },
+            [](const auto&) {},
+        };
+        Buffer& inbox = pipe_.inbox();
+        inbox.consume(inbox.size() - wire::for_each_frame<from_node::Any>(inbox.view(), on_report).size());
+    }
+
+    support::TempFolder modules_;
+    HostPipe pipe_;
+    std::optional<os::Child> child_;
+    LogIndex index_{};
+    LogIndex executed_{};
+    std::optional<event::Park> fault_;
+};
+
+// Returns the reason, once a replay with the park has got past the fault.
+std::string reason_for(Way way) {
+    const auto feed = [&](RealNode& node) {
+        node.input("wrecker/1", Way::none);
+        node.input("wrecker/1", way);
+        node.input("wrecker/2", Way::none);
+    };
+    RealNode first;
+    feed(first);
+    const event::Park park = first.await_fault();
+    EXPECT_EQ(park.step, (Step{LogIndex{2}, 0}));
+    EXPECT_THAT(park.reason, StartsWith("wrecker/1 on Wreck: "));
+
+    RealNode second({park});
+    feed(second);
+    EXPECT_TRUE(second.has_executed_all());
+    return park.reason;
+}
+
+TEST(Node, ReportsAThrow) {
+    EXPECT_THAT(reason_for(Way::throws), HasSubstr("threw: as asked"));
+}
+
+TEST(Node, ReportsABadAccessWithItsStack) {
+    const std::string reason = reason_for(Way::bad_access);
+    EXPECT_THAT(reason, HasSubstr("SIGSEGV"));
+    EXPECT_THAT(reason, HasSubstr("\n  at 00000000000000ab.so+0x"));
+}
+
+TEST(Node, ReportsADivisionByZero) {
+    EXPECT_THAT(reason_for(Way::divides), HasSubstr("SIGFPE"));
+}
+
+TEST(Node, ReportsAnAbort) {
+    EXPECT_THAT(reason_for(Way::aborts), HasSubstr("SIGABRT"));
+}
+
+TEST(Node, ReportsEndlessRecursion) {
+    EXPECT_THAT(reason_for(Way::recurses), HasSubstr("stack overflow"));
+}
+
+TEST(Node, ReportsAnEndlessLoop) {
+    EXPECT_THAT(reason_for(Way::loops), HasSubstr("1 s of CPU time"));
+}
+
+// Which limit comes first depends on how quickly the machine hands out memory.
+TEST(Node, ReportsEndlessAllocation) {
+    EXPECT_THAT(reason_for(Way::allocates), AnyOf(HasSubstr("1 GiB"), HasSubstr("CPU time")));
+}
+
+TEST(Node, BlamesNoProcessForASignalFromOutside) {
+    RealNode node;
+    node.input("wrecker/1", Way::none);
+    ASSERT_TRUE(node.has_executed_all());
+    node.input("wrecker/1", Way::loops);
+    node.child().signal(SIGABRT);
+    EXPECT_TRUE(WIFSIGNALED(node.child().wait()));
+    EXPECT_FALSE(node.has_faulted());
+}
+
+}  // namespace
+}  // namespace tandem

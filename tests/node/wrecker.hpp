@@ -1,0 +1,16 @@
+// The messages of a process that fails on request.
+#pragma once
+
+#include <tandem/tandem.hpp>
+
+enum class Way : std::uint8_t { none, throws, bad_access, divides, aborts, recurses, loops, allocates };
+
+struct Wreck {
+    Way way = Way::none;
+};
+TANDEM_FIELDS(Wreck, way)
+
+struct Survived {
+    std::int64_t events = 0;
+};
+TANDEM_FIELDS(Survived, events)
