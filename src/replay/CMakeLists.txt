@@ -1,0 +1,1 @@
+tandem_library(replay tandem_control tandem_replication tandem_runtime tandem_storage)

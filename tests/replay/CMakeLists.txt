@@ -1,0 +1,1 @@
+tandem_test(replay runtime_rig tandem_replay)

@@ -1,0 +1,73 @@
+#include "replay/replay.hpp"
+
+#include <boost/json/parse.hpp>
+
+#include "replay/changes.hpp"
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::StartsWith;
+
+class Replay : public Story {
+protected:
+    std::vector<std::string> lines_of(ReplayOptions options) {
+        const Rig::Shard& shard = rig.shards[0];
+        const Chain chain{shard.snapshot_position, shard.snapshot, {shard.entries.begin(), shard.entries.end()}};
+        std::vector<std::string> lines;
+        options.say = [&](std::string_view line) { lines.emplace_back(line); };
+        replay_chain(chain, {shard_count, first_version, test_module}, options);
+        return lines;
+    }
+};
+
+TEST_F(Replay, ShowsEachEventOfOneProcessWithItsEffectsAndChanges) {
+    rig.run(a, {{add, 1}});
+    rig.reload_backup(0);
+    rig.run(beside_a, {{add, 50}, {send, 0, a}, {add, 2}, {emit, 1, "open"}, {send, 0, b}});
+    rig.run(a, {{exit}});
+    EXPECT_THAT(
+        lines_of({a}),
+        ElementsAre(StartsWith("In the latest snapshot, " + a + R"( is {"total":1,)"),
+                    StartsWith("#1 2027-01-15T08:00:00.000000Z entry 3: message from " + beside_a),
+                    R"(    emits record 1 {"type":"Report","body":{"number":3,"text":"open"}})",
+                    StartsWith("    sends to " + b), "    total: 1 -> 3", AllOf(StartsWith("#2"), HasSubstr("input")),
+                    "    exits", "After 2 events, " + a + " is not running"));
+}
+
+TEST_F(Replay, EveryJsonLineParses) {
+    rig.run(a, {{add, 1}, {reply}, {emit, 1, "\"\n"}, {after, 5}, {send, 0, b}});
+    rig.pass(100ms);
+    std::vector<std::string> kinds;
+    for (const std::string& line : lines_of({.process = a, .json = true})) {
+        kinds.emplace_back(boost::json::parse(line).at("kind").as_string());
+    }
+    EXPECT_THAT(kinds,
+                ElementsAre("begin", "event", "reply", "record", "timer", "change", "change", "event", "send", "end"));
+}
+
+TEST_F(Replay, AFaultIsSkippedAsInTheClusterOrRunOnRequest) {
+    rig.run(a, {{fail}});
+    const Rig::Shard& shard = rig.shards[0];
+    rig.log(0, shard.parks.at(0));
+    EXPECT_THAT(lines_of({a}), testing::Contains(EndsWith("parks: " + a + " on Script: threw: as asked")));
+    EXPECT_THROW(lines_of({.process = a, .run_faults = true}), std::runtime_error);
+}
+
+TEST(ReplayFromDisk, SaysWhereToGoIfNoFolderHasTheProcess) {
+    EXPECT_THAT([] { replay_from_disk({"/no/such/folder"}, {"w/1"}); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("tandem inspect w/1")));
+}
+
+TEST(Changes, ArePlacedAsDeepAsTheyGo) {
+    EXPECT_THAT(
+        changes_between(R"({"a":[1,{"b":2},3],"c":null,"d":{"x":1}})", R"({"a":[1,{"b":5}],"c":[],"d":{"y":1}})"),
+        ElementsAre(Change{"a[1].b", "2", "5"}, Change{"a[2]", "3", "null"}, Change{"c", "null", "[]"},
+                    Change{"d.y", "null", "1"}, Change{"d.x", "1", "null"}));
+}
+
+}  // namespace
+}  // namespace tandem::rig
