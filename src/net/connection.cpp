@@ -82,7 +82,7 @@ void Connection::encrypt(ByteView bytes) {
 void Connection::transmit() {
     if (unsent_.empty()) return;
     const ssize_t sent = ::send(fd(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (sent > 0) consume_and_shrink(unsent_, static_cast<std::size_t>(sent));
+    if (sent > 0) shrinker_.consume(unsent_, static_cast<std::size_t>(sent));
 }
 
 bool Connection::receive(std::span<char> scratch) {

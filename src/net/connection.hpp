@@ -44,6 +44,7 @@ private:
     os::Fd socket_;
     std::unique_ptr<SSL, void (*)(SSL*)> tls_;
     Buffer unsent_;
+    Shrinker shrinker_;
     ByteView undecrypted_;  // Only during `receive`.
     PacketReader packets_;
     std::string failure_;

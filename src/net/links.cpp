@@ -13,6 +13,7 @@ namespace {
 struct Peer {
     Endpoint endpoint;
     Buffer outbox;
+    Shrinker shrinker;
     std::unique_ptr<Connection> connection;
     std::uint64_t connections_seen = 0;
     bool awaiting_room = false;        // The socket is full, and is polled for writing.
@@ -60,7 +61,7 @@ public:
             open_outboxes[place_of(peer->endpoint)] = nullptr;
             if (peer->outbox.empty()) continue;
             send(*peer, peer->outbox.view());
-            consume_and_shrink(peer->outbox, peer->outbox.size());
+            peer->shrinker.consume(peer->outbox, peer->outbox.size());
         }
         opened_.clear();
     }

@@ -19,7 +19,7 @@ void put_packet_header(Buffer& out, ByteView packet) {
 }
 
 Buffer& PacketReader::input() {
-    consume_and_shrink(input_, std::exchange(taken_, 0));
+    shrinker_.consume(input_, std::exchange(taken_, 0));
     return input_;
 }
 
@@ -38,15 +38,6 @@ std::optional<ByteView> PacketReader::next() {
     }
     input();
     return std::nullopt;
-}
-
-void consume_and_shrink(Buffer& buffer, std::size_t count) {
-    constexpr std::size_t large = std::size_t{512} << 10U;
-    if (count == buffer.size() && count >= large) {
-        buffer = Buffer();
-    } else {
-        buffer.consume(count);
-    }
 }
 
 }  // namespace tandem::net

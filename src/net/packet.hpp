@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/buffer.hpp"
+#include "net/shrinker.hpp"
 
 namespace tandem::net {
 
@@ -26,11 +26,9 @@ public:
 
 private:
     Buffer input_;
+    Shrinker shrinker_;
     std::size_t taken_ = 0;
     bool damaged_ = false;
 };
-
-// As Buffer::consume, but gives the memory back once a large burst has drained, so that idle links stay small.
-void consume_and_shrink(Buffer& buffer, std::size_t count);
 
 }  // namespace tandem::net

@@ -1,0 +1,33 @@
+// Gives a buffer's memory back after a burst, so that quiet links stay small, but not between the packets of a busy
+// one.
+#pragma once
+
+#include <algorithm>
+
+#include "base/buffer.hpp"
+
+namespace tandem::net {
+
+class Shrinker {
+public:
+    // Use in place of Buffer::consume, always on the same buffer.
+    void consume(Buffer& buffer, std::size_t count) {
+        if (count == 0) return;
+        peak_ = std::max(peak_, buffer.size());
+        small_uses_ = peak_ > modest_bytes && buffer.size() < peak_ / 4 ? small_uses_ + 1 : 0;
+        buffer.consume(count);
+        if (!buffer.empty() || (peak_ < huge_bytes && small_uses_ < patience)) return;
+        buffer = Buffer();
+        *this = {};
+    }
+
+private:
+    static constexpr std::size_t modest_bytes = std::size_t{32} << 10U;
+    static constexpr std::size_t huge_bytes = std::size_t{2} << 20U;
+    static constexpr unsigned patience = 64;
+
+    std::size_t peak_ = 0;
+    unsigned small_uses_ = 0;
+};
+
+}  // namespace tandem::net
