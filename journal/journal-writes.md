@@ -1,0 +1,39 @@
+# How the journal reaches the disk
+
+**Problem.** At full size 25 lanes each sync 300 writes a second on one disk, and every commit waits for three of them.
+Each 130 µs of processor time for a write is one core of the sixteen.
+
+**Measured** with a small program: 25 threads, each writing 52 KB every 3.3 ms for 2 s, two runs. The machine was a
+32-core EPYC virtual machine with a virtio disk, and ext4 *without* a journal of its own. Processor time is the
+program's; the kernel's worker threads are not in it.
+
+| Way | Median, ms | p99, ms | Processor, µs a write |
+|---|---|---|---|
+| Thread; `O_DIRECT` and `O_DSYNC`; appending | 1.40, 1.12 | 5.9, 2.8 | 337, 322 |
+| The same into `fallocate`d space | 1.19, 0.85 | 5.1, 2.2 | 301, 270 |
+| The same over blocks written before | 0.66, 0.64 | 2.1, 2.2 | 253, 249 |
+| Thread; page cache and `fdatasync`; blocks written before | 0.72, 0.83 | 1.8, 2.0 | 301, 319 |
+| `io_uring`, direct, blocks written before | 0.37, 0.41 | 1.1, 1.9 | 103, 111 |
+| **`io_submit`, direct, blocks written before** | 0.39, 0.43 | 0.9, 1.3 | 107, 107 |
+
+**Chosen:** `io_submit` from the lane's own thread, into segments that were filled once and are then recycled. It equals
+`io_uring`, and container runtimes that forbid `io_uring` allow it.
+
+**Wrong guess.** The plan was a writer thread, as the one way that works everywhere. It took more than twice the
+processor time, a core in all.
+
+**What it costs.**
+
+- `io_submit` waits for a write that makes a file longer, so those go to a thread after all. That happens when a write
+  is far larger than the one before, or the next segment is not ready.
+- It can still wait for the file system, as when that is frozen or has no direct I/O. The lane then stalls with its
+  disk. The age of the write in flight can be read from other threads for this reason.
+- Until the journal has reached its size, every byte is written twice. With 25 lanes at full rate and snapshots running,
+  the median sync was 2.4 to 2.7 ms in that first lap and 1.2 to 1.3 ms after it (p99: 8 to 12 ms, then 4.5 ms).
+- Segments start at 64 KiB and grow with the journal, so opening a store took 2.6 ms and a small cluster stays small.
+
+**One write is one block** (reasoned). With a checksum for each entry, a torn write could keep a later entry and lose an
+earlier one. Recovery would take that for a hole and stop the shard. Blocks are padded to 4 KiB so that no write shares a
+sector with synced data, which wastes 2 KiB a write on average.
+
+**Not measured:** ext4 with its journal, where the first two rows should be worse still, and XFS.
