@@ -262,6 +262,14 @@ private:
                 [this] { return new_project(path_, session_.json); })
             .add_option("DIR", path_, "A new folder, which also names the project")
             ->required();
+        CLI::App& replay = command(app_, "replay", "Run a process again from a box's disk, and show each event",
+                                   [this] { return cli::replay(replay_, session_.cluster_file, session_.json); });
+        add_process_name(replay, replay_.process);
+        replay
+            .add_option("--data", replay_.data, "A box's data folder; by default those of the cluster that `up` made")
+            ->type_name("PATH")
+            ->allow_extra_args(false);
+        replay.add_flag("--run-faults", replay_.run_faults, "Also run an event that crashed, for a debugger to catch");
         command(app_, "bench", "Load a cluster, inject a fault and check every answer", nullptr);  // Run by main.
 
         heading_ = "";  // Hides those that only Tandem itself runs.
@@ -286,6 +294,7 @@ private:
     TailOptions tail_;
     AddBoxOptions add_box_;
     TokenOptions token_;
+    ReplayArguments replay_;
     std::filesystem::path path_;
     std::filesystem::path data_;
     std::string name_;

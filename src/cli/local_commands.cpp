@@ -13,6 +13,7 @@
 #include "cli/terminal.hpp"
 #include "os/child.hpp"
 #include "os/error.hpp"
+#include "replay/replay.hpp"
 #include "rest/client.hpp"
 #include "scaffold/scaffold.hpp"
 
@@ -125,6 +126,23 @@ int new_project(const std::filesystem::path& folder, bool json) {
     } else {
         say("Wrote a project. {} says how to build, test and run it.", (folder / "README.md").string());
     }
+    return EXIT_SUCCESS;
+}
+
+int replay(const ReplayArguments& arguments, const std::filesystem::path& cluster_file, bool json) {
+    std::vector<std::filesystem::path> data = arguments.data;
+    if (data.empty() && !cluster_file.empty()) {
+        for (const auto& entry :
+             std::filesystem::directory_iterator(std::filesystem::absolute(cluster_file).parent_path())) {
+            if (entry.path().extension() == ".data") data.push_back(entry.path());
+        }
+    }
+    if (data.empty()) {
+        throw std::runtime_error(
+            "replay reads a box's disk. Run it with --data PATH on a box that `tandem inspect` lists");
+    }
+    replay_from_disk(data,
+                     {.process = arguments.process, .json = json, .run_faults = arguments.run_faults, .say = say_line});
     return EXIT_SUCCESS;
 }
 

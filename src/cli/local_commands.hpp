@@ -9,6 +9,13 @@ namespace tandem::cli {
 
 int new_project(const std::filesystem::path& folder, bool json);
 
+struct ReplayArguments {
+    std::string process;
+    std::vector<std::filesystem::path> data;  // By default the folders that `up` keeps beside the cluster file.
+    bool run_faults = false;
+};
+int replay(const ReplayArguments& arguments, const std::filesystem::path& cluster_file, bool json);
+
 int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json);
 
 struct UpOptions {

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <charconv>
-#include <sstream>
 #include <thread>
 
 namespace tandem::rest {
@@ -33,8 +32,10 @@ std::optional<Event> take_event(std::string& text) {
     const auto end = text.find("\n\n");
     if (end == std::string::npos) return std::nullopt;
     Event event;
-    std::istringstream lines(text.substr(0, end));
-    for (std::string line; std::getline(lines, line);) read_field(line, event);
+    for (std::size_t start = 0, stop = 0; start < end; start = stop + 1) {
+        stop = text.find('\n', start);
+        read_field(std::string_view(text).substr(start, stop - start), event);
+    }
     text.erase(0, end + 2);
     return event;
 }

@@ -126,6 +126,15 @@ TEST_F(Commands, DeployKeepsStateMendsAParkedProcessAndRollsBack) {
     EXPECT_THAT(add("tally/a", 1), prints("{total: 11}"));
 }
 
+TEST_F(Commands, ReplayTellsEachEventEvenWithTheClusterStopped) {
+    for (const int amount : {40, 2}) ASSERT_THAT(add("tally/a", amount), prints("saved"));
+    const std::string data = cluster.data(cluster.boxes_of("tally/a").back());
+    EXPECT_THAT(cluster.tandem({"replay", "tally/a"}),
+                AllOf(prints(R"(Add {"amount":40})"), prints(R"(Total {"total":42})")));
+    cluster.stop_all();
+    EXPECT_THAT(run_tandem({"replay", "tally/a", "--data", data, "--json"}), prints(R"({"total":42})"));
+}
+
 TEST_F(Commands, ATokenAllowsWhatItWasMadeForUntilRevoked) {
     const Outcome made = cluster.tandem({"token", "create", "field", "--role", "send", "--prefix", "tally/a"});
     ASSERT_THAT(made, prints());
