@@ -116,10 +116,12 @@ TEST_F(SevenBoxes, RecoverWorksWithoutAQuorumAndTheGoneCannotComeBack) {
     black_out();
     for (BoxId box = 2; box < 7; ++box) cluster.start(box);
     ASSERT_TRUE(waits_for(R"(["b0","b1"])"));
+    const std::string config = os::read_file(cluster.folder().config("b0"));
     EXPECT_THAT(cluster.tandem({"recover", "b0", "b2", "--yes"}), fails_with("b2"));
     ASSERT_THAT(cluster.tandem({"recover", "b0", "b1", "--yes"}), prints());
     expect_full_service();
 
+    os::replace_file(cluster.folder().config("b0"), config);
     cluster.start(0);
     const auto own_state = [&] {
         return cluster.call(0, {.target = "/v1/status"}).json().at("boxes").at(0).at("state");
