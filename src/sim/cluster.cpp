@@ -127,6 +127,15 @@ std::uint64_t Cluster::divergences() const {
     return count;
 }
 
+std::vector<std::string> Cluster::alerts() const {
+    std::vector<std::string> alerts;
+    for (const auto& host : every_host_) {
+        for (LaneId lane = 0; lane < options_.lanes; ++lane)
+            std::ranges::move(host->lane(lane).figures().alerts, std::back_inserter(alerts));
+    }
+    return alerts;
+}
+
 void Cluster::deliver(Packet packet, Instant at) {
     TANDEM_CHECK(packet.to.box < hosts_.size());
     if (Host* host = hosts_[packet.to.box]) host->deliver(std::move(packet), at);

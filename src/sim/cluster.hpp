@@ -55,6 +55,8 @@ public:
     [[nodiscard]] const std::vector<std::string>& problems() const { return world_.problems(); }
     // How often any copy has reported that it differs from its primary.
     [[nodiscard]] std::uint64_t divergences() const;
+    // What the lanes have had to tell an operator, such as that a copy was damaged.
+    [[nodiscard]] std::vector<std::string> alerts() const;
 
 private:
     void deliver(Packet packet, Instant at) override;

@@ -9,6 +9,7 @@ void Nemesis::play_round() {
     if (affected_.empty() && !beyond_promise_since_ && random_.chance(0.15)) change_boxes();
     if (const BoxId box = pick_victim(); random_.chance(0.7)) old_disks_[box] = cluster_.machine(box).disk;
     if (random_.chance(0.2)) workload_.poison();
+    if (random_.chance(0.1)) workload_.deploy();
     if (random_.chance(0.2)) workload_.client(random_.below(8)).reconnect(pick_victim());
     if (random_.chance(0.06)) stop_map_store();
     if (random_.chance(0.06)) split();
@@ -52,6 +53,15 @@ void Nemesis::await_repair() {
     affected_.clear();
 }
 
+void Nemesis::check_bystanders() {
+    for (BoxId box = 0; box < cluster_.map().boxes.size() && !went_beyond_promise_; ++box) {
+        if (cluster_.map().boxes[box].strikes > 0 && !ever_affected_.contains(box))
+            world_.fail("b{} was taken down though sound", box);
+    }
+    const std::vector<std::string> alerts = cluster_.alerts();
+    if (spoilt_.empty() && !alerts.empty()) world_.fail("with every disk sound, {}", alerts.front());
+}
+
 BoxId Nemesis::pick_victim() {
     const auto& members = cluster_.map().shards[favourite_].members;
     const auto coordinator = std::ranges::find_if(cluster_.map().boxes, &Box::serves) - cluster_.map().boxes.begin();
@@ -89,6 +99,7 @@ std::size_t Nemesis::tolerance() const {
 
 void Nemesis::affect(BoxId box) {
     affected_.insert(box);
+    ever_affected_.insert(box);
     if (affected_.size() > tolerance()) go_beyond_promise();
 }
 
@@ -96,6 +107,7 @@ void Nemesis::go_beyond_promise() {
     if (beyond_promise_since_) return;
     world_.trace("from here on, no pause is promised");
     beyond_promise_since_ = world_.now();
+    went_beyond_promise_ = true;
 }
 
 void Nemesis::undo_after(Duration length, Job undo) {

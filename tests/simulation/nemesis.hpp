@@ -19,6 +19,8 @@ public:
     void strike_at_birth();
     // Runs until the cluster is healthy again.
     void await_repair();
+    // Fails the run if a box was taken down, or a copy given up, that no fault accounts for.
+    void check_bystanders();
 
 private:
     using Fault = void (Nemesis::*)(BoxId victim, Duration length);
@@ -54,13 +56,15 @@ private:
     World& world_;
     Random& random_;
     std::set<BoxId> affected_;  // Since the cluster was last healthy.
-    std::set<BoxId> spoilt_;    // Boxes whose disks have ever lost something synced.
+    std::set<BoxId> ever_affected_;
+    std::set<BoxId> spoilt_;  // Boxes whose disks have ever lost something synced.
     std::optional<BoxId> wrong_clock_;
     std::optional<Instant> beyond_promise_since_;
     std::map<BoxId, Disk> old_disks_;
     std::size_t pending_ = 0;
     ShardId favourite_ = 0;
     bool scrambled_ = false;
+    bool went_beyond_promise_ = false;
 };
 
 }  // namespace tandem::sim

@@ -61,9 +61,12 @@ Load load_for(Shape shape, Random& random) {
 }  // namespace
 
 Options options_for(Shape shape, std::uint64_t seed) {
-    Options options{.seed = seed, .module = cell_module()};
-    if (shape == Shape::thousand_nodes) options = {seed, 25, 1, 40, 4000, cell_module()};
-    if (shape == Shape::four_hundred) options = {seed, 400, 1, 1, 1600, cell_module()};
+    Options options{
+        .seed = seed, .module = cell_module(), .modules_to_deploy = {{Workload::next_module, cell_module()}}};
+    if (shape == Shape::thousand_nodes)
+        std::tie(options.boxes, options.nodes_per_lane, options.shards) = std::tuple(25, 40, 4000);
+    if (shape == Shape::four_hundred)
+        std::tie(options.boxes, options.nodes_per_lane, options.shards) = std::tuple(400, 1, 1600);
     return options;
 }
 
@@ -95,6 +98,7 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     for (int rounds = random.one_of({1, 2, 3}); rounds > 0 && world.problems().empty(); --rounds) nemesis.play_round();
     nemesis.await_repair();
     const Duration longest_wait = workload.finish();
+    nemesis.check_bystanders();
     return {world.problems(), longest_wait, world.now().time_since_epoch(), world.fingerprint()};
 }
 

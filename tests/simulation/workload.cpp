@@ -99,6 +99,24 @@ void Workload::skip_poison() {
     });
 }
 
+void Workload::deploy() {
+    if (std::exchange(has_deployed_, true)) return;
+    cluster_.world().trace("a deploy begins");
+    ask_every_shard(request::Prepare{next_module}, [this] { ask_every_shard(request::Switch{next_module}, [] {}); });
+}
+
+void Workload::ask_every_shard(const request::Any& request, const Job& then) {
+    const auto left = std::make_shared<std::uint32_t>(cluster_.options().shards);
+    unanswered_ += *left;
+    for (ShardId shard = 0; shard < cluster_.options().shards; ++shard) {
+        client(shard).call(shard, request, [this, left, then](const answer::Any& answer) {
+            --unanswered_;
+            if (!std::holds_alternative<answer::Modules>(answer)) cluster_.world().fail("a shard refused a deploy");
+            if (--*left == 0) then();
+        });
+    }
+}
+
 bool Workload::at_rest() const {
     return unanswered_ == 0 && poisons_ == 0 && history_.complete() &&
            std::ranges::all_of(readers_,

@@ -16,6 +16,8 @@ struct Load {
 
 class Workload {
 public:
+    static constexpr ModuleHash next_module{2};
+
     // Each cell is followed from now on.
     Workload(Cluster& cluster, Load load);
 
@@ -26,6 +28,8 @@ public:
     void follow(Client& client, const std::string& cell);
     // Parks a cell outside the routes. An operator finds it so, and has the poison skipped.
     void poison();
+    // Switches every shard to `next_module`, the first time that it is called.
+    void deploy();
 
     // Runs until all that was begun has ended, then checks every promise. Returns the longest wait.
     Duration finish();
@@ -38,6 +42,7 @@ public:
 private:
     void act();
     void skip_poison();
+    void ask_every_shard(const request::Any& request, const Job& then);
     [[nodiscard]] bool at_rest() const;
 
     Cluster& cluster_;
@@ -50,6 +55,7 @@ private:
     std::vector<std::pair<std::string, std::shared_ptr<RecordNumber>>> readers_;
     bool running_ = false;
     bool has_poisoned_ = false;
+    bool has_deployed_ = false;
 };
 
 }  // namespace tandem::sim

@@ -1,0 +1,149 @@
+// How quickly, and how rarely in error, boxes are taken down. All times are simulated, with the default timeouts.
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Load busy{.cells = 40, .gap = 5ms};
+
+TEST(Detection, ASilentDeathIsHiddenInHalfASecondWhoeverDies) {
+    for (std::uint64_t seed = 0; seed < 20; ++seed) {
+        Story story(with_boxes(25, seed), busy);
+        story.workload.start();
+        story.cluster.run_for(story.cluster.world().random().between(300ms, 400ms));
+        const std::array victims{story.cluster.host(0)->agent().coordinator().value_or(0),
+                                 story.cluster.map_store().leader().value_or(0), story.member(0),
+                                 story.workload.client(0).box()};
+        story.cluster.power_off(victims.at(seed % victims.size()));
+        story.cluster.run_for(600ms);
+        EXPECT_LT(story.finish(), 500ms) << "seed " << seed;
+        EXPECT_EQ(story.cluster.map().failovers, 1);
+    }
+}
+
+TEST(Detection, TheCoordinatorAndItsDeputyDyingTogetherCostNoSecondTimeout) {
+    Story story(with_boxes(12), busy);
+    story.workload.start();
+    story.cluster.power_off(0);
+    story.cluster.power_off(1);
+    story.cluster.run_for(1s);
+    EXPECT_LT(story.finish(), 500ms);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(0, 1));
+}
+
+TEST(Detection, AResetCountsAtOnce) {
+    Story story(with_boxes(12));
+    story.cluster.crash(11);
+    story.cluster.run_for(30ms);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(11));
+}
+
+TEST(Detection, ThreadsDescheduledForTensOfMillisecondsCauseNoFailover) {
+    Story story(with_boxes(12));
+    story.workload.start();
+    World& world = story.cluster.world();
+    for (int step = 0; step < 2000; ++step) {
+        Host& host = *story.cluster.host(static_cast<BoxId>(step % 12));
+        host.pause_until(world.now() + world.random().between(0ms, 90ms));
+        story.cluster.run_for(10ms);
+    }
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    story.finish();
+}
+
+TEST(Detection, AStallOfEveryBoxOrEveryDiskCondemnsNone) {
+    Story story(with_boxes(12), busy);
+    story.workload.start();
+    for (BoxId box = 0; box < 12; ++box) story.cluster.pause(box, 2s + box * 5ms);
+    story.cluster.run_for(4s);
+    for (BoxId box = 0; box < 12; ++box) story.cluster.set_disk_stuck(box, true);
+    story.cluster.run_for(2s);
+    for (BoxId box = 0; box < 12; ++box) {
+        story.cluster.set_disk_stuck(box, false);
+        story.cluster.run_for(20ms);
+    }
+    story.cluster.run_for(2s);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    story.finish();
+}
+
+TEST(Detection, EachFaultOfOneBoxIsHiddenInASecond) {
+    const std::map<std::string, std::function<void(Cluster&)>> faults{
+        {"stuck disk", [](Cluster& cluster) { cluster.set_disk_stuck(0, true); }},
+        {"stuck lane", [](Cluster& cluster) { cluster.host(0)->lane(0).pause_until(cluster.world().now() + 15s); }},
+        {"pause", [](Cluster& cluster) { cluster.pause(0, 2s); }},
+        {"cannot send",
+         [](Cluster& cluster) {
+             for (BoxId box = 1; box < 7; ++box) cluster.network().cut(0, box);
+         }},
+        {"cannot receive",
+         [](Cluster& cluster) {
+             for (BoxId box = 1; box < 7; ++box) cluster.network().cut(box, 0);
+         }},
+    };
+    for (const auto& [name, inflict] : faults) {
+        Story story(with_boxes(7), busy);
+        for (std::size_t number = 0; number < 3; ++number) story.workload.client(number).reconnect(1 + number);
+        story.workload.start();
+        story.cluster.run_for(1s);
+        inflict(story.cluster);
+        story.cluster.run_for(3s);
+        EXPECT_LT(story.finish(), 1s) << name;
+        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(0)) << name;
+    }
+}
+
+TEST(Detection, ACutBetweenTwoBoxesTakesOneDownForAsLongAsItLasts) {
+    Story story(with_boxes(25), {.cells = 200, .gap = 5ms});
+    const BoxId one = story.member(0);
+    const auto shares_a_shard = [&](BoxId box) {
+        return std::ranges::any_of(story.cluster.map().shards, [&](const ShardPlan& plan) {
+            return plan.find(one) != nullptr && plan.find(box) != nullptr;
+        });
+    };
+    BoxId other = 0;
+    while (shares_a_shard(other)) ++other;
+    story.workload.start();
+    story.cluster.network().cut(one, other);
+    story.cluster.run_for(10s);
+    EXPECT_EQ(story.cluster.map().failovers, 1);
+    EXPECT_THAT(story.boxes_ever_down(), testing::IsSubsetOf({one, other}));
+
+    story.cluster.network().heal_all();
+    story.cluster.run_for(3s);
+    EXPECT_TRUE(std::ranges::all_of(story.cluster.map().boxes, &Box::serves));
+    story.finish();
+}
+
+TEST(Detection, NobodyFailsOverIfTheMajoritiesAreOnDifferentSides) {
+    Story story(with_boxes(12));
+    story.cluster.partition({0, 1, 2, 3, 4});  // All the seats of the map store.
+    story.cluster.run_for(5s);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    EXPECT_FALSE(story.cluster.host(0)->may_serve());
+    EXPECT_TRUE(story.cluster.host(5)->may_serve());
+}
+
+TEST(Detection, AHealthyClusterRunsOnWithoutItsMapStore) {
+    Story story;
+    story.cluster.map_store().set_down(true);
+    story.workload.start();
+    story.cluster.run_for(5s);
+    EXPECT_LT(story.finish(), 100ms);
+}
+
+TEST(Clock, FollowsTheMedianWhenOneBoxSteps) {
+    Story story;
+    story.workload.start();
+    for (const Duration step : {Duration(1h), Duration(-2h)}) {
+        story.cluster.machine(story.member(0)).clock_error += step;
+        story.cluster.run_for(1s);
+    }
+    EXPECT_LT(story.finish(), 100ms);
+}
+
+}  // namespace
+}  // namespace tandem::sim

@@ -1,0 +1,282 @@
+// Faults that users of similar systems have met. Story::finish checks order, exactly-once and the pause in each.
+#include <numeric>
+
+#include "base/rare.hpp"
+#include "cluster/health.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::IsSubsetOf;
+
+TEST(Scenario, TwentyFirstMessagesStartOneProcess) {
+    Story story;
+    std::vector<std::uint64_t> replies;
+    story.cluster.add_box();
+    story.cluster.power_off(story.cluster.plan_of("cell/new").primary());
+    for (BoxId number = 0; number < 20; ++number) {
+        Client& client = story.cluster.add_client(fmt::format("first{}", number), number % 6);
+        client.send("cell/new", encode_message(Start{}), [&](const answer::Any& answer) {
+            replies.push_back(decode_message<Mark>(std::get<answer::Saved>(answer).reply).value_or(Mark{}).notes);
+        });
+    }
+    story.cluster.run_for(5s);
+
+    std::vector<std::uint64_t> one_to_twenty(20);
+    std::iota(one_to_twenty.begin(), one_to_twenty.end(), 1);
+    EXPECT_THAT(replies, testing::UnorderedElementsAreArray(one_to_twenty));
+    story.finish();
+}
+
+TEST(Scenario, TheSmallSideOfASplitAcknowledgesAndEmitsNothing) {
+    Story story;
+    Client& small = story.client_at(story.member(0));
+    Client& large = story.client_at(story.member(2));
+    std::size_t records_on_small_side = 0;
+    small.follow(story.cell, [&](RecordNumber /*number*/, ByteView /*message*/) { ++records_on_small_side; });
+    const std::vector<BoxId> side{story.member(0), story.member(1)};
+    story.promise_no_pause();
+
+    story.cluster.partition(side);
+    story.workload.send(small, story.cell);
+    story.workload.send(large, story.cell);
+    story.cluster.run_for(30s);
+    EXPECT_EQ(story.workload.acknowledged(small), 0);
+    EXPECT_EQ(records_on_small_side, 0);
+    EXPECT_EQ(story.workload.acknowledged(large), 1);
+    EXPECT_FALSE(story.cluster.host(side[0])->may_serve());
+
+    story.cluster.network().heal_all();
+    story.finish();
+    EXPECT_EQ(story.workload.acknowledged(small), 1);
+}
+
+TEST(Scenario, ABoxIsolatedThirtyTimesIsReadmittedEverMoreSlowly) {
+    Story story;
+    story.workload.start();
+    const BoxId box = story.member(0);
+    for (int outage = 0; outage < 30; ++outage) {
+        story.cluster.partition({box});
+        story.cluster.run_for(outage % 2 == 0 ? 130ms : 330ms);
+        story.cluster.reconnect(box);
+        story.cluster.run_for(400ms);
+    }
+    EXPECT_LE(story.cluster.map().failovers, 4);
+    EXPECT_TRUE(story.cluster.run_until([&] { return story.cluster.map().boxes[box].serves(); }));
+    story.settle();
+    EXPECT_LT(story.finish(), 1s);
+}
+
+TEST(Scenario, MessagesSurviveTheDeathOfBothEndsAndThenOfTheirSuccessors) {
+    Story story(with_boxes(9), {.cells = 6, .gap = 10ms, .steps = 6});
+    story.workload.start();
+    for (int round = 0; round < 2; ++round) {
+        story.cluster.run_for(2s);
+        story.cluster.power_off(story.cluster.plan_of(cell_name(0)).primary());
+        story.cluster.power_off(story.cluster.plan_of(cell_name(1)).primary());
+        story.cluster.run_for(1s);
+        story.settle();
+    }
+    story.finish();
+}
+
+TEST(Scenario, AnInputRetriedAfterAFailoverAndAMoveCountsOnce) {
+    Story story;
+    const std::string message = encode_message(Start{"meter", 1});
+    const request::Input input{"cell/read", producer_id("meter"), 1, message};
+    std::vector<std::size_t> answers;
+    const auto send = [&](BoxId through) {
+        story.cluster.add_client("meter", through)
+            .call(story.cluster.shard_of(input.process), input,
+                  [&](const answer::Any& answer) { answers.push_back(answer.index()); });
+        story.cluster.run_for(2s);
+    };
+    send(0);
+    story.cluster.power_off(story.cluster.plan_of(input.process).primary());
+    send(1);
+    const BoxId successor = story.cluster.plan_of(input.process).primary();
+    EXPECT_EQ(story.cluster.change(change::DrainBox{story.cluster.map().boxes[successor].name}), std::nullopt);
+    story.cluster.run_for(3s);
+    EXPECT_EQ(story.cluster.plan_of(input.process).find(successor), nullptr);
+    send(2);
+
+    constexpr std::size_t duplicate = wire::tag_of<answer::Any, answer::Duplicate>;
+    EXPECT_THAT(answers, ElementsAre(wire::tag_of<answer::Any, answer::Saved>, duplicate, duplicate));
+    story.finish();
+}
+
+TEST(Scenario, PoisonParksOnlyItsOwnProcess) {
+    Options options = with_boxes(5);
+    options.shards = 1;
+    Story story(options);
+    story.workload.start();
+    story.workload.poison();
+    story.cluster.run_for(2s);
+    EXPECT_LT(story.finish(), 500ms);
+    EXPECT_THAT(story.cluster.alerts(), IsEmpty());
+}
+
+TEST(Scenario, ADamagedSnapshotIsRefusedAndSentAgain) {
+    Story story(with_boxes(5), {.ballast = 5000});
+    story.workload.start();
+    story.cluster.run_for(2s);
+    for (BoxId box = 0; box < 5; ++box) story.cluster.network().set_weather(box, {.garble = 0.4});
+    const std::uint64_t refused_before = rare_paths_taken()["transfer failed its checksum"];
+    story.cluster.power_off(story.member(0));
+    story.cluster.run_for(1s);
+    story.settle();
+    EXPECT_GT(rare_paths_taken()["transfer failed its checksum"], refused_before);
+    story.finish();
+}
+
+TEST(Scenario, ADeploySurvivesAFailoverHalfway) {
+    Story story;
+    story.workload.start();
+    story.cluster.run_for(1s);
+    story.workload.deploy();
+    story.cluster.run_for(8ms);
+    story.cluster.power_off(story.member(0));
+    story.cluster.run_for(2s);
+    EXPECT_LT(story.finish(), 1s);
+}
+
+TEST(Scenario, DrainingAndRestartingEveryBoxCausesNoFailover) {
+    Story story;
+    story.workload.start();
+    const auto always_three = [&] { EXPECT_TRUE(health_of(story.cluster.map()).healthy); };
+    for (BoxId box = 0; box < 5; ++box) {
+        const auto reaches = [&](BoxState state) {
+            return story.cluster.run_until([&] {
+                always_three();
+                return story.cluster.map().boxes[box].state == state;
+            });
+        };
+        EXPECT_EQ(story.cluster.change(change::DrainBox{fmt::format("b{}", box)}), std::nullopt);
+        ASSERT_TRUE(reaches(BoxState::drained));
+        story.cluster.crash(box);
+        story.cluster.start(box);
+        ASSERT_TRUE(reaches(BoxState::up));
+        story.settle();
+    }
+    EXPECT_EQ(story.cluster.map().failovers, 0);
+    EXPECT_LT(story.finish(), 300ms);
+}
+
+TEST(Scenario, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
+    Options options = with_boxes(10);
+    options.link_bytes_per_second = 1U << 20U;
+    Story story(options, {.cells = 100, .gap = 10ms, .ballast = 20'000});
+    const Health before = health_of(story.cluster.map());
+    story.workload.start();
+    story.cluster.run_for(3s);
+
+    story.cluster.power_off(4);
+    story.cluster.run_for(5s);
+    EXPECT_TRUE(story.cluster.healthy());
+    story.cluster.machine(4).disk = {};
+    story.cluster.start(4);
+    story.cluster.run_for(5s);
+
+    const Health after = health_of(story.cluster.map());
+    for (BoxId box = 0; box < 10; ++box) {
+        EXPECT_EQ(after.boxes[box].primaries, before.boxes[box].primaries);
+        EXPECT_EQ(after.boxes[box].backups, before.boxes[box].backups);
+    }
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
+    story.finish();
+}
+
+TEST(Scenario, ALargeStateReachesItsNewBackupOverASlowLinkThatBreaks) {
+    Options options = with_boxes(5);
+    options.link_bytes_per_second = 2U << 20U;
+    options.lane_tuning.chunk_bytes = 32U << 10U;
+    Story story(options, {.cells = 1, .ballast = 900'000});
+    story.workload.send(story.workload.client(0), story.cell);
+    story.cluster.run_for(3s);
+
+    story.cluster.crash(story.member(1));
+    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.plan_of(story.cell).complete_count() == 2; }));
+    story.workload.send(story.workload.client(0), story.cell);
+    story.cluster.run_for(100ms);
+    story.cluster.network().set_weather(story.member(2), {.scramble = 1});
+    story.cluster.run_for(50ms);
+    story.cluster.network().heal_all();
+    EXPECT_GE(health_of(story.cluster.map()).degraded, 1);
+    EXPECT_EQ(story.workload.acknowledged(story.workload.client(0)), 1);
+
+    story.settle();
+    story.finish();
+}
+
+TEST(Scenario, OnlySickBoxesAreTakenDown) {
+    Story story(with_boxes(9));
+    story.workload.start();
+    for (BoxId other = 1; other < 9; ++other) story.cluster.network().cut(other, 0);
+    story.cluster.network().set_weather(1, {.loss = 0.05});
+    for (int second = 0; second < 40; ++second) {
+        story.cluster.pause(2, 120ms);
+        story.cluster.run_for(500ms);
+    }
+    EXPECT_THAT(story.boxes_ever_down(), IsSubsetOf({0, 1, 2}));
+    EXPECT_FALSE(story.cluster.map().boxes[0].serves());
+    EXPECT_LE(story.cluster.map().failovers, 6);
+    story.finish();
+}
+
+TEST(Scenario, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
+    Story story(with_boxes(5), {.cells = 1, .steps = 0});
+    const std::uint64_t refused_before = rare_paths_taken()["request refused as busy"];
+    const ShardPlan flooded = story.cluster.plan_of("cell/flooded");
+    ASSERT_EQ(flooded.find(story.member(0)), nullptr);
+    Host& backup = *story.cluster.host(flooded.members[1].box);
+    for (NodeId node = 0; node < 2; ++node) backup.lane(0).node(node).slow_down(900ms);
+    Client& flooder = story.cluster.add_client("flooder", flooded.primary());
+    std::size_t saved = 0;
+    for (int input = 0; input < 20'000; ++input) {
+        flooder.send("cell/flooded", encode_message(Start{}), [&](const answer::Any& /*answer*/) { ++saved; });
+    }
+    story.workload.start();
+    story.cluster.run_for(3s);
+    EXPECT_GT(rare_paths_taken()["request refused as busy"], refused_before);
+    EXPECT_LT(saved, 20'000);
+
+    for (NodeId node = 0; node < 2; ++node) backup.lane(0).node(node).slow_down({});
+    EXPECT_TRUE(story.cluster.run_until([&] { return saved == 20'000; }));
+    EXPECT_LT(story.finish(), 1s);
+}
+
+TEST(Scenario, AReaderThatStopsResumesAtTheNextRecordOrIsToldWhatItMissed) {
+    Story story(with_boxes(5), {.cells = 1, .gap = 5ms, .steps = 0});
+    Client& slow = story.cluster.add_client("slow", story.outsider());
+    RecordNumber seen = 0;
+    RecordNumber missed = 0;
+    slow.follow(
+        story.cell, [&](RecordNumber /*number*/, ByteView /*message*/) { ++seen; },
+        [&](RecordNumber first, RecordNumber last) { missed += last - first + 1; });
+    story.workload.start();
+    slow.set_reading(false);
+    story.cluster.run_for(1s);
+    story.cluster.power_off(story.member(0));
+    story.cluster.run_for(1s);
+    const RecordNumber emitted = story.workload.history().notes_seen(story.cell);
+    EXPECT_LT(seen, emitted / 2);
+    slow.set_reading(true);
+    story.cluster.run_for(100ms);
+    EXPECT_GE(seen, emitted);
+    EXPECT_EQ(missed, 0);
+
+    slow.set_reading(false);
+    story.cluster.run_for(6s);
+    EXPECT_LT(story.finish(), 1s);
+    story.cluster.run_for(6min);
+    slow.set_reading(true);
+    story.cluster.run_for(1s);
+    EXPECT_GT(missed, 0);
+    EXPECT_EQ(seen + missed, story.workload.history().notes_seen(story.cell));
+}
+
+}  // namespace
+}  // namespace tandem::sim
