@@ -55,9 +55,9 @@ public:
         clock_.take_reading(config_.self, wall, now);
         if (now >= next_beat_) beat(now);
         wake_ = next_beat_;
+        if (maps_.newest()) council_ = council_of(*maps_.newest(), roster_, now);
         requester_.tick(council_, maps_.version(), now);
         if (!maps_.newest()) return wake_;
-        council_ = council_of(*maps_.newest(), roster_, now);
         do {
             report(now);
             on_frames(config_.self, post_.take_own().view(), now);

@@ -46,7 +46,8 @@ void Coordinator::on_report(BoxId from, agent_frame::Report report, Instant now)
 void Coordinator::on_request(BoxId from, const agent_frame::RequestChange& request, Instant now) {
     wire::Reader reader(request.change);
     wire::read_frame<change::Any>(reader, [&](const auto& change) {
-        requests_[request.id] = {from, request.map_version, change, now};
+        Request& known = requests_[request.id];
+        if (request.map_version >= known.map_version) known = {from, request.map_version, change, now};
         due_ = now;
     });
 }
@@ -56,6 +57,8 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
         for (const std::string& line : attempt_->notes) shell_.note(line);
     }
     attempt_.reset();
+    // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
+    if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
     if (before == nullptr || before->boxes != map.boxes) {
         jury_.start_afresh(now);
@@ -80,8 +83,7 @@ Instant Coordinator::tick(const Map& map, const std::vector<BoxId>& council, Ins
         jury_.start_afresh(now);
     }
     std::erase_if(requests_, [&](const auto& entry) {
-        return now - entry.second.received > config_.tuning.out_of_touch ||
-               std::ranges::count(map.changes_made, entry.first) > 0;
+        return now - entry.second.received > config_.tuning.out_of_touch || entry.second.map_version < map.version;
     });
     if (std::ranges::count(council, config_.self) > 0) plan(map, council, now, time);
     return due_;
@@ -151,17 +153,15 @@ void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
         trial.version = draft.base().version + 1;
         std::optional<std::string> refusal = objection_to(request.change, trial, now);
         if (!refusal) refusal = apply_change(trial, request.change);
-        if (refusal && leads) {
-            post_.send(request.from, agent_frame::RefuseChange{id, *refusal});
+        if (refusal) {
+            if (leads) post_.send(request.from, agent_frame::RefuseChange{id, request.map_version, *refusal});
             entry = requests_.erase(entry);
             continue;
         }
-        if (!refusal) {
-            if (trial.changes_made.size() >= changes_remembered) trial.changes_made.erase(trial.changes_made.begin());
-            trial.changes_made.push_back(id);
-            draft.edit() = std::move(trial);
-            ++made;
-        }
+        if (trial.changes_made.size() >= changes_remembered) trial.changes_made.erase(trial.changes_made.begin());
+        trial.changes_made.push_back(id);
+        draft.edit() = std::move(trial);
+        ++made;
         ++entry;
     }
 }

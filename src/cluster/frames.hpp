@@ -51,14 +51,16 @@ struct PushMap {
     ByteView bytes;
 };
 
+// Good for one version of the map only, so that a change that was refused cannot be made later.
 struct RequestChange {
     std::uint64_t id = 0;
-    std::uint64_t map_version = 0;  // It must not be judged by an older map than its sender has seen.
-    ByteView change;                // A frame of change::Any.
+    std::uint64_t map_version = 0;
+    ByteView change;  // A frame of change::Any.
 };
 
 struct RefuseChange {
     std::uint64_t id = 0;
+    std::uint64_t map_version = 0;
     ByteView reason;
 };
 

@@ -18,7 +18,11 @@ std::uint64_t Requester::request(const change::Any& change, Instant now) {
 }
 
 void Requester::on_refusal(const agent_frame::RefuseChange& refusal) {
-    if (pending_.erase(refusal.id) > 0) shell_.on_change_done(refusal.id, std::string(refusal.reason));
+    const auto found = pending_.find(refusal.id);
+    // The request for a later map may yet be granted.
+    if (found == pending_.end() || found->second.map_version != refusal.map_version) return;
+    pending_.erase(found);
+    shell_.on_change_done(refusal.id, std::string(refusal.reason));
 }
 
 void Requester::on_new_map(const Map& map) {
@@ -35,7 +39,8 @@ void Requester::tick(const std::vector<BoxId>& council, std::uint64_t map_versio
             entry = pending_.erase(entry);
             continue;
         }
-        if (now - pending.sent >= config_.tuning.report) {
+        if (now - pending.sent >= config_.tuning.report || pending.map_version != map_version) {
+            pending.map_version = map_version;
             pending.sent = now;
             for (const BoxId box : council)
                 post_.send(box, agent_frame::RequestChange{id, map_version, pending.change});

@@ -21,6 +21,7 @@ private:
         std::string change;
         Instant began;
         Instant sent = long_ago;
+        std::uint64_t map_version = 0;
     };
 
     AgentConfig config_;

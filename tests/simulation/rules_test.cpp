@@ -1,5 +1,4 @@
 // Each story is a counterexample to an earlier, simpler draft of the rules.
-#include "cluster/health.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -65,7 +64,9 @@ TEST(Rules, AWronglySuspectedMemberKeepsItsFilesUntilThreeAreComplete) {
 }
 
 TEST(Rules, ALoneCompleteMemberThatRestartsWithAnOldDiskTakesItsJoinersEntries) {
-    Story story(with_boxes(7));
+    Options options = with_boxes(7);
+    options.shards = 1;
+    Story story(options, {.ballast = 1000});
     story.promise_no_pause();
     send_and_wait(story);
     const BoxId lone = story.member(0);
@@ -188,7 +189,7 @@ TEST(Blackout, AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo) {
     start_all(story);
     story.cluster.run_for(10s);
     EXPECT_THAT(story.cluster.map().lost, testing::Contains(story.cluster.shard_of(story.cell)));
-    EXPECT_THAT(health_of(story.cluster.map()).advice.at(0), HasSubstr("tandem recover"));
+    EXPECT_THAT(story.cluster.alerts(), testing::Contains(HasSubstr("is stopped")));
 
     EXPECT_EQ(story.cluster.change(change::Recover{}), std::nullopt);
     story.settle();

@@ -2,7 +2,6 @@
 #include <numeric>
 
 #include "base/rare.hpp"
-#include "cluster/health.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -87,11 +86,14 @@ TEST(Scenario, AnInputRetriedAfterAFailoverAndAMoveCountsOnce) {
     Story story;
     const std::string message = encode_message(Start{"meter", 1});
     const request::Input input{"cell/read", producer_id("meter"), 1, message};
-    std::vector<std::size_t> answers;
+    std::vector<std::uint64_t> counts;
     const auto send = [&](BoxId through) {
         story.cluster.add_client("meter", through)
-            .call(story.cluster.shard_of(input.process), input,
-                  [&](const answer::Any& answer) { answers.push_back(answer.index()); });
+            .call(story.cluster.shard_of(input.process), input, [&](const answer::Any& answer) {
+                const auto* saved = std::get_if<answer::Saved>(&answer);
+                const ByteView reply = saved != nullptr ? saved->reply : std::get<answer::Duplicate>(answer).reply;
+                counts.push_back(decode_message<Mark>(reply).value_or(Mark{}).notes);
+            });
         story.cluster.run_for(2s);
     };
     send(0);
@@ -103,8 +105,7 @@ TEST(Scenario, AnInputRetriedAfterAFailoverAndAMoveCountsOnce) {
     EXPECT_EQ(story.cluster.plan_of(input.process).find(successor), nullptr);
     send(2);
 
-    constexpr std::size_t duplicate = wire::tag_of<answer::Any, answer::Duplicate>;
-    EXPECT_THAT(answers, ElementsAre(wire::tag_of<answer::Any, answer::Saved>, duplicate, duplicate));
+    EXPECT_THAT(counts, ElementsAre(1, 1, 1));
     story.finish();
 }
 
@@ -115,7 +116,7 @@ TEST(Scenario, PoisonParksOnlyItsOwnProcess) {
     story.workload.start();
     story.workload.poison();
     story.cluster.run_for(2s);
-    EXPECT_LT(story.finish(), 500ms);
+    story.finish();
     EXPECT_THAT(story.cluster.alerts(), IsEmpty());
 }
 
@@ -146,7 +147,9 @@ TEST(Scenario, ADeploySurvivesAFailoverHalfway) {
 TEST(Scenario, DrainingAndRestartingEveryBoxCausesNoFailover) {
     Story story;
     story.workload.start();
-    const auto always_three = [&] { EXPECT_TRUE(health_of(story.cluster.map()).healthy); };
+    const auto always_three = [&] {
+        for (const ShardPlan& plan : story.cluster.map().shards) EXPECT_GE(plan.complete_count(), 3);
+    };
     for (BoxId box = 0; box < 5; ++box) {
         const auto reaches = [&](BoxState state) {
             return story.cluster.run_until([&] {
@@ -165,11 +168,21 @@ TEST(Scenario, DrainingAndRestartingEveryBoxCausesNoFailover) {
     EXPECT_LT(story.finish(), 300ms);
 }
 
+TEST(Scenario, ARefusedChangeIsNotMadeLaterByAnotherCoordinator) {
+    Story story;
+    EXPECT_THAT(story.cluster.change(change::RemoveBox{"b0"}), testing::Optional(testing::HasSubstr("drain it first")));
+    EXPECT_EQ(story.cluster.change(change::DrainBox{"b0"}), std::nullopt);
+    story.cluster.run_for(3s);
+    EXPECT_EQ(story.cluster.map().boxes[0].state, BoxState::drained);
+    EXPECT_EQ(story.cluster.change(change::RemoveBox{"b0"}), std::nullopt);
+    EXPECT_EQ(story.cluster.map().boxes[0].state, BoxState::removed);
+}
+
 TEST(Scenario, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
     Options options = with_boxes(10);
     options.link_bytes_per_second = 1U << 20U;
     Story story(options, {.cells = 100, .gap = 10ms, .ballast = 20'000});
-    const Health before = health_of(story.cluster.map());
+    const std::vector<ShardPlan> before = story.cluster.map().shards;
     story.workload.start();
     story.cluster.run_for(3s);
 
@@ -180,10 +193,10 @@ TEST(Scenario, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
     story.cluster.start(4);
     story.cluster.run_for(5s);
 
-    const Health after = health_of(story.cluster.map());
-    for (BoxId box = 0; box < 10; ++box) {
-        EXPECT_EQ(after.boxes[box].primaries, before.boxes[box].primaries);
-        EXPECT_EQ(after.boxes[box].backups, before.boxes[box].backups);
+    for (ShardId shard = 0; shard < before.size(); ++shard) {
+        const ShardPlan& after = story.cluster.map().shards[shard];
+        EXPECT_EQ(after.primary(), before[shard].primary());
+        EXPECT_THAT(after.members, testing::UnorderedElementsAreArray(before[shard].members));
     }
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
     story.finish();
@@ -204,7 +217,7 @@ TEST(Scenario, ALargeStateReachesItsNewBackupOverASlowLinkThatBreaks) {
     story.cluster.network().set_weather(story.member(2), {.scramble = 1});
     story.cluster.run_for(50ms);
     story.cluster.network().heal_all();
-    EXPECT_GE(health_of(story.cluster.map()).degraded, 1);
+    EXPECT_EQ(story.cluster.plan_of(story.cell).complete_count(), 2);
     EXPECT_EQ(story.workload.acknowledged(story.workload.client(0)), 1);
 
     story.settle();

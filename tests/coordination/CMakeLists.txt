@@ -1,0 +1,1 @@
+tandem_test(coordination tandem_cluster)
