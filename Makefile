@@ -1,4 +1,4 @@
-# The front door. CMake does the building; see README.md for what each target is for.
+# The front door: each target installs the Debian packages that it lacks, and leaves the building to CMake.
 PREFIX ?= /usr/local
 JOBS ?= $(shell scripts/count-jobs)
 CORES := $(shell nproc)
@@ -6,6 +6,17 @@ CORES := $(shell nproc)
 RELEASE := build
 SANITIZE := build-sanitize
 CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --test-dir
+
+define NEXT_STEPS
+
+To keep a cluster running, and give it a reading:
+  $(RELEASE)/bin/tandem up --dir $(RELEASE)/demo --detach
+  curl -H "Authorization: Bearer $$(jq -r .token $(RELEASE)/demo/cluster.json)" -H 'Idempotency-Key: first' \
+       -d '{"watt_hours": 40}' http://127.0.0.1:7400/v1/processes/meter/17/inputs/Reading
+  $(RELEASE)/bin/tandem inspect meter/17 --cluster $(RELEASE)/demo/cluster.json
+  $(RELEASE)/bin/tandem down --dir $(RELEASE)/demo
+endef
+export NEXT_STEPS
 
 .PHONY: all demo test test-release test-sanitize lint install package clean
 .NOTPARALLEL:
@@ -17,6 +28,7 @@ all:
 
 demo: all
 	$(RELEASE)/bin/tandem bench --demo
+	@echo "$$NEXT_STEPS"
 
 test: test-release test-sanitize
 

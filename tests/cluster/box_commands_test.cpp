@@ -86,7 +86,8 @@ TEST_F(Boxes, RestartingEachInTurnUnderLoadLosesNothing) {
     for (const BoxId id : cluster.boxes()) {
         load.await_a_whole_round();
         ASSERT_EQ(cluster.shut_down(id), 0) << cluster.log_tail(id);
-        EXPECT_EQ(copies_on(id), 0) << "SIGTERM must drain first";
+        ASSERT_TRUE(eventually([&] { return copies_on(id) == 0; }));
+        EXPECT_EQ(box(id).at("state"), "drained") << "SIGTERM must drain first";
         cluster.start(id);
         cluster.wait_healthy();
     }

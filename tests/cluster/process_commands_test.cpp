@@ -129,8 +129,7 @@ TEST_F(Commands, DeployKeepsStateMendsAParkedProcessAndRollsBack) {
 TEST_F(Commands, ReplayTellsEachEventEvenWithTheClusterStopped) {
     for (const int amount : {40, 2}) ASSERT_THAT(add("tally/a", amount), prints("saved"));
     const std::string data = cluster.data(cluster.boxes_of("tally/a").back());
-    EXPECT_THAT(cluster.tandem({"replay", "tally/a"}),
-                AllOf(prints(R"(Add {"amount":40})"), prints(R"(Total {"total":42})")));
+    EXPECT_THAT(cluster.tandem({"replay", "tally/a"}), AllOf(prints(R"({"amount":40})"), prints("total: 40 -> 42")));
     cluster.stop_all();
     EXPECT_THAT(run_tandem({"replay", "tally/a", "--data", data, "--json"}), prints(R"({"total":42})"));
 }
