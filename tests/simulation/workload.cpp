@@ -125,15 +125,18 @@ bool Workload::at_rest() const {
 
 Duration Workload::finish() {
     running_ = false;
+    const auto come_to_rest = [&] { return cluster_.run_until([&] { return at_rest(); }, 30s); };
+    bool rested = come_to_rest();
+    // Reads show any events whose records have not come.
+    for (std::size_t cell = 0; rested && cell < load_.cells; ++cell) read(client(cell), cell_name(cell));
+    rested = rested && come_to_rest();
+
+    const Duration longest_wait = history_.check();
     World& world = cluster_.world();
-    if (!cluster_.run_until([&] { return at_rest(); }, 30s)) {
-        world.fail("the work never ended: {} requests unanswered, {} poisons not skipped", unanswered_, poisons_);
-    } else {
-        for (std::size_t cell = 0; cell < load_.cells; ++cell) read(client(cell), cell_name(cell));
-        if (!cluster_.run_until([&] { return at_rest(); }, 30s)) world.fail("the last reads were never answered");
-    }
     if (cluster_.divergences() > 0) world.fail("a copy differed from its primary");
-    return history_.check();
+    if (!rested)
+        world.fail("the work never ended: {} requests unanswered, {} poisons not skipped", unanswered_, poisons_);
+    return longest_wait;
 }
 
 }  // namespace tandem::sim
