@@ -91,7 +91,7 @@ private:
 
 void plan_boxes(Draft& draft, const std::vector<Standing>& standings, const ClusterTuning& tuning, WallTime time) {
     BoxPlanner planner(draft, tuning, time);
-    for (BoxId box = 0; box < standings.size(); ++box) planner.plan(box, standings[box]);
+    for (BoxId box = 0; box < static_cast<BoxId>(standings.size()); ++box) planner.plan(box, standings[box]);
 }
 
 }  // namespace tandem

@@ -42,10 +42,10 @@ void Detector::excuse(Duration own_stall, Instant now) {
     }
 }
 
-std::optional<agent_frame::Heartbeat::Echo> Detector::echo_for(BoxId box, Instant now) {
+std::optional<agent_frame::Echo> Detector::echo_for(BoxId box, Instant now) {
     const Link& link = link_to(box);
     if (link.received == long_ago) return std::nullopt;
-    return agent_frame::Heartbeat::Echo{link.their_sent, now - link.received};
+    return agent_frame::Echo{link.their_sent, now - link.received};
 }
 
 Instant Detector::deadline(BoxId box) {

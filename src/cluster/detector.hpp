@@ -21,7 +21,7 @@ public:
     // Forgets that the link has been idle, as when the box becomes a neighbour.
     void start_watching(BoxId box) { link_to(box) = {}; }
 
-    [[nodiscard]] std::optional<agent_frame::Heartbeat::Echo> echo_for(BoxId box, Instant now);
+    [[nodiscard]] std::optional<agent_frame::Echo> echo_for(BoxId box, Instant now);
     // When the box is to be accused unless it is heard again. Far ahead if it has never been heard.
     [[nodiscard]] Instant deadline(BoxId box);
     [[nodiscard]] bool answers(BoxId box, Instant now);

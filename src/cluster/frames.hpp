@@ -10,12 +10,13 @@
 
 namespace tandem::agent_frame {
 
+// The receiver's own last `sent`, and for how long the sender has held it. It proves that the link works both ways.
+struct Echo {
+    Instant sent;
+    Duration held{};
+};
+
 struct Heartbeat {
-    // The receiver's own last `sent`, and for how long the sender has held it. It proves that the link works both ways.
-    struct Echo {
-        Instant sent;
-        Duration held{};
-    };
     Instant sent;
     std::optional<Echo> echo;
     bool wants_answer = false;

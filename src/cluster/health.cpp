@@ -58,6 +58,7 @@ void advise(const Map& map, std::size_t serving, Health& health) {
     }
     if (!health.awaited.empty()) {
         std::vector<std::string_view> names;
+        names.reserve(health.awaited.size());
         for (const BoxId box : health.awaited) names.emplace_back(map.boxes[box].name);
         advice.push_back(fmt::format(
             "{} shards are stopped and wait for {}. Start those boxes. If a disk is gone for good, name its box to "

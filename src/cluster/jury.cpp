@@ -122,7 +122,7 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
     };
     std::vector<Slow> slow;
     StallGraph graph;
-    for (BoxId box = 0; box < standings.size(); ++box) {
+    for (BoxId box = 0; box < static_cast<BoxId>(standings.size()); ++box) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || !at_work(box)) continue;
         if (report->disk_stall >= limits.shared) {

@@ -11,7 +11,7 @@ Placement::Placement(std::size_t scatter_width)
 
 void Placement::follow(const Map& map) {
     std::vector<BoxId> boxes;
-    for (BoxId id = 0; id < map.boxes.size(); ++id) {
+    for (BoxId id = 0; id < static_cast<BoxId>(map.boxes.size()); ++id) {
         if (map.boxes[id].incarnation != 0 && map.boxes[id].state != BoxState::removed) boxes.push_back(id);
     }
     if (boxes == boxes_) return;

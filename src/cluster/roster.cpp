@@ -23,7 +23,7 @@ Roster::Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch) : sel
 
 bool Roster::follow(const Map& map) {
     std::vector<BoxId> boxes;
-    for (BoxId id = 0; id < map.boxes.size(); ++id) {
+    for (BoxId id = 0; id < static_cast<BoxId>(map.boxes.size()); ++id) {
         if (map.boxes[id].state != BoxState::removed) boxes.push_back(id);
     }
     if (boxes == boxes_ && map.boxes.size() <= size()) return false;

@@ -196,7 +196,7 @@ void Client::watch() {
                               world_.now() - calls_.begin()->second.sent > answer_patience;
     if (world_.now() - served_at_ >= gateway_silence || kept_waiting) {
         std::vector<BoxId> serving;
-        for (BoxId box = 0; box < hosts_.size(); ++box) {
+        for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()); ++box) {
             const bool allowed =
                 stays_ ? box == box_ && hosts_[box] != connections_.back()->host : box != box_ || !kept_waiting;
             if (allowed && hosts_[box] != nullptr && !hosts_[box]->frozen() && hosts_[box]->may_serve())

@@ -18,7 +18,8 @@ Host::Host(const Site& site, MapStore& map_store, std::size_t known_boxes)
 }
 
 void Host::deliver(Packet packet, Instant at) {
-    if (packet.service != Service::control) return lanes_[packet.to.lane]->deliver(std::move(packet), at);
+    LaneThread& lane = *lanes_[packet.to.lane];
+    if (packet.service != Service::control) return lane.deliver(std::move(packet), at);
     post(at, [this, from = packet.from.box, bytes = std::move(packet.bytes)] {
         agent_.on_frame(from, bytes, site_.steady());
     });

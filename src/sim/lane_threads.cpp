@@ -174,7 +174,7 @@ Instant LaneThread::end_turn() {
 void LaneThread::restart_stuck_nodes() {
     watch_nodes_at_ = world().now() + node_watch_interval;
     const std::vector<Duration> lags = lane_.node_lags();
-    for (NodeId id = 0; id < lags.size(); ++id) {
+    for (NodeId id = 0; id < static_cast<NodeId>(lags.size()); ++id) {
         if (lags[id] < stuck_node) continue;
         world().trace("b{} restarts a stuck node", self_.box);
         kill_node(id);
@@ -194,7 +194,7 @@ void LaneThread::flush() {
         if (!outbox->second.empty()) site_.network.send({self_, peer, service, take_all(outbox->second)});
     }
     used_outboxes_.clear();
-    for (NodeId id = 0; id < nodes_.size(); ++id) {
+    for (NodeId id = 0; id < static_cast<NodeId>(nodes_.size()); ++id) {
         if (!node_outboxes_[id].empty()) nodes_[id]->take(take_all(node_outboxes_[id]));
     }
     if (!gateway_outbox_.empty()) {

@@ -99,7 +99,7 @@ void MapStore::replace_seats() {
 }
 
 void MapStore::seat_running_boxes() {
-    for (BoxId box = 0; box < hosts_.size() && seats_.size() < seat_count; ++box) {
+    for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()) && seats_.size() < seat_count; ++box) {
         const Seat seat{box, hosts_[box], world_.now()};
         const bool free = seat.host != nullptr && std::ranges::count(seats_, box, &Seat::box) == 0;
         if (free && reaches(leader_.value_or(box), seat)) seats_.push_back(seat);
@@ -109,7 +109,7 @@ void MapStore::seat_running_boxes() {
 void MapStore::found_afresh() {
     std::vector<Host*> founders;
     std::optional<BoxId> first;
-    for (BoxId box = 0; box < map_->boxes.size(); ++box) {
+    for (BoxId box = 0; box < static_cast<BoxId>(map_->boxes.size()); ++box) {
         const Box& listed = map_->boxes[box];
         if (listed.state == BoxState::removed || (recover_ && std::ranges::count(recover_->gone, listed.name) > 0))
             continue;

@@ -54,7 +54,7 @@ void Nemesis::await_repair() {
 }
 
 void Nemesis::check_bystanders() {
-    for (BoxId box = 0; box < cluster_.map().boxes.size() && !went_beyond_promise_; ++box) {
+    for (BoxId box = 0; box < static_cast<BoxId>(cluster_.map().boxes.size()) && !went_beyond_promise_; ++box) {
         if (cluster_.map().boxes[box].strikes > 0 && !ever_affected_.contains(box))
             world_.fail("b{} was taken down though sound", box);
     }
