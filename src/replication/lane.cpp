@@ -307,8 +307,9 @@ std::vector<Duration> Lane::node_lags() const {
     std::vector<Duration> lags(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) {
         const Replica& replica = membership->replica;
-        if (replica.state() == Replica::State::live)
-            lags[replica.node()] = std::max(lags[replica.node()], replica.lag());
+        if (replica.state() != Replica::State::live) continue;
+        const Duration lead_lag = membership->primary ? membership->primary->lead_lag() : Duration{};
+        lags[replica.node()] = std::max({lags[replica.node()], replica.lag(), lead_lag});
     }
     return lags;
 }

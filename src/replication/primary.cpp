@@ -69,6 +69,7 @@ void Primary::close_entry() {
         service_.reset();
         lead_generation_ = ++lane_.last_generation;
         led_from_ = replica_.log().last();
+        lead_ordered_at_ = lane_.now;
         lane_.order(replica_.node(), to_node::Lead{replica_.shard(), lead_generation_});
     }
 }

@@ -39,6 +39,10 @@ public:
     void close_entry();
     void sweep();
     void add_to(LaneReport& report, Instant awake_since) const;
+    // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
+    [[nodiscard]] Duration lead_lag() const {
+        return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
+    }
 
 private:
     // What is known only once the node has run the whole log, and is lost when the node is loaded again.
@@ -65,6 +69,7 @@ private:
     Buffer events_;  // Of the entry that is still open.
     Generation lead_generation_ = 0;
     LogIndex led_from_{};
+    Instant lead_ordered_at_;
     bool three_complete_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;
