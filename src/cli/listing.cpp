@@ -45,7 +45,8 @@ std::uint64_t rate_of(const json::value& before, const json::value& now, std::st
         const std::uint64_t latest = count_at(field(now, "figures"), name);
         return latest - std::min(latest, count_at(field(before, "figures"), name));
     };
-    return rise("uptime_ms") == 0 ? 0 : rise(counter) * ms_per_second / rise("uptime_ms");
+    const std::uint64_t elapsed_ms = rise("uptime_ms");
+    return elapsed_ms == 0 ? 0 : rise(counter) * ms_per_second / elapsed_ms;
 }
 
 json::array busiest_boxes(const json::value& before, const json::value& now, std::size_t limit) {

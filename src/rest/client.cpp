@@ -36,12 +36,14 @@ Response Client::call(const Request& request, Duration expected) {
             if (trouble.empty()) trouble = error.what();
             ++refusals_in_a_row;
         } catch (const Unreachable& error) {
-            trouble = error.what();
+            // A try that the deadline cut short says less than the one before it.
+            if (trouble.empty() || steady_now() < deadline) trouble = error.what();
             refusals_in_a_row = 0;
             repeated_ = true;
         }
         move_on();
-        if (refusals_in_a_row == endpoints) throw Unreachable(fmt::format("no box is running ({})", trouble));
+        if (refusals_in_a_row == endpoints)
+            throw Unreachable(fmt::format("no box of the cluster is running ({})", trouble));
         if (steady_now() - start >= timeout) expected = expected * 3 / 2;
         if (tries % endpoints == 0) std::this_thread::sleep_for(pause_between_rounds);
         if (steady_now() >= deadline) throw Unreachable(fmt::format("no box could answer in time ({})", trouble));

@@ -81,7 +81,11 @@ private:
         context.set_verify_mode(asio::ssl::verify_peer);
         auto& tls = tls_.emplace(socket_, context);
         tls.set_verify_callback(asio::ssl::host_name_verification(host));
-        await(deadline, [&](auto done) { tls.async_handshake(asio::ssl::stream_base::client, done); });
+        error = attempt(deadline, [&](auto done) { tls.async_handshake(asio::ssl::stream_base::client, done); });
+        if (error.category() == asio::error::get_ssl_category()) {
+            throw Refused(fmt::format("{}: {}; is 'ca' in cluster.json this cluster's?", endpoint_, error.message()));
+        }
+        if (error) fail(error.message());
     }
 
     template <typename Operation>

@@ -34,7 +34,7 @@ struct Unreachable : std::runtime_error {
     using std::runtime_error::runtime_error;
 };
 
-// Nothing listens there, so the request was never sent.
+// Nothing listens there, or something that is not this cluster, so the request was never sent.
 struct Refused : Unreachable {
     using Unreachable::Unreachable;
 };

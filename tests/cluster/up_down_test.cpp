@@ -64,7 +64,7 @@ TEST_F(Up, DownLeavesNothingAndUpResumes) {
 
     ASSERT_THAT(run_tandem({"down", "--dir", folder.path()}), prints("Stopped"));
     EXPECT_EQ(processes_in(first), 0);
-    EXPECT_THAT(tandem({"status"}), fails_with("no box is running"));
+    EXPECT_THAT(tandem({"status"}), fails_with("no box of the cluster is running"));
     EXPECT_THAT(run_tandem({"down", "--dir", folder.path()}), prints("not running"));
 
     ASSERT_THAT(up_detached(), prints("Resuming"));
