@@ -115,6 +115,7 @@ void add_usage(const Options& options, const Results& results, double messages_p
                             {"last", mib(results.usage.back())}};
     };
     figures["memory_mib"] = course(&Usage::memory_bytes);
+    figures["memory_bytes_per_copy"] = results.usage.back().memory_bytes / (3 * std::uint64_t{options.processes});
     figures["disk_mib"] = course(&Usage::disk_bytes);
 }
 
