@@ -173,7 +173,7 @@ struct Substation {
 
     void on(tandem::Context& ctx, const Command& command) {
         const std::string feeder = feeder_of(command.meter);
-        if (!command.meter.starts_with("meter/") || substation_of(feeder) != ctx.self()) {
+        if (!is_meter(command.meter) || substation_of(feeder) != ctx.self()) {
             return ctx.reply(Rejected{.reason = command.meter + " is not a meter of this substation"});
         }
         feeders.lines[feeders.bay_of(feeder)].send(ctx, Order{.command = command});

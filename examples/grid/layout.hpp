@@ -32,6 +32,12 @@ constexpr Key key_of(std::string_view process) {
     return parsed;
 }
 
+constexpr bool is_meter(std::string_view name) {
+    constexpr std::string_view type = "meter/";
+    constexpr std::size_t longest_key = 200;
+    return name.starts_with(type) && name.size() > type.size() && name.size() <= type.size() + longest_key;
+}
+
 constexpr std::uint32_t feeder_number(std::uint32_t meter) {
     return meter / meters_per_substation * feeders_per_substation +
            meter % meters_per_substation % feeders_per_substation;

@@ -69,6 +69,7 @@ TEST(Grid, TakesAPlainReadingWithNoSetUp) {
     support::TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
     for (int count = 0; count < 40; ++count) cluster.send("meter/17", "Reading", R"({"watt_hours":50000})");
     EXPECT_EQ(cluster.state("meter/17").at("total"), 2'000'000);
+    EXPECT_EQ(cluster.send("substation/0", "Command", R"({"meter":"meter/"})").at("reply_type"), "Rejected");
     const auto decisions = cluster.records("substation/0", 1);
     ASSERT_EQ(decisions.size(), 1);
     EXPECT_GT(decisions[0].at("body").at("shed_percent").to_number<int>(), 0);
