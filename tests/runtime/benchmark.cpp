@@ -1,9 +1,10 @@
 // What the runtime costs for each event and each snapshot: build/bin/runtime_benchmark.
-// A machine's thousand nodes each wake for a few events, so the cold cases, with many shards, are the real ones.
+// A machine's thousand nodes each wake for a few events, so the cold cases, with many nodes, are the real ones.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 #include <malloc.h>
 
+#include <deque>
 #include <random>
 #include <tandem/tandem.hpp>
 
@@ -154,19 +155,24 @@ private:
     Buffer reports_;
 };
 
-// The arguments are the shards, and the events in an entry.
+// The arguments are the nodes, and the entries and the events of each entry that a node wakes for.
 void events(benchmark::State& state) {
-    constexpr std::uint32_t processes_each = 75;
-    const auto events_each = static_cast<int>(state.range(1));
-    const int entries = 2048 / events_each;
-    LoadedNode node({static_cast<std::uint32_t>(state.range(0)), processes_each, 100, true});
-    for (int round = 0; round < state.range(0) / 6; ++round) {  // Past each process's first audits.
-        node.queue_entries(entries, events_each, processes_each);
-        node.run();
-        node.gather_notes();
+    constexpr Shape shape{12, 75, 100, true};
+    const auto entries = static_cast<int>(state.range(1));
+    const auto events_each = static_cast<int>(state.range(2));
+    std::deque<LoadedNode> nodes;
+    while (std::ssize(nodes) < state.range(0)) {
+        LoadedNode& node = nodes.emplace_back(shape);
+        for (int round = 0; round < 4; ++round) {  // Past each process's first audits.
+            node.queue_entries(24, 50, shape.processes_each);
+            node.run();
+            node.gather_notes();
+        }
     }
+    std::size_t turn = 0;
     for ([[maybe_unused]] auto round : state) {
-        node.queue_entries(entries, events_each, processes_each);
+        LoadedNode& node = nodes[turn++ % nodes.size()];
+        node.queue_entries(entries, events_each, shape.processes_each);
         const auto start = std::chrono::steady_clock::now();
         node.run();
         state.SetIterationTime(std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
@@ -174,7 +180,7 @@ void events(benchmark::State& state) {
     }
     state.SetItemsProcessed(state.iterations() * entries * events_each);
 }
-BENCHMARK(events)->ArgsProduct({{1, 12'000}, {2, 32}})->UseManualTime()->Iterations(1000);
+BENCHMARK(events)->ArgsProduct({{1, 1000}, {8}, {2}})->UseManualTime()->Iterations(50'000);
 
 // The arguments are the processes, and the bytes of each.
 void snapshot(benchmark::State& state) {
