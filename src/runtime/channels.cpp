@@ -1,6 +1,7 @@
 #include "runtime/channels.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "runtime/limits.hpp"
 
@@ -99,8 +100,8 @@ void Outbox::load(wire::Reader& in) {
 }
 
 void Taken::fold() {
-    for (const auto& [from, number] : latest_) highest_[from] = number;
-    latest_.clear();
+    for (const auto& [from, number] : std::span(latest_).first(count_)) highest_[from] = number;
+    count_ = 0;
 }
 
 std::vector<from_node::Leading::Taken> Taken::list() {

@@ -2,6 +2,7 @@
 // number taken from each other shard, so any of them can take over.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
@@ -63,22 +64,21 @@ class Taken {
 public:
     // Only appends: a lookup here would cost two cache misses for each message.
     void note(ShardId from, SendNumber number) {
-        latest_.push_back({from, number});
-        if (latest_.size() == batch) fold();
+        latest_[count_++] = {from, number};
+        if (count_ == latest_.size()) fold();
     }
 
     // Where the next note will be written, for prefetching.
-    [[nodiscard]] const void* end() const { return std::to_address(latest_.end()); }
+    [[nodiscard]] const void* end() const { return &latest_[count_]; }
 
     // Sorted by shard.
     std::vector<from_node::Leading::Taken> list();
 
 private:
-    static constexpr std::size_t batch = 256;
-
     void fold();
 
-    std::vector<from_node::Leading::Taken> latest_;
+    std::size_t count_ = 0;
+    std::array<from_node::Leading::Taken, 48> latest_{};
     boost::unordered_flat_map<ShardId, SendNumber> highest_;
 };
 

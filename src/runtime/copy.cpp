@@ -18,6 +18,8 @@ constexpr Duration census_interval = 1s;
 // Reports that are due wait this long for an entry to ride on, so that a busy shard logs no Ticks for them.
 constexpr Duration patience = 200ms;
 
+static_assert(sizeof(Copy) == page_size);
+
 }  // namespace
 
 Buffer& Reports::begin_entry(ShardId shard, Buffer& out) {
@@ -105,8 +107,10 @@ void Copy::take_snapshot(Buffer& out) {
 }
 
 void Copy::prefetch_head() const {
-    const void* const rarely_touched = &state_.random;
-    prefetch(this, static_cast<const char*>(rarely_touched) - reinterpret_cast<const char*>(this));
+    const void* const tables = &state_.tallies;
+    prefetch(this, static_cast<const char*>(tables) - reinterpret_cast<const char*>(this));
+    prefetch(&state_.taken);
+    prefetch(&state_.processes);
 }
 
 void Copy::report_as_primary(Buffer& out) {

@@ -13,6 +13,7 @@ public:
     Buffer& begin_entry(ShardId shard, Buffer& out);
     void executed(Generation generation, LogIndex index);
     void flush(Buffer& out);
+    [[nodiscard]] const void* outputs() const { return outputs_.view().data(); }  // For prefetching.
 
     template <class Frame>
     void put(Buffer& out, const Frame& frame) {
@@ -26,7 +27,9 @@ private:
     std::size_t whole_ = 0;  // How much of `outputs_` is from entries that ran to their end.
 };
 
-class Copy {
+inline constexpr std::size_t page_size = 4096;
+
+class alignas(page_size) Copy {
 public:
     Copy(const to_node::Load& load, Workspace& workspace, Reports& reports, Buffer& out);
 

@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 
-#include "base/fifo.hpp"
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 
@@ -24,40 +23,29 @@ public:
     // A park rewrites history from its step on, so notes that were made without it no longer apply.
     void count_park() { ++parks_; }
 
-    [[nodiscard]] bool has_unproposed() const { return proposed_ < count(); }
+    [[nodiscard]] bool has_unproposed() const { return proposed_bytes_ < trail_.size(); }
     // Appends a note's payload, for the events since the last one.
     void propose(Buffer& note);
     // For a new primary: its predecessor may not have logged the last digests.
-    void propose_again() { proposed_ = forgotten_; }
+    void propose_again() { proposed_bytes_ = 0; }
 
     // Compares with a logged note, as far as this copy remembers the events, and then forgets them.
     std::optional<Mismatch> check(ByteView note);
 
     // Where the next event will be recorded, for prefetching.
-    [[nodiscard]] const void* trail_end() const { return std::to_address(trail_.end()); }
-    [[nodiscard]] const void* names_end() const { return names_.view().end(); }
+    [[nodiscard]] const void* end() const { return trail_.view().end(); }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
 
 private:
-    struct Item {
-        std::uint64_t total = 0;  // With this event.
-        LogIndex index{};
-        std::uint32_t fingerprint = 0;
-        std::uint16_t name_size = 0;
-        char digest = 0;
-    };
-
-    [[nodiscard]] std::uint64_t count() const { return forgotten_ + trail_.size(); }
-    [[nodiscard]] Mismatch mismatch_at(std::uint64_t event, bool exact) const;
-    void forget_before(std::uint64_t event);
+    void forget(std::uint64_t events, std::size_t bytes);
 
     std::uint64_t total_ = 0;
+    std::uint64_t count_ = 0;
+    Buffer trail_;  // For each event not yet checked, an item and then its process's name.
+    std::size_t proposed_bytes_ = 0;
     std::uint64_t forgotten_ = 0;  // Events before the trail.
-    std::uint64_t proposed_ = 0;
-    Fifo<Item> trail_;
-    Buffer names_;  // Of the trail's processes, one after another.
     std::uint64_t parks_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "runtime/audit.hpp"
 #include "runtime/delivery.hpp"
 #include "runtime/handler.hpp"
+#include "runtime/prefetcher.hpp"
 #include "runtime/pressure.hpp"
 #include "runtime/serving.hpp"
 
@@ -87,6 +88,18 @@ void sweep(ShardState& shard) {
     }
 }
 
+// The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
+ByteView take_next_events(const ShardState& shard, ByteView& events) {
+    constexpr std::size_t fit_in_cache = 256;
+    if (events.size() < 4 * limits::kib || shard.processes.all().size() < fit_in_cache)
+        return std::exchange(events, {});
+    Prefetcher prefetcher;
+    const ByteView next = prefetcher.add(shard, events);
+    prefetcher.run();
+    events.remove_prefix(next.size());
+    return next;
+}
+
 }  // namespace
 
 void execute(Turn& turn, const Entry& entry) {
@@ -94,7 +107,8 @@ void execute(Turn& turn, const Entry& entry) {
     shard.position = entry.position;
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) sweep(shard);
-    if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) {
+    for (ByteView events = entry.events; !events.empty();) {
+        if (wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty()) continue;
         throw std::runtime_error(
             fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
     }

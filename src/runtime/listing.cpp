@@ -56,7 +56,7 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
 }
 
 std::vector<Tally> take_census(const ShardState& shard) {
-    std::vector<Tally> tallies = shard.tallies;
+    std::vector<Tally> tallies(shard.tallies.begin(), shard.tallies.end());
     for (const std::string& name : shard.parked) {
         const std::string type = name.substr(0, name.find('/'));
         auto found = std::ranges::find(tallies, type, &Tally::type);

@@ -28,6 +28,7 @@ public:
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
+        runtime::prefetch(this, sizeof *this);
         ByteView rest = frames;
         for (ByteView next = prefetch(rest); !next.empty(); next = prefetch(rest)) {
             wire::for_each_frame<to_node::Any>(next, [&](const auto& order) { this->obey_or_queue(order, out); });
@@ -41,11 +42,12 @@ public:
         ++round_;
         std::erase_if(waiting_, [&](ShardId shard) {
             Slot& slot = slots_[shard];
-            wire::Reader orders(slot.backlog.view());
-            while (!orders.done() && has_share(slot)) {
-                wire::read_frame<to_node::Any>(orders, [&](const auto& order) { this->obey(slot, order, out); });
+            const auto obey_order = [&](const auto& order) { this->obey(slot, order, out); };
+            while (!slot.backlog.empty() && has_share(slot)) {
+                const ByteView next = prefetch(slot.backlog.view());
+                wire::for_each_frame<to_node::Any>(next, obey_order);
+                slot.backlog.consume(next.size());
             }
-            slot.backlog.consume(slot.backlog.size() - orders.rest().size());
             if (slot.backlog.empty()) slot.backlog = Buffer();
             return slot.backlog.empty();
         });
@@ -79,6 +81,8 @@ private:
                wire::read_frame<to_node::Any>(reader, wire::Overloaded{add, [](const auto& /*other*/) {}})) {
             whole = frames.size() - reader.rest().size();
         }
+        runtime::prefetch(workspace_.encoded.view().data(), 2 * runtime::cache_line);
+        runtime::prefetch(reports_.outputs(), std::min(whole, 16 * runtime::cache_line));
         prefetcher.run();
         return frames.substr(0, whole);
     }

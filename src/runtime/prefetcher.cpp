@@ -10,13 +10,14 @@ ByteView first_field(ByteView frame) {
     return reader.get<ByteView>();
 }
 
-void prefetch_ends(const ShardState& shard) {
-    constexpr std::size_t an_entrys_worth = 96;
+// An event's sends take about as many bytes as the event itself, and its digest half as many.
+void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
+    constexpr std::size_t most = 1024;
+    const std::size_t bytes = std::min(event_bytes, most);
     prefetch(shard.tallies.data(), shard.tallies.size() * sizeof(Tally));
-    prefetch(shard.digests.trail_end(), an_entrys_worth);
-    prefetch(shard.digests.names_end());
-    prefetch(shard.taken.end());
-    prefetch(shard.outbox.end(), an_entrys_worth);
+    prefetch(shard.digests.end(), bytes / 2);
+    prefetch(shard.taken.end(), bytes / 4);
+    prefetch(shard.outbox.end(), bytes + 1);
 }
 
 void prefetch_parts(const Process& process) {
@@ -29,15 +30,15 @@ void prefetch_parts(const Process& process) {
 
 }  // namespace
 
-void Prefetcher::add(const ShardState& shard, ByteView events) {
-    shards_.push_back(&shard);
+ByteView Prefetcher::add(const ShardState& shard, ByteView events) {
+    entries_.push_back({&shard, events.size()});
     const auto aim_at = [&](ByteView payload) { targets_.push_back({&shard.processes, hash64(first_field(payload))}); };
     const wire::Overloaded on_event{[&](const event::Message& message) { aim_at(message.payload); },
                                     [&](const event::Request& request) { aim_at(request.payload); },
                                     [](const auto& /*other*/) {}};
-    for (wire::Reader reader(events); !reader.done() && targets_.size() < capacity;) {
-        wire::read_frame<event::Any>(reader, on_event);
-    }
+    wire::Reader reader(events);
+    while (!reader.done() && targets_.size() < capacity) wire::read_frame<event::Any>(reader, on_event);
+    return events.substr(0, events.size() - reader.rest().size());
 }
 
 void Prefetcher::run() const {
@@ -47,7 +48,7 @@ void Prefetcher::run() const {
         if (const Process* const process = table->guess(hash)) processes.push_back(process);
     }
     for (const Process* const process : processes) prefetch(process, sizeof(Process));
-    for (const ShardState* const shard : shards_) prefetch_ends(*shard);
+    for (const auto& [shard, event_bytes] : entries_) prefetch_ends(*shard, event_bytes);
     for (const Process* const process : processes) prefetch_parts(*process);
 }
 

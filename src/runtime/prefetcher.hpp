@@ -12,30 +12,35 @@ namespace tandem::runtime {
 
 class Prefetcher {
 public:
-    [[nodiscard]] bool is_full() const { return targets_.size() == capacity || shards_.size() == capacity; }
+    [[nodiscard]] bool is_full() const { return targets_.size() == capacity || entries_.size() == capacity; }
 
-    // Notes the events of an entry, as far as there is room. There must be some.
-    void add(const ShardState& shard, ByteView events);
+    // Notes as many of the events as there is room for, and returns those. It must not be full.
+    ByteView add(const ShardState& shard, ByteView events);
     // The shards must not have changed since they were added.
     void run() const;
 
 private:
     static constexpr std::size_t capacity = 32;
 
+    struct Events {
+        const ShardState* shard = nullptr;
+        std::size_t bytes = 0;
+    };
     struct Target {
         const ProcessTable* table = nullptr;
         std::uint64_t hash = 0;
     };
 
-    boost::container::static_vector<const ShardState*, capacity> shards_;
+    boost::container::static_vector<Events, capacity> entries_;
     boost::container::static_vector<Target, capacity> targets_;
 };
 
-// Each cache line of these bytes, for writing.
+inline constexpr std::size_t cache_line = 64;
+
+// Each cache line of these bytes. The address need not be valid.
 inline void prefetch(const void* start, std::size_t size = 1) {
-    constexpr std::uintptr_t line = 64;
     const auto address = reinterpret_cast<std::uintptr_t>(start);
-    for (std::uintptr_t at = address & ~(line - 1); at < address + size; at += line) {
+    for (std::uintptr_t at = address & ~(cache_line - 1); at < address + size; at += cache_line) {
         __builtin_prefetch(reinterpret_cast<const void*>(at), 1);
     }
 }

@@ -7,7 +7,9 @@ Process& ProcessTable::add(std::string_view name) {
     process.name = name;
     process.place = static_cast<std::uint32_t>(all_.size() - 1);
     if (4 * all_.size() > 3 * slots_.size()) {
-        for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size()))) {
+        const std::vector<Slot> old(slots_.begin(), slots_.end());
+        slots_.assign(2 * old.size(), Slot{});
+        for (const Slot& slot : old) {
             if (slot.process != nullptr) index(slot);
         }
     }

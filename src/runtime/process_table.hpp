@@ -3,6 +3,7 @@
 // The index is not a library's because a lookup must come apart into steps, so that many can wait for memory at once.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "runtime/process.hpp"
@@ -64,8 +65,11 @@ private:
     void unindex(const Process& process);
     void tidy_rare(Process& process);
 
-    std::vector<Slot> slots_{8};  // Linear probing. A power of two of them, at most three quarters full.
+    static constexpr std::size_t fewest_slots = 128;
+
     std::vector<std::unique_ptr<Process>> all_;
+    // Linear probing. A power of two of them, at most three quarters full.
+    boost::container::small_vector<Slot, fewest_slots> slots_{fewest_slots};
 };
 
 }  // namespace tandem::runtime

@@ -19,25 +19,27 @@ struct LocalLetters {
 
 using Tally = from_node::Census::OfType;
 
-// What most events touch comes first, so that it shares cache lines.
+// What most events touch comes first, so that it shares cache lines. The small tables lie within it, so that they share
+// a page: a cold node pays more for each page that it touches than for each line.
 struct ShardState {
     ShardId id = 0;
+    std::uint32_t last_active = 0;  // One more than the place of the process that ran last; zero once it is audited.
     Position position;
     WallTime now;
     WallTime next_sweep;
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
     std::uint64_t last_timer = 0;
-    std::uint32_t last_active = 0;  // One more than the place of the process that ran last; zero once it is audited.
-    std::vector<Tally> tallies;     // For each type that ever ran. The census fills in `parked`.
-    ProcessTable processes;
     Digests digests;
     LocalLetters local;
     Fifo<Process*> draining;  // Those that have mail to work off.
-    Taken taken;
     Outbox outbox;
     TimerQueue timers;
     Names parked;
+
+    boost::container::small_vector<Tally, 4> tallies;  // For each type that ever ran. The census fills in `parked`.
+    Taken taken;
+    ProcessTable processes;
 
     std::uint64_t random = 0;
     WallTime next_sampled_audit;

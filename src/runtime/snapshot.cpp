@@ -97,6 +97,7 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, Programs& 
     const auto life = in.get<Life>();
     process.rate.load(in);
     const auto state = in.get<ByteView>();
+    if (in.get<bool>()) ensure(process.timers).load(in);  // Before the state, so that they lie beside the record.
     constexpr std::uint8_t event_count_bits = 64;
     if (!in.ok() || life.module >= shard.ran.size() || life.audit_shift >= event_count_bits) return in.fail();
     const ProcessType* const type = programs.get(shard.ran[life.module]).type_of(process.name);
@@ -108,7 +109,6 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, Programs& 
     process.audited_size = life.audited_size;
     process.audit_shift = life.audit_shift;
     process.tally = tally_of(shard, type->name);
-    if (in.get<bool>()) ensure(process.timers).load(in);
     shard.timers.enqueue(process);
 }
 
@@ -133,9 +133,19 @@ void load_process(ShardState& shard, wire::Reader& in, Programs& programs) {
 
 void save_head(ShardState& shard, Buffer& out) {
     const auto prepared = shard.prepared == nullptr ? std::nullopt : std::optional(shard.prepared->hash());
-    wire::put(out, Head{shard.now, shard.next_sweep, shard.next_sampled_audit, wire::Fixed64{shard.random},
-                        shard.last_timer, shard.last_active, shard.ran, prepared, shard.latest_deploy, shard.tallies,
-                        shard.taken.list(), shard.local.letters.view(), shard.local.charged});
+    wire::put(out, Head{shard.now,
+                        shard.next_sweep,
+                        shard.next_sampled_audit,
+                        wire::Fixed64{shard.random},
+                        shard.last_timer,
+                        shard.last_active,
+                        shard.ran,
+                        prepared,
+                        shard.latest_deploy,
+                        {shard.tallies.begin(), shard.tallies.end()},
+                        shard.taken.list(),
+                        shard.local.letters.view(),
+                        shard.local.charged});
 }
 
 void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
@@ -151,7 +161,7 @@ void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
     if (!shard.ran.empty()) shard.program = &programs.get(shard.ran.back());
     if (head.prepared) shard.prepared = &programs.get(*head.prepared);
     shard.latest_deploy = head.latest_deploy;
-    shard.tallies = std::move(head.tallies);
+    shard.tallies.assign(head.tallies.begin(), head.tallies.end());
     for (const auto& [from, highest] : head.taken) shard.taken.note(from, highest);
     shard.local.letters.append(head.local_letters);
     shard.local.charged = head.local_charged;

@@ -180,7 +180,7 @@ void events(benchmark::State& state) {
     }
     state.SetItemsProcessed(state.iterations() * entries * events_each);
 }
-BENCHMARK(events)->ArgsProduct({{1, 1000}, {8}, {2}})->UseManualTime()->Iterations(50'000);
+BENCHMARK(events)->ArgsProduct({{1, 1000}, {8}, {2}})->UseManualTime()->Iterations(100'000);
 
 // The arguments are the processes, and the bytes of each.
 void snapshot(benchmark::State& state) {
