@@ -10,6 +10,10 @@
 namespace tandem {
 namespace {
 
+using namespace std::chrono_literals;
+
+constexpr Duration slow_sync = 100ms;  // Worth a line, because a failover waits for it.
+
 WallTime own_clock() {
     return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
 }
@@ -116,7 +120,10 @@ void Control::Plane::try_swap(std::uint64_t expected, std::uint64_t version, Blo
 
 void Control::Plane::journal(Blob bytes) {
     disk_.post([this, bytes = std::move(bytes)] {
+        const Instant began = steady_now();
         journal_.write(*bytes);
+        if (const Duration took = steady_now() - began; took > slow_sync)
+            spdlog::info("syncing the map took {} ms", took / 1ms);
         post([this] { agent_.on_journaled(steady_now()); });
     });
 }

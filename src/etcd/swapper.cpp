@@ -1,5 +1,7 @@
 #include "etcd/swapper.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace tandem::etcd {
@@ -12,6 +14,7 @@ constexpr Duration probe_gap = 6ms;
 constexpr Duration longest_election = 1s;  // After this there is probably no quorum, and no point in haste.
 constexpr Duration slow_probe_gap = 100ms;
 constexpr Duration longest_retry_gap = 300ms;  // A swap that is not retried by then is no longer wanted.
+constexpr Duration slow_swap = 50ms;
 constexpr std::uint64_t swaps_between_compactions = 64;
 
 }  // namespace
@@ -56,7 +59,11 @@ void Swapper::send(const SwapPtr& swap, const Seat& seat) {
     client_.call(seat.address, swap->request, call_limit, [this, swap, address = seat.address](const Reply& reply) {
         if (!reply) return;
         Swapped swapped = read_swap(*reply);
-        if (unanswered_ && *unanswered_->map == *swap->map) unanswered_.reset();
+        if (unanswered_ && *unanswered_->map == *swap->map) {
+            unanswered_.reset();
+            if (const Duration took = steady_now() - unanswered_since_; took > slow_swap)
+                spdlog::info("etcd: a swap took {} ms", took / 1ms);
+        }
         if (swapped.won) {
             on_stored_(swap->map);
         } else if (!swapped.stored.empty()) {
