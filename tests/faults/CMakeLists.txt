@@ -1,0 +1,19 @@
+tandem_add_module(walk walk.cpp)
+add_executable(walk_client walk_client.cpp)
+target_link_libraries(walk_client PRIVATE tandem_client fmt::fmt)
+set_target_properties(walk_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_library(false_clock MODULE false_clock.cpp)
+target_compile_options(false_clock PRIVATE -fno-sanitize=all)
+target_link_options(false_clock PRIVATE -fno-sanitize=all)
+set_target_properties(false_clock PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET default)
+add_custom_target(faults DEPENDS tandem walk walk_client false_clock)
+
+find_package(Python3 3.11 REQUIRED)
+add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
+
+# The short set. `run.py play --help` lists the longer scenarios too.
+foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message)
+    add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
+                                             --build ${PROJECT_BINARY_DIR} --seed 1)
+    set_tests_properties(faults.${scenario} PROPERTIES PROCESSORS 4 TIMEOUT 900)
+endforeach()

@@ -1,0 +1,105 @@
+"""The cluster under test: real hosts, made and started by the commands that an operator uses."""
+import os
+import re
+import signal
+import struct
+import subprocess
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Iterator
+
+import network
+
+PORT = 7400
+JOURNAL_BYTES = 4 << 20  # Small, so that snapshots and trimming happen throughout a short run.
+
+
+class Box:
+    def __init__(self, index: int, build: Path, folder: Path) -> None:
+        self.index = index
+        self.name = f"b{index}"
+        self.data = folder / f"{self.name}.data"
+        self.log = folder / f"{self.name}.log"
+        self._clock = folder / f"{self.name}.clock"
+        self._clock.write_bytes(struct.pack("q", 0))
+        self._command = [*network.inside(index), str(build / "bin/tandem"), "host",
+                         "--config", str(folder / f"{self.name}.toml"), "--data", str(self.data)]
+        self._environment = {**os.environ, "LD_PRELOAD": str(build / "tests/faults/false_clock.so"),
+                             "FALSE_CLOCK": str(self._clock), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+        self._host: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        assert self._host is None
+        with self.log.open("a") as log:
+            self._host = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                          env=self._environment, start_new_session=True)
+
+    def is_started(self) -> bool:
+        return self._host is not None
+
+    def exit_status(self) -> int | None:
+        """Of a host that has ended, and has not been killed since."""
+        host = self._host
+        return host.poll() if host else None
+
+    def signal_all(self, number: signal.Signals) -> None:
+        assert self._host
+        with suppress(ProcessLookupError):
+            os.killpg(self._host.pid, number)
+
+    def signal_host(self, number: signal.Signals) -> None:
+        assert self._host
+        self._host.send_signal(number)
+
+    def await_end(self, timeout: float = 60) -> int:
+        """Returns once the host and its children, which fall to this program, are gone."""
+        assert self._host
+        status = self._host.wait(timeout)
+        with suppress(ChildProcessError):
+            while True:
+                os.waitpid(-self._host.pid, 0)
+        self._host = None
+        return status
+
+    def kill(self) -> None:
+        self.signal_all(signal.SIGKILL)
+        self.await_end()
+
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        self.signal_all(signal.SIGSTOP)
+        yield
+        self.signal_all(signal.SIGCONT)
+
+    def processes(self) -> list[Path]:
+        """The folders in /proc of the host and its children."""
+        host = self._host
+        found = []
+        for folder in Path("/proc").glob("[0-9]*"):
+            with suppress(ProcessLookupError):
+                if host and os.getpgid(int(folder.name)) == host.pid:
+                    found.append(folder)
+        return found
+
+    def children(self, word: str) -> list[int]:
+        """Those with this word in their command: "node" or "etcd"."""
+        found = []
+        for folder in self.processes():
+            with suppress(OSError):
+                if word in [Path(each).name for each in (folder / "cmdline").read_text().split("\0")[:2]]:
+                    found.append(int(folder.name))
+        return found
+
+    def set_clock(self, offset_seconds: int) -> None:
+        with self._clock.open("r+b") as file:
+            file.write(struct.pack("q", offset_seconds))
+
+
+def found_cluster(build: Path, folder: Path, count: int) -> list[Box]:
+    places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(count)]
+    subprocess.run([build / "bin/tandem", "init", "--dir", folder, "--nodes", "2", *places,
+                    "--module", build / "tests/faults/walk.so"], check=True, stdout=subprocess.DEVNULL)
+    for config in folder.glob("b*.toml"):
+        others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())
+        config.write_text(f"journal_bytes = {JOURNAL_BYTES}\n{others}")
+    return [Box(box, build, folder) for box in range(count)]

@@ -1,0 +1,30 @@
+// Preloaded into a box, this shifts its time of day by the seconds in the file named by FALSE_CLOCK, which the driver
+// changes at will. libfaketime would also shift the deadlines of monotonic timers, which no real step does.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <ctime>
+
+namespace {
+
+std::int64_t offset_seconds() {
+    static const auto* const offset = [] {
+        const int file = ::open(std::getenv("FALSE_CLOCK"), O_RDONLY | O_CLOEXEC);
+        return static_cast<const volatile std::int64_t*>(
+            ::mmap(nullptr, sizeof(std::int64_t), PROT_READ, MAP_SHARED, file, 0));
+    }();
+    return *offset;
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved ones.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+    const auto result = static_cast<int>(::syscall(SYS_clock_gettime, clock, time));
+    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += offset_seconds();
+    return result;
+}

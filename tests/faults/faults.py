@@ -1,0 +1,261 @@
+"""The faults. Each does its harm, lets it last, and ends it; the caller waits for the cluster to heal."""
+import os
+import signal
+import time
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+from typing import Callable, Iterator
+
+import disks
+from boxes import Box
+from network import CLIENTS, both_ways, links, loss
+from record import Cut
+from stage import Stage, together
+
+OUTAGES = [0.0, 0.1, 0.2, 0.3, 0.6, 1.2, 3.0, 7.0]  # Around the detection time, and beyond the longest allowed pause.
+PAUSES = [0.1, 0.15, 0.2, 0.3, 0.6, 1.5, 3.0, 7.0, 15.0]
+LONG_ENOUGH = 7.0  # For a fault that the cluster fails to hide to show as a pause of over 5 s.
+
+
+def names(*boxes: Box) -> str:
+    return " and ".join(box.name for box in boxes)
+
+
+@contextmanager
+def dead(stage: Stage, *boxes: Box, silently: bool = True) -> Iterator[None]:
+    """All die at one moment. A silent death sends no resets, as when a machine loses its power."""
+    stage.note(f"kill {names(*boxes)}{' silently' if silently else ''}")
+    everyone = [CLIENTS, *stage.others()]
+    for box in boxes:
+        box.signal_all(signal.SIGSTOP)
+    with stage.network.dropping(links([box.index for box in boxes], everyone) if silently else []):
+        for box in boxes:
+            stage.expect(box.exit_status() is None, f"{box.name} had ended by itself; see {box.log}")
+            box.kill()
+        yield
+    stage.note(f"start {names(*boxes)}")
+    for box in boxes:
+        box.start()
+
+
+def harm_disk(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None:
+    damage = damage or stage.chance.choice(disks.DAMAGES)
+    stage.note(f"the disk of {box.name} is {damage.__name__}")
+    damage(box.data, stage.chance)
+
+
+def kill_box(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None:
+    with dead(stage, box, silently=stage.chance.random() < 0.5):
+        time.sleep(stage.chance.choice(OUTAGES))
+        harm_disk(stage, box, damage)
+
+
+def kill_host(stage: Stage, box: Box) -> None:
+    stage.note(f"kill the host of {box.name}, and not its children")
+    box.signal_host(signal.SIGKILL)
+    box.await_end()
+    time.sleep(stage.chance.choice(OUTAGES))
+    box.start()
+
+
+def signal_child(pid: int, number: signal.Signals) -> None:
+    with suppress(ProcessLookupError):  # Its host may have replaced it.
+        os.kill(pid, number)
+
+
+def kill_child(stage: Stage, box: Box, word: str = "node") -> None:
+    for _ in range(stage.chance.randint(1, 3)):
+        if children := box.children(word):
+            stage.note(f"kill {word} of {box.name}")
+            signal_child(stage.chance.choice(children), signal.SIGKILL)
+        time.sleep(stage.chance.uniform(0.05, 1))
+
+
+def pause_child(stage: Stage, box: Box, word: str = "node", seconds: float | None = None) -> None:
+    seconds = seconds or stage.chance.choice(PAUSES)
+    if children := box.children(word):
+        stage.note(f"pause {word} of {box.name} for {seconds} s")
+        child = stage.chance.choice(children)
+        signal_child(child, signal.SIGSTOP)
+        time.sleep(seconds)
+        signal_child(child, signal.SIGCONT)
+
+
+def pause_box(stage: Stage, box: Box, seconds: float | None = None) -> None:
+    seconds = seconds or stage.chance.choice(PAUSES)
+    stage.note(f"pause {box.name} for {seconds} s")
+    with box.frozen():
+        time.sleep(seconds)
+
+
+def starve(stage: Stage, box: Box) -> None:
+    stage.note(f"let {box.name} run a tenth of the time")
+    for _ in range(int(LONG_ENOUGH / 0.15)):
+        with box.frozen():
+            time.sleep(0.135)
+        time.sleep(0.015)
+
+
+def restart_gently(stage: Stage, box: Box) -> None:
+    stage.note(f"drain and restart {box.name}")
+    box.signal_host(signal.SIGTERM)
+    stage.expect(box.await_end(timeout=120) == 0, f"{box.name} did not end cleanly on SIGTERM")
+    box.start()
+
+
+def fill_disk(stage: Stage, box: Box) -> None:
+    """The box returns on an empty disk that is too small for it, and runs out of room as it starts or catches up."""
+    box.kill()
+    megabytes = stage.chance.choice([1, 4, 20, 40])
+    with disks.small_disk(box.data, megabytes):
+        stage.note(f"restart {box.name} on a disk of {megabytes} MB")
+        box.start()
+        time.sleep(LONG_ENOUGH)
+        stage.note(f"{box.name} has exit status {box.exit_status()}")
+        stage.expect(box.exit_status() in (None, 1), f"{box.name} crashed on a full disk; see {box.log}")
+        box.kill()
+    box.start()
+
+
+def step_clock(stage: Stage, box: Box) -> None:
+    offset = stage.chance.choice([-86400, -3600, -5, 5, 3600, 86400])
+    stage.note(f"step the clock of {box.name} by {offset} s")
+    box.set_clock(offset)
+    stage.chance.choice([kill_box, pause_box, kill_child])(stage, box)
+    time.sleep(2)
+    box.set_clock(0)
+
+
+def isolate(stage: Stage, *boxes: Box, seconds: float | None = None) -> None:
+    """Clients still reach both sides."""
+    seconds = seconds or stage.chance.choice(PAUSES)
+    stage.note(f"cut off {names(*boxes)} for {seconds} s")
+    minority = [box.index for box in boxes]
+    with stage.network.dropping(both_ways(minority, stage.others(*boxes))):
+        began = time.monotonic()
+        time.sleep(seconds)
+        stage.load.recorder.add(Cut(began, time.monotonic(), minority))
+
+
+def flap(stage: Stage, box: Box, times: int = 5) -> None:
+    for _ in range(times):
+        isolate(stage, box, seconds=stage.chance.choice([0.1, 0.15, 0.25, 0.4]))
+        time.sleep(stage.chance.uniform(0.1, 1))
+
+
+def deafen(stage: Stage, box: Box) -> None:
+    stage.note(f"let {box.name} send but not receive")
+    with stage.network.dropping(links(stage.others(box), [box.index])):
+        time.sleep(LONG_ENOUGH)
+
+
+def mute(stage: Stage, box: Box) -> None:
+    stage.note(f"let {box.name} receive but not send")
+    with stage.network.dropping(links([box.index], stage.others(box))):
+        time.sleep(LONG_ENOUGH)
+
+
+def lose_packets(stage: Stage, box: Box, percent: int | None = None) -> None:
+    percent = percent or stage.chance.choice([1, 5, 20, 50])
+    stage.note(f"lose {percent}% of the packets between {box.name} and other boxes")
+    with stage.network.dropping(both_ways([box.index], stage.others(box)), loss(percent)):
+        time.sleep(LONG_ENOUGH)
+
+
+ONE_BOX: list[Callable[[Stage, Box], None]] = [
+    kill_box, kill_box, kill_box, kill_host, kill_child, partial(kill_child, word="etcd"), pause_child,
+    partial(pause_child, word="etcd"), pause_box, starve, restart_gently, fill_disk, isolate, flap, deafen, mute,
+    lose_packets, step_clock]
+
+
+def one_fault(stage: Stage) -> None:
+    stage.chance.choice(ONE_BOX)(stage, stage.chance.choice(stage.boxes))
+
+
+def two_faults(stage: Stage) -> None:
+    """The second comes with the first, or during its repair."""
+    first, second = (partial(stage.chance.choice(ONE_BOX), stage, box) for box in stage.chance.sample(stage.boxes, 2))
+    delay = stage.chance.choice([0, 0.1, 0.25, 0.4, 1])
+
+    def later() -> None:
+        time.sleep(delay)
+        second()
+    together(first, later)
+
+
+def kill_two_holders(stage: Stage) -> None:
+    """Two of the three boxes of the busiest process, and both their disks."""
+    victims = stage.chance.sample(stage.holders("walker/0"), 2)
+    with dead(stage, *victims):
+        time.sleep(stage.chance.choice(OUTAGES))
+        for box in victims:
+            harm_disk(stage, box, stage.chance.choice([disks.empty, disks.old]))
+
+
+def kill_leaders(stage: Stage) -> None:
+    """The coordinator or etcd's leader dies while it deals with another box's death."""
+    status = stage.ask("/v1/status")
+    leader = stage.named(stage.chance.choice([status["coordinator"], status["etcd"]["leader"]]) or "b0")
+    with dead(stage, stage.chance.choice([box for box in stage.boxes if box is not leader])):
+        time.sleep(stage.chance.uniform(0.1, 0.35))
+        with dead(stage, leader):
+            time.sleep(LONG_ENOUGH)
+
+
+def split(stage: Stage) -> None:
+    isolate(stage, *stage.chance.sample(stage.holders("walker/0"), 2), seconds=LONG_ENOUGH)
+
+
+def cut_pair(stage: Stage, one_way: bool | None = None) -> None:
+    one, other = stage.chance.sample(stage.boxes, 2)
+    one_way = stage.chance.random() < 0.5 if one_way is None else one_way
+    stage.note(f"cut {'from' if one_way else 'between'} {one.name} {'to' if one_way else 'and'} {other.name}")
+    with stage.network.dropping((links if one_way else both_ways)([one.index], [other.index])):
+        time.sleep(LONG_ENOUGH)
+
+
+def cascade(stage: Stage) -> None:
+    """A third box dies while the loss of two is being repaired."""
+    victims = stage.chance.sample(stage.boxes, 3)
+    with stage.excused(), ExitStack() as deaths:
+        for box in victims:
+            deaths.enter_context(dead(stage, box))
+            time.sleep(stage.chance.uniform(0.1, 0.7))
+        time.sleep(stage.chance.choice(OUTAGES))
+        harm_disk(stage, stage.chance.choice(victims))
+
+
+def shatter(stage: Stage) -> None:
+    """Each direction of each link is cut or not, at random."""
+    cuts = [link for link in links(stage.others(), stage.others()) if stage.chance.random() < 0.4]
+    stage.note(f"cut the links {cuts}")
+    with stage.excused(), stage.network.dropping(cuts):
+        time.sleep(stage.chance.choice(OUTAGES[3:]))
+
+
+def blackout(stage: Stage, harmed: int | None = None) -> None:
+    with stage.excused(), dead(stage, *stage.boxes, silently=False):
+        for box in stage.chance.sample(stage.boxes, stage.chance.randint(0, 2) if harmed is None else harmed):
+            harm_disk(stage, box)
+
+
+def double_blackout(stage: Stage) -> None:
+    """The second comes while the cluster is recovering from the first."""
+    with stage.excused():
+        for _ in range(2):
+            with dead(stage, *stage.boxes, silently=False):
+                pass
+            time.sleep(stage.chance.uniform(0.2, 1.5))
+
+
+RANDOM_FAULTS: dict[Callable[[Stage], None], int] = {
+    one_fault: 8, two_faults: 10, kill_two_holders: 2, kill_leaders: 2, split: 1, cut_pair: 2, cascade: 2, shatter: 1,
+    blackout: 1, double_blackout: 1}
+
+
+def at_random(stage: Stage, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        stage.chance.choices(list(RANDOM_FAULTS), list(RANDOM_FAULTS.values()))[0](stage)
+        stage.settle()
+        time.sleep(stage.chance.uniform(0, 2))

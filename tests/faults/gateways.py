@@ -1,0 +1,70 @@
+"""HTTP to a cluster's boxes, as docs/promises.md tells a client to use it: one box at a time, and on to the next."""
+import json
+import ssl
+from http.client import HTTPException, HTTPResponse, HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+FIRST_TIMEOUT = 1.0
+LONGEST_TIMEOUT = 8.0
+QUICK_TRIES = 3  # Enough to pass two silent boxes. After that the cluster is slow, and haste would not help.
+NETWORK_ERRORS = (OSError, HTTPException)
+
+
+class Access:
+    """What cluster.json holds."""
+
+    def __init__(self, path: Path) -> None:
+        cluster = json.loads(path.read_text())
+        self.path = path
+        self.addresses: list[str] = [endpoint.removeprefix("https://") for endpoint in cluster["endpoints"]]
+        self.token: str = cluster["token"]
+        self.tls = ssl.create_default_context(cadata=cluster["ca"])
+
+
+class Gateways:
+    """One thread's connection. Requests raise NETWORK_ERRORS."""
+
+    def __init__(self, access: Access, box: int) -> None:
+        self._access = access
+        self.box = box % len(access.addresses)
+        self._failures = 0
+        self._connection: HTTPSConnection | None = None
+
+    def start(self, method: str, path: str, body: str | None = None, headers: dict[str, str] | None = None) -> None:
+        timeout = min(LONGEST_TIMEOUT, FIRST_TIMEOUT * (1 + self._failures // QUICK_TRIES))
+        if self._connection is None:
+            self._connection = HTTPSConnection(self._access.addresses[self.box], context=self._access.tls)
+        self._connection.timeout = timeout
+        self._connection.request(method, path, body and body.encode(),
+                                 {"Authorization": f"Bearer {self._access.token}", **(headers or {})})
+
+    def response(self) -> HTTPResponse:
+        assert self._connection
+        return self._connection.getresponse()
+
+    def call(self, method: str, path: str, body: str | None = None,
+             headers: dict[str, str] | None = None) -> tuple[int, list[Any]]:
+        """The status and each line of JSON. Status 0 means that there was no answer."""
+        try:
+            self.start(method, path, body, headers)
+            response = self.response()
+            return response.status, [json.loads(line) for line in response.read().splitlines()]
+        except NETWORK_ERRORS:
+            return 0, []
+
+    def succeeded(self) -> None:
+        self._failures = 0
+
+    def failed(self) -> None:
+        self._failures += 1
+        self.move_on()
+
+    def move_on(self) -> None:
+        self.close()
+        self.box = (self.box + 1) % len(self._access.addresses)
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.close()
+        self._connection = None

@@ -1,0 +1,83 @@
+"""Clients that follow a walker's output or read its state, and write down all that they get."""
+import json
+import threading
+import time
+from contextlib import suppress
+from http.client import HTTPResponse
+from typing import Any, Iterator
+
+from gateways import NETWORK_ERRORS, Gateways
+from producers import RETRY_PAUSE
+from record import Gap, Read, Recorder, Seen, Step
+
+KEEPALIVE_MS = 200
+
+
+def server_sent_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
+    fields: dict[str, str] = {}
+    for line in response:
+        if line == b"\n":
+            yield fields
+            fields = {}
+        else:
+            key, _, value = line.decode().rstrip("\n").partition(":")
+            fields[key] = value.removeprefix(" ")
+
+
+class Reader:
+    """Follows one output from its beginning, through whichever box answers."""
+
+    def __init__(self, name: str, walker: str, gateways: Gateways, recorder: Recorder) -> None:
+        self.walker = walker
+        self.position = 0
+        self.reading = threading.Event()  # Cleared, the reader stops reading and leaves its connection open.
+        self.reading.set()
+        self._name = name
+        self._gateways = gateways
+        self._recorder = recorder
+
+    def follow(self, done: threading.Event) -> None:
+        while not done.is_set():
+            with suppress(*NETWORK_ERRORS):
+                self._read_stream(done)
+            self._gateways.move_on()
+            time.sleep(RETRY_PAUSE)
+
+    def _read_stream(self, done: threading.Event) -> None:
+        self._gateways.start("GET", f"/v1/processes/{self.walker}/output?keepalive={KEEPALIVE_MS}",
+                             headers={"Last-Event-ID": str(self.position)})
+        with self._gateways.response() as response:
+            if response.status != 200:
+                raise ValueError(f"a stream was answered with {response.status}, which ends a browser's for good")
+            for event in server_sent_events(response):
+                if done.is_set():
+                    return
+                self._take(event)
+                self.reading.wait()
+
+    def _take(self, event: dict[str, str]) -> None:
+        if event.get("event") == "gap":
+            gap = Gap(time.monotonic(), self._name, self.walker, **json.loads(event["data"]))
+            self._recorder.add(gap)
+            self.position = gap.last
+        elif "event" not in event and "data" in event:
+            step = Step(**json.loads(event["data"])["body"])
+            self._recorder.add(
+                Seen(time.monotonic(), self._gateways.box, self._name, self.walker, int(event["id"]), step))
+            self.position = int(event["id"])
+
+
+def read_state(gateways: Gateways, recorder: Recorder, walker: str, final: bool = False) -> dict[str, Any]:
+    """Tries until a box answers."""
+    while True:
+        began = time.monotonic()
+        status, lines = gateways.call("GET", f"/v1/processes/{walker}")
+        if status in (200, 404):
+            break
+        gateways.failed()
+        time.sleep(RETRY_PAUSE)
+    gateways.succeeded()
+    not_running = {"number": 0, "digest": 0, "balance": 0, "awaits_idle": False}
+    state: dict[str, Any] = lines[0]["state"] if status == 200 else not_running
+    recorder.add(Read(time.monotonic(), began, gateways.box, walker, state["number"], state["digest"], final))
+    return state

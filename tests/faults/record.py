@@ -1,0 +1,131 @@
+"""The record of a run: all that clients sent and received, and what the driver did. One JSON array a line.
+
+Times are seconds on the clients' monotonic clock. A box is its index among the endpoints.
+"""
+import json
+import os
+from pathlib import Path
+from typing import Any, Iterator, NamedTuple, get_args
+
+
+class Sent(NamedTuple):
+    """An input, written down before its first try."""
+    at: float
+    name: str
+    producer: str
+    seq: int
+    nonce: int
+
+
+class Answered(NamedTuple):
+    """The end of one try. `mark` is the reply, as [number, digest]; `expected` goes with the status "gap"."""
+    at: float
+    began: float
+    box: int
+    name: str
+    producer: str
+    seq: int
+    status: str
+    mark: list[int] | None = None
+    expected: int | None = None
+
+
+class Read(NamedTuple):
+    """A walker's state; number 0 if it was not running. A final read was made with nothing left under way."""
+    at: float
+    began: float
+    box: int
+    name: str
+    number: int
+    digest: int
+    final: bool = False
+
+
+class Step(NamedTuple):
+    """An output record's body; see walk.hpp."""
+    kind: str
+    origin: str
+    cause: int
+    proof: int
+    now: int
+    draw: int
+    digest: int
+    sent_to: str
+    timer_us: int
+
+
+class Seen(NamedTuple):
+    """An output record. Every reader starts from the beginning of one walker's output."""
+    at: float
+    box: int
+    reader: str
+    name: str
+    number: int
+    step: Step
+
+
+class Gap(NamedTuple):
+    at: float
+    reader: str
+    name: str
+    first: int
+    last: int
+
+
+class Audited(NamedTuple):
+    """The sink's own account, beside the sum of the acknowledged inputs that fed it."""
+    drops_sent: int
+    words_sent: int
+    drops: int
+    words: int
+    flaws: int
+
+
+class Excuse(NamedTuple):
+    """A time with more than two boxes affected, in which no limit on pauses is promised."""
+    began: float
+    at: float
+
+
+class Cut(NamedTuple):
+    """A time in which a minority of boxes could reach clients, but none of the other boxes."""
+    began: float
+    at: float
+    boxes: list[int]
+
+
+class Note(NamedTuple):
+    at: float
+    text: str
+
+
+class Trouble(NamedTuple):
+    """A failure that needs no judging: a host crashed, the cluster did not heal, or an answer made no sense."""
+    at: float
+    text: str
+
+
+Event = Sent | Answered | Read | Seen | Gap | Audited | Excuse | Cut | Note | Trouble
+KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
+
+
+class Recorder:
+    """Appends events to a file, from any thread. The file stays open for as long as the program runs."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def add(self, event: Event) -> None:
+        line = json.dumps([type(event).__name__, *event], separators=(",", ":"))
+        os.write(self._file, f"{line}\n".encode())
+
+
+def load(folder: Path) -> Iterator[Event]:
+    """Every event of a run. Those of one client come in their order."""
+    for path in sorted(folder.glob("*.record")):
+        with path.open() as lines:
+            for line in lines:
+                kind, *fields = json.loads(line)
+                if kind == "Seen":
+                    fields[-1] = Step(*fields[-1])
+                yield KINDS[kind](*fields)

@@ -1,0 +1,130 @@
+#!/usr/bin/env python3
+"""Injects real faults into a real cluster under load, and judges what its clients saw. Exits 0 if all promises held."""
+import argparse
+import random
+import re
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import faults
+import record
+from boxes import Box, found_cluster
+from checker import RULES, judge, waits
+from gateways import Access
+from history import History
+from load import Load
+from network import enter_sandbox
+from record import Note, Trouble
+from scenarios import SCENARIOS, Scenario
+from stage import Failure, Stage
+from usage import Usage, is_flat
+
+LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
+ALARMS = re.compile(r"Sanitizer|runtime error|invariant|diverge|terminate called", re.IGNORECASE)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    play = commands.add_parser("play", help="one named scenario", formatter_class=argparse.RawTextHelpFormatter)
+    play.add_argument("scenario", choices=SCENARIOS, metavar="SCENARIO", help="\n".join(
+        f"{name}: {scenario.__doc__}" for name, scenario in SCENARIOS.items()))
+    soak = commands.add_parser("soak", help="random faults, for as long as asked")
+    load = commands.add_parser("load", help="only the clients, against a cluster that runs walk.so and is still unused")
+    load.add_argument("cluster", type=Path, help="its cluster.json")
+    check = commands.add_parser("check", help="judge the record of an earlier run")
+    check.add_argument("dir", type=Path)
+    for command in (play, soak, load):
+        command.add_argument("--build", type=Path, default=Path("build"), help="the build folder (default: build)")
+        command.add_argument("--dir", type=Path, help="a new folder for the record and logs; by default a temporary "
+                                                      "one, which is kept only after a failure")
+        command.add_argument("--seed", type=int, default=random.randrange(10**6))
+        command.add_argument("--pace", type=float, default=1.0, help="1 is about 300 inputs a second")
+    for command in (play, soak):
+        command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N", default=5)
+    for command in (soak, load):
+        command.add_argument("--seconds", type=float, default=300)
+    return parser.parse_args()
+
+
+def search_logs(stage: Stage, boxes: list[Box]) -> None:
+    """A node that crashes or diverges is replaced, so clients may never notice."""
+    for box in boxes:
+        alarm = next(filter(ALARMS.search, box.log.read_text(errors="replace").splitlines()), None)
+        stage.expect(alarm is None, f"{box.log} says: {alarm}")
+
+
+def load_for(cluster_file: Path, options: argparse.Namespace, folder: Path) -> Load:
+    return Load(Access(cluster_file), folder, options.build / "tests/faults/walk_client", options.seed, options.pace)
+
+
+def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
+    boxes = found_cluster(options.build.resolve(), folder / "cluster", options.boxes)
+    load = load_for(folder / "cluster/cluster.json", options, folder)
+    stage = Stage(options.build / "bin/tandem", boxes, load, options.seed)
+    usage = Usage(boxes, folder / "usage.csv")
+    began = time.monotonic()
+    try:
+        stage.open()
+        load.start()
+        time.sleep(2)
+        scenario(stage)
+        stage.settle()
+    except Failure as failure:
+        load.recorder.add(Trouble(time.monotonic(), str(failure)))
+    load.finish()
+    thirds = usage.thirds(began)
+    stage.note(f"over each third of the run the boxes used {thirds}")
+    stage.expect(time.monotonic() - began < LONG_RUN or is_flat(thirds), "memory or disk use kept growing")
+    for box in stage.started():
+        box.kill()
+    search_logs(stage, boxes)
+
+
+def only_load(options: argparse.Namespace, folder: Path) -> None:
+    load = load_for(options.cluster, options, folder)
+    load.recorder.add(Note(time.monotonic(), f"the Unix time is {time.time():.3f}"))
+    load.start()
+    time.sleep(options.seconds)
+    load.finish()
+
+
+def report(folder: Path) -> bool:
+    history = History(record.load(folder))
+    print(f"{len(history.saved_at)} inputs acknowledged, {sum(map(len, history.outputs.values()))} steps seen, "
+          f"{len(history.reads)} reads, {len(history.gaps)} gaps, {len(history.excuses)} excused outages")
+    if longest := max(waits(history), default=None):
+        print(f"longest wait: {longest.seconds:.2f} s until {longest.ended:.3f}, for {longest.what}")
+    verdict = judge(history)
+    for rule, breaches in verdict.items():
+        print(f"BROKEN {rule}", *breaches, sep="\n    ")
+    print(f"FAILED: the record and logs are in {folder}" if verdict else f"PASSED all {len(RULES)} rules")
+    return not verdict
+
+
+def main() -> bool:
+    options = parse_arguments()
+    if options.command == "check":
+        return report(options.dir)
+    if options.command != "load":
+        enter_sandbox()
+    folder = options.dir.resolve() if options.dir else Path(tempfile.mkdtemp(prefix="tandem-faults-"))
+    folder.mkdir(parents=True, exist_ok=options.dir is None)
+    print(f"seed {options.seed}, in {folder}", flush=True)
+    if options.command == "load":
+        only_load(options, folder)
+    elif options.command == "soak":
+        play(lambda stage: faults.at_random(stage, options.seconds), options, folder)
+    else:
+        play(SCENARIOS[options.scenario], options, folder)
+    passed = report(folder)
+    if passed and options.dir is None:
+        shutil.rmtree(folder)
+    return passed
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

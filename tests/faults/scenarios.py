@@ -1,0 +1,215 @@
+"""Named stories of faults. Each runs on a cluster of its own, under the steady load."""
+import json
+import time
+from functools import partial
+from typing import Callable
+
+import disks
+import faults
+from boxes import Box
+from faults import LONG_ENOUGH, dead
+from network import both_ways, faster_than, links
+from pressure import Pressure
+from stage import Stage, together
+from usage import Usage, is_flat
+
+Scenario = Callable[[Stage], None]
+
+
+def in_turn(stage: Stage, *steps: Callable[[], object]) -> None:
+    for step in steps:
+        step()
+        stage.settle()
+        time.sleep(0.5)
+
+
+def primary(stage: Stage, walker: int = 0) -> Box:
+    return stage.holders(f"walker/{walker}")[0]
+
+
+def set_clocks(stage: Stage, offset: int) -> None:
+    stage.note(f"set every clock {offset} s off")
+    for box in stage.boxes:
+        box.set_clock(offset)
+
+
+def crashes(stage: Stage) -> None:
+    """A node, a host, two of a process's boxes with their disks, and the coordinator or etcd's leader."""
+    in_turn(stage, lambda: faults.kill_child(stage, primary(stage)), lambda: faults.kill_host(stage, primary(stage)),
+            lambda: faults.kill_two_holders(stage), lambda: faults.kill_leaders(stage))
+
+
+def pauses(stage: Stage) -> None:
+    """A primary wakes after 15 s, while a node elsewhere is stuck; then pauses around the detection time."""
+    zombie, backup = stage.holders("walker/0")[:2]
+    together(lambda: faults.pause_box(stage, zombie, 15), lambda: faults.pause_child(stage, backup, "node", 15))
+    stage.settle()
+    in_turn(stage, *[lambda: faults.pause_box(stage, primary(stage), stage.chance.uniform(0.1, 0.4))] * 3)
+
+
+def partitions(stage: Stage) -> None:
+    """Two boxes cut off, a box that cannot hear, and a cut between just two boxes."""
+    in_turn(stage, lambda: faults.split(stage), lambda: faults.deafen(stage, primary(stage)),
+            lambda: faults.cut_pair(stage, one_way=False))
+
+
+def bad_disks(stage: Stage) -> None:
+    """A primary returns with each kind of damaged disk, and then its disk fills up."""
+    def restart(damage: disks.Damage) -> None:
+        with dead(stage, box := primary(stage), silently=False):
+            faults.harm_disk(stage, box, damage)
+    in_turn(stage, *(partial(restart, damage) for damage in disks.DAMAGES),
+            lambda: faults.fill_disk(stage, primary(stage)))
+
+
+def blackouts(stage: Stage) -> None:
+    """Every box dies: with good disks, with two bad ones, and during the recovery. Three die one after another."""
+    in_turn(stage, lambda: faults.blackout(stage, harmed=0), lambda: faults.blackout(stage, harmed=2),
+            lambda: faults.double_blackout(stage), lambda: faults.cascade(stage))
+
+
+def recover(stage: Stage) -> None:
+    """After a blackout one box never returns. The cluster waits and names it, until the operator gives it up."""
+    missing = primary(stage)
+    with stage.excused():
+        together(*(box.kill for box in stage.boxes))
+        stage.note(f"kill every box, and start all but {missing.name}")
+        for index in stage.others(missing):
+            stage.boxes[index].start()
+        stage.until(f"the status to name {missing.name}",
+                    lambda: stage.ask("/v1/status")["shards"]["waiting_for"] == [missing.name])
+        status = stage.tandem("status", "--json")
+        stage.expect(status.returncode != 0 and not json.loads(status.stdout)["healthy"], f"too cheerful: {status}")
+        stage.expect(stage.tandem("recover", missing.name).returncode != 0, "recover went ahead without consent")
+        outcome = stage.tandem("recover", missing.name, "--yes")
+        stage.expect(outcome.returncode == 0, f"recover failed: {outcome}")
+
+
+def clocks(stage: Stage) -> None:
+    """One box's clock is stepped each way and it fails over; then every clock is stepped."""
+    for offset in (3600, -3600):
+        box = primary(stage)
+        stage.note(f"step the clock of {box.name} by {offset} s")
+        box.set_clock(offset)
+        time.sleep(3)
+        in_turn(stage, lambda: faults.pause_box(stage, box, 1))
+    set_clocks(stage, 60)
+    time.sleep(LONG_ENOUGH)
+    with stage.excused():  # More than two boxes are affected: timers wait for the clocks to be where they were.
+        set_clocks(stage, -60)
+        time.sleep(2)
+        set_clocks(stage, 60)
+
+
+def first_message(stage: Stage) -> None:
+    """Twenty clients start one new process through different boxes, while a box joins and another dies."""
+    for attempt in range(3):
+        joiner, victim = stage.chance.sample(stage.boxes, 2)
+        walker = f"walker/new-{attempt}"
+        stage.load.follow(walker)
+        with dead(stage, joiner, silently=False):
+            stage.settle()
+        clients = [stage.load.run_beside(partial(stage.load.producer().send, walker)) for _ in range(20)]
+        with dead(stage, victim):
+            for client in clients:
+                client.join(2 * LONG_ENOUGH)
+        stage.settle()
+
+
+def successors(stage: Stage) -> None:
+    """The primaries of two processes that talk to each other die together, and then their successors."""
+    victims = {primary(stage, 0), primary(stage, 1)}
+    for _ in range(3):
+        with dead(stage, *victims):
+            stage.settle()
+            victims = {primary(stage, 0), primary(stage, 1)}
+        stage.settle()
+
+
+def split_brain(stage: Stage) -> None:
+    """Two of a process's three boxes are cut off for 30 s."""
+    faults.isolate(stage, *stage.holders("walker/0")[:2], seconds=30)
+
+
+def flapping(stage: Stage) -> None:
+    """One box is cut off 30 times, for just less and just more than the detection time."""
+    faults.flap(stage, primary(stage), times=30)
+
+
+def sick_boxes(stage: Stage) -> None:
+    """A box cannot hear; then one is starved while another loses packets. Healthy boxes stay in."""
+    one, other = stage.chance.sample(stage.boxes, 2)
+    before = stage.ask("/v1/status")["boxes"]
+    in_turn(stage, lambda: faults.deafen(stage, one), lambda: faults.mute(stage, other),
+            lambda: together(lambda: faults.starve(stage, one), lambda: faults.lose_packets(stage, other, 5)))
+    after = stage.ask("/v1/status")["boxes"]
+    for index in stage.others(one, other):
+        stage.expect(after[index]["since_ms"] == before[index]["since_ms"], f"b{index} was healthy, and was taken down")
+
+
+def rolling_restart(stage: Stage) -> None:
+    """Every box is drained and restarted in turn."""
+    in_turn(stage, *(partial(faults.restart_gently, stage, box) for box in stage.boxes))
+
+
+def slow_reader(stage: Stage) -> None:
+    """One of 100 readers stops through a failover. Another stops until the clocks have passed what is kept."""
+    soon, late, *_ = [stage.load.follow("walker/0") for _ in range(100)]
+    for reader in (soon, late):
+        reader.reading.clear()
+    in_turn(stage, lambda: faults.pause_box(stage, primary(stage), 3), soon.reading.set)
+    stage.until("1,500 more records", lambda: soon.position > late.position + 1500)
+    set_clocks(stage, 600)
+    time.sleep(3)
+    # Its connection must end, or it would find its records waiting there.
+    in_turn(stage, *(partial(faults.kill_host, stage, box) for box in stage.boxes), late.reading.set)
+
+
+def overload(stage: Stage) -> None:
+    """A thousand senders flood one slow process, others flood each other, and the slow one's primary dies."""
+    seconds = 45
+    pressure = Pressure(stage)
+    usage = Usage(stage.boxes, stage.boxes[0].log.with_name("overload.csv"))
+    pressure.whirl(seconds)
+    flood = stage.load.run_beside(lambda: pressure.flood(seconds + 5))
+    time.sleep(seconds)
+    thirds = usage.thirds(since=0)
+    stage.note(f"under overload the boxes used {thirds}")
+    stage.expect(is_flat(thirds), f"memory or disk use did not level off: {thirds}")
+    faults.kill_box(stage, stage.holders("sink/0")[0], disks.intact)
+    stage.until("the flood's last inputs to be taken", lambda: not flood.is_alive())
+    pressure.audit()
+
+
+def large_state(stage: Stage) -> None:
+    """A process of 200 MB loses a backup. The links to the replacement are slow, and break once."""
+    pressure = Pressure(stage)
+    pressure.hoard(200)
+    holders = stage.holders("sink/0")
+    source, strangers = [holders[0].index], stage.others(*holders)
+    with stage.excused(), dead(stage, holders[1]):  # Acknowledgements wait for the copy, which is slow on purpose.
+        with stage.network.dropping(links(source, strangers), faster_than(30)):
+            time.sleep(3)
+            stage.expect(not stage.ask("/v1/status")["healthy"], "the missing copy did not show in the status")
+            with stage.network.dropping(both_ways(source, strangers)):
+                time.sleep(0.15)
+            stage.settle()
+    with stage.excused(), dead(stage, holders[0], holders[2]):
+        stage.settle()
+        pressure.audit()
+
+
+def rebuild(stage: Stage) -> None:
+    """With every link capped, a box dies, and returns empty a minute later. No survivor is taken down."""
+    before = stage.ask("/v1/status")["failovers"]
+    with stage.network.dropping(links(stage.others(), stage.others()), faster_than(5)):
+        with dead(stage, box := primary(stage)):
+            time.sleep(60)
+            faults.harm_disk(stage, box, disks.empty)
+        stage.settle()
+    stage.expect(stage.ask("/v1/status")["failovers"] == before + 1, "a survivor was taken down")
+
+
+SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
+    crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
+    flapping, sick_boxes, rolling_restart, slow_reader, overload, large_state, rebuild]}

@@ -1,0 +1,107 @@
+"""What a fault acts on: the boxes, their network and the load, and the ways to ask how the cluster is."""
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import disks
+from boxes import Box
+from gateways import Gateways
+from load import Load
+from network import Network
+from record import Excuse, Note, Trouble
+
+HEALING_TIME = 120.0  # A box that has failed again and again is readmitted slowly.
+
+
+class Failure(Exception):
+    """The cluster did something that leaves no sense in going on."""
+
+
+def together(*actions: Callable[[], object]) -> None:
+    with ThreadPoolExecutor(len(actions)) as pool:
+        for outcome in [pool.submit(action) for action in actions]:
+            outcome.result()
+
+
+class Stage:
+    def __init__(self, program: Path, boxes: list[Box], load: Load, seed: int) -> None:
+        self.boxes = boxes
+        self.load = load
+        self.network = Network(len(boxes))
+        self.chance = random.Random(seed)
+        self._program = program
+
+    def open(self) -> None:
+        for box in self.boxes:
+            box.start()
+        self.settle()
+        for box in self.boxes:
+            with box.frozen():
+                disks.keep_backup(box.data)
+        self.settle()
+
+    def note(self, text: str) -> None:
+        self.load.recorder.add(Note(time.monotonic(), text))
+        print(f"{time.strftime('%T')} {time.monotonic():.3f} {text}", flush=True)
+
+    def expect(self, holds: bool, otherwise: str) -> None:
+        if not holds:
+            self.load.recorder.add(Trouble(time.monotonic(), otherwise))
+
+    @contextmanager
+    def excused(self) -> Iterator[None]:
+        """Lifts the limit on pauses, until the cluster is whole again."""
+        began = time.monotonic()
+        yield
+        self.settle()
+        self.load.recorder.add(Excuse(began, time.monotonic()))
+
+    def others(self, *boxes: Box) -> list[int]:
+        return [box.index for box in self.boxes if box not in boxes]
+
+    def named(self, name: str) -> Box:
+        return next(box for box in self.boxes if box.name == name)
+
+    def holders(self, process: str) -> list[Box]:
+        """The primary comes first."""
+        return [self.named(name) for name in self.ask(f"/v1/processes/{process}?state=false")["boxes"]]
+
+    def tandem(self, *words: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([str(self._program), *words, "--cluster", str(self.load.access.path)],
+                              capture_output=True, text=True, stdin=subprocess.DEVNULL)
+
+    def ask(self, path: str) -> Any:
+        return self.until(f"an answer to {path}",
+                          lambda: next(filter(None, (self.ask_box(box, path) for box in self.started())), None))
+
+    def ask_box(self, box: Box, path: str) -> Any:
+        gateways = Gateways(self.load.access, box.index)
+        status, lines = gateways.call("GET", path)
+        gateways.close()
+        return lines[0] if status == 200 else None
+
+    def started(self) -> list[Box]:
+        return [box for box in self.boxes if box.is_started()]
+
+    def settle(self) -> None:
+        """Until each box that runs says that the cluster is healthy, and that just those boxes are up."""
+        def is_content(box: Box) -> bool:
+            status = self.ask_box(box, "/v1/status")
+            return bool(status and status["healthy"] and [each.name for each in self.started()] == [
+                each["name"] for each in status["boxes"] if each["state"] == "up"])
+        self.until("a healthy cluster", lambda: all(map(is_content, self.started())))
+
+    def until(self, what: str, look: Callable[[], Any]) -> Any:
+        deadline = time.monotonic() + HEALING_TIME
+        while not (found := look()):
+            for box in self.boxes:
+                if (status := box.exit_status()) is not None:
+                    raise Failure(f"{box.name} ended by itself with status {status}; see {box.log}")
+            if time.monotonic() > deadline:
+                raise Failure(f"waited {HEALING_TIME} s for {what}: {self.tandem('status', '--json').stdout}")
+            time.sleep(0.1)
+        return found
