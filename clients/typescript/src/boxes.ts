@@ -1,0 +1,163 @@
+// Talks to one box at a time, and leaves it when it fails or falls silent. A dead box sends no reset, so every wait
+// for a box has a deadline.
+import { TandemError } from "./error.js";
+
+export interface Timing {
+    /** A box that says nothing for this long is left. */
+    silenceMs: number;
+    /** How long a call keeps trying with no progress. */
+    patienceMs: number;
+}
+
+// A box answers within 10 s even if the shard does not, so a longer wait would gain nothing.
+const longestWaitMs = 12_000;
+
+/** The pause before another try: none at first, because another box will probably serve at once. */
+export async function backOff(failures: number): Promise<void> {
+    if (failures < 2) return;
+    const longestMs = Math.min(1000, 10 * 2 ** failures);
+    await new Promise((resolve) => setTimeout(resolve, (longestMs * (1 + Math.random())) / 2));
+}
+
+export function isFinal(error: unknown): error is TandemError {
+    return error instanceof TandemError && error.kind !== "unavailable";
+}
+
+async function failureOf(response: Response): Promise<TandemError> {
+    const { status } = response;
+    const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
+    const detail = isProblem ? ((await response.json()) as { detail: string }).detail : `HTTP status ${status}`;
+    if (status === 401 || status === 403) return new TandemError("denied", detail, status);
+    const mayPass = status === 408 || status === 429 || status >= 500;
+    return new TandemError(mayPass ? "unavailable" : "refused", detail, status);
+}
+
+/** One request to one box. */
+export class Attempt {
+    private readonly aborter = new AbortController();
+
+    constructor(
+        readonly endpoint: string,
+        private readonly token: string,
+        private readonly waitMs: number,
+    ) {}
+
+    /** Resolves with the headers of a success. */
+    async start(path: string, body?: string): Promise<Response> {
+        const response = await this.inTime(
+            fetch(this.endpoint + path, {
+                method: body === undefined ? "GET" : "POST",
+                headers: { Authorization: `Bearer ${this.token}` },
+                body,
+                signal: this.aborter.signal,
+            }),
+        );
+        if (!response.ok) throw await this.inTime(failureOf(response));
+        return response;
+    }
+
+    async text(path: string, body?: string): Promise<string> {
+        return this.inTime((await this.start(path, body)).text());
+    }
+
+    /** Ends the attempt if a step of it takes too long. */
+    async inTime<Result>(step: Promise<Result>): Promise<Result> {
+        const timer = setTimeout(() => {
+            this.aborter.abort(new Error(`silent for ${this.waitMs} ms`));
+        }, this.waitMs);
+        try {
+            return await step;
+        } finally {
+            clearTimeout(timer);
+        }
+    }
+
+    readonly end = (): void => {
+        this.aborter.abort();
+    };
+}
+
+export class Boxes {
+    closed = false;
+    private endpoints: string[] = [];
+    private current: string;
+    private readonly leftAt = new Map<string, number>();
+    private departures = 0;
+    private readonly attempts = new Set<Attempt>();
+
+    constructor(
+        endpoints: readonly string[],
+        private readonly token: string,
+        readonly timing: Timing,
+    ) {
+        if (!/^[!-~]+$/.test(token)) throw new TandemError("denied", "a token is one word of printable ASCII");
+        this.setEndpoints(endpoints);
+        this.current = this.endpoints[Math.floor(Math.random() * endpoints.length)] ?? "";
+    }
+
+    setEndpoints(endpoints: readonly string[]): void {
+        if (endpoints.length === 0) throw new TandemError("refused", "endpoints: expected at least one");
+        const bad = endpoints.find((endpoint) => !/^https?:\/\/[^/]/.test(endpoint));
+        if (bad !== undefined) throw new TandemError("refused", `endpoints: expected an http or https URL, got ${bad}`);
+        this.endpoints = endpoints.map((endpoint) => endpoint.replace(/\/$/, ""));
+    }
+
+    /** Moves to the box that was left longest ago, unless another request has moved on already. */
+    leave(endpoint = this.current): void {
+        this.leftAt.set(endpoint, ++this.departures);
+        if (endpoint !== this.current) return;
+        const leftAt = (box: string): number => this.leftAt.get(box) ?? 0;
+        this.current = this.endpoints.reduce((best, box) => (leftAt(box) < leftAt(best) ? box : best));
+    }
+
+    /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */
+    begin(failures: number): Attempt {
+        const { silenceMs } = this.timing;
+        const waitMs = Math.max(silenceMs, Math.min(silenceMs * 2 ** Math.max(failures - 1, 0), longestWaitMs));
+        const attempt = new Attempt(this.current, this.token, waitMs);
+        this.attempts.add(attempt);
+        return attempt;
+    }
+
+    finish(attempt: Attempt): void {
+        attempt.end();
+        this.attempts.delete(attempt);
+    }
+
+    /** One try. Throws a TandemError, after leaving the box if another might do better. */
+    async once<Result>(failures: number, use: (attempt: Attempt) => Promise<Result>): Promise<Result> {
+        if (this.closed) throw new TandemError("unavailable", "the client is closed");
+        const attempt = this.begin(failures);
+        try {
+            return await use(attempt);
+        } catch (error) {
+            if (isFinal(error)) throw error;
+            this.leave(attempt.endpoint);
+            const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
+            throw new TandemError(
+                "unavailable",
+                `${attempt.endpoint}: ${cause instanceof Error ? cause.message : String(cause)}`,
+            );
+        } finally {
+            this.finish(attempt);
+        }
+    }
+
+    /** Tries box after box, until patience runs out. */
+    async persist<Result>(use: (attempt: Attempt) => Promise<Result>): Promise<Result> {
+        const deadline = performance.now() + this.timing.patienceMs;
+        for (let failures = 0; ; ++failures) {
+            await backOff(failures);
+            try {
+                return await this.once(failures, use);
+            } catch (error) {
+                if (isFinal(error) || this.closed || performance.now() > deadline) throw error;
+            }
+        }
+    }
+
+    close(): void {
+        this.closed = true;
+        for (const attempt of this.attempts) this.finish(attempt);
+    }
+}

@@ -1,0 +1,131 @@
+// A client for browsers and Node. Each input is applied once and in order for its process, and each record is seen
+// once, whichever boxes fail. Every failure is a TandemError.
+import { Boxes, type Timing } from "./boxes.js";
+import { TandemError } from "./error.js";
+import { parseJson, stringifyJson } from "./json.js";
+import { positionOf, recordsOf } from "./output.js";
+import { randomName } from "./random.js";
+import { Sender } from "./sender.js";
+import type { AnyTypes, Listing, ListOptions, OutputRecord, Process, ProcessType, Status } from "./types.js";
+
+/** The contents of cluster.json will do. */
+export interface Access {
+    endpoints: readonly string[];
+    token: string;
+}
+
+export interface ClientOptions extends Partial<Timing> {
+    /** How many inputs may await their outcome. Beyond it, `send` rejects. */
+    window?: number;
+}
+
+function pathOf(process: string): string {
+    const [, type, key] = /^([^/]+)\/(.+)$/s.exec(process) ?? [];
+    if (type === undefined || key === undefined) throw new TandemError("refused", `expected TYPE/KEY, got ${process}`);
+    // fetch would take these for steps in the path, even if they were escaped.
+    if ([type, key].some((part) => part === "." || part === "..")) {
+        throw new TandemError("refused", `a URL cannot name ${process}`);
+    }
+    return `/v1/processes/${encodeURIComponent(type)}/${encodeURIComponent(key)}`;
+}
+
+/** `Types` goes from each process type's name to its state, inputs and outputs. It is checked only when compiling. */
+export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
+    /** The name under which the cluster remembers this client's numbers. */
+    readonly producer = randomName();
+    private readonly boxes: Boxes;
+    private readonly sender: Sender;
+    private readonly window: number;
+    private pending = 0;
+
+    constructor(access: Access, { silenceMs = 1000, patienceMs = 30_000, window = 100_000 }: ClientOptions = {}) {
+        for (const [name, value] of Object.entries({ silenceMs, patienceMs, window })) {
+            if (!(value > 0)) throw new TandemError("refused", `${name}: expected a number above zero`);
+        }
+        this.boxes = new Boxes(access.endpoints, access.token, { silenceMs, patienceMs });
+        this.sender = new Sender(this.boxes, this.producer);
+        this.window = window;
+    }
+
+    /** Resolves once the input is on three disks. Inputs that are not awaited one by one travel in batches. */
+    async send<Type extends keyof Types & string, Message extends keyof Types[Type]["inputs"] & string>(
+        process: `${Type}/${string}`,
+        message: Message,
+        body: Types[Type]["inputs"][Message],
+    ): Promise<void> {
+        await this.submit(process, message, body, false);
+    }
+
+    /** Like `send`, and resolves with the handler's reply, if any. Later inputs to the process wait for it. */
+    ask<Type extends keyof Types & string, Message extends keyof Types[Type]["inputs"] & string>(
+        process: `${Type}/${string}`,
+        message: Message,
+        body: Types[Type]["inputs"][Message],
+    ): Promise<unknown> {
+        return this.submit(process, message, body, true);
+    }
+
+    /** The process with its state, or undefined if it is not running. */
+    async inspect<Type extends keyof Types & string>(
+        process: `${Type}/${string}`,
+    ): Promise<Process<Types[Type]["state"]> | undefined> {
+        try {
+            return (await this.get(pathOf(process))) as Process<Types[Type]["state"]>;
+        } catch (error) {
+            if (error instanceof TandemError && error.status === 404) return undefined;
+            throw error;
+        }
+    }
+
+    /** The output after a record's number. Without `after`, it has all that is emitted once the promise has resolved. */
+    async follow<Type extends keyof Types & string>(
+        process: `${Type}/${string}`,
+        { after, signal }: { after?: number; signal?: AbortSignal } = {},
+    ): Promise<AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>> {
+        const path = `${pathOf(process)}/output`;
+        const records = recordsOf(this.boxes, path, after ?? (await positionOf(this.boxes, path)), signal);
+        return records as AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>;
+    }
+
+    async list(options: ListOptions = {}): Promise<Listing> {
+        const given = Object.entries(options).filter(([, value]) => value !== undefined && value !== "");
+        const query = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`);
+        return (await this.get(`/v1/processes?${query.join("&")}`)) as Listing;
+    }
+
+    /** One box's view. If that box is out of touch with the others, the next call asks another. */
+    async status(): Promise<Status> {
+        const status = (await this.get("/v1/status")) as Status;
+        if (!status.in_touch) this.boxes.leave();
+        return status;
+    }
+
+    /** Replaces the boxes to move to. Among those that have not failed, earlier ones are preferred. */
+    setEndpoints(endpoints: readonly string[]): void {
+        this.boxes.setEndpoints(endpoints);
+    }
+
+    /** Ends every stream, and rejects every call that is under way. */
+    close(): void {
+        this.boxes.close();
+    }
+
+    private get(path: string): Promise<unknown> {
+        return this.boxes.persist(async (attempt) => parseJson(await attempt.text(path)));
+    }
+
+    private async submit(process: string, type: string, body: unknown, wantsReply: boolean): Promise<unknown> {
+        if (this.pending >= this.window) {
+            throw new TandemError("unavailable", `${this.window} inputs await their outcome: await some first`);
+        }
+        const json = `"type":${JSON.stringify(type)},"body":${stringifyJson(body)}`;
+        ++this.pending;
+        try {
+            return await new Promise((resolve, reject) => {
+                this.sender.add(process, { json, wantsReply, resolve, reject });
+            });
+        } finally {
+            --this.pending;
+        }
+    }
+}

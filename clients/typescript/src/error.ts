@@ -1,0 +1,19 @@
+/**
+ * - `refused`: the request is invalid.
+ * - `denied`: the token is unknown, or does not allow this.
+ * - `unavailable`: no box served it in time, the window is full, or the client is closed.
+ * - `unknown`: an input was given up on after it had left. Only this kind may have been applied.
+ */
+export type ErrorKind = "refused" | "denied" | "unavailable" | "unknown";
+
+export class TandemError extends Error {
+    override readonly name = "TandemError";
+
+    constructor(
+        readonly kind: ErrorKind,
+        message: string,
+        readonly status?: number,
+    ) {
+        super(message);
+    }
+}

@@ -1,0 +1,4 @@
+export { Client, type Access, type ClientOptions } from "./client.js";
+export { TandemError, type ErrorKind } from "./error.js";
+export { parseJson, stringifyJson } from "./json.js";
+export * from "./types.js";

@@ -1,0 +1,129 @@
+// Gathers inputs into batches and sends each until it has an outcome. A process is in one batch at a time, which keeps
+// its inputs in order; one that makes no progress waits aside, so that it does not hold up the others.
+import { backOff, type Boxes } from "./boxes.js";
+import { TandemError } from "./error.js";
+import { parseJson } from "./json.js";
+import { type Answer, type Input, Numbering } from "./numbering.js";
+
+// A browser opens six connections to a box, and streams need some.
+const mostBatches = 3;
+const batchLines = 2000;
+const batchChars = 500_000;
+
+interface Destination {
+    numbering: Numbering;
+    /** Whether it is ready, in a batch or backing off. */
+    active: boolean;
+    failures: number;
+    progressAt: number;
+}
+
+interface Batch {
+    parts: { to: Destination; lines: number }[];
+    lines: string[];
+}
+
+export class Sender {
+    private readonly destinations = new Map<string, Destination>();
+    private readonly ready = new Set<Destination>();
+    private batches = 0;
+
+    constructor(
+        private readonly boxes: Boxes,
+        private readonly producer: string,
+    ) {}
+
+    add(process: string, input: Input): void {
+        let to = this.destinations.get(process);
+        if (!to) {
+            to = { numbering: new Numbering(process, this.producer), active: false, failures: 0, progressAt: 0 };
+            this.destinations.set(process, to);
+        }
+        to.numbering.add(input);
+        if (to.active) return;
+        Object.assign(to, { active: true, failures: 0, progressAt: performance.now() });
+        this.makeReady(to);
+    }
+
+    // Sending waits for the end of this turn, so that a loop of sends leaves as one batch.
+    private makeReady(to: Destination): void {
+        if (this.ready.size === 0)
+            queueMicrotask(() => {
+                this.sendBatches();
+            });
+        this.ready.add(to);
+    }
+
+    private sendBatches(): void {
+        while (this.ready.size > 0 && this.batches < mostBatches) {
+            ++this.batches;
+            void this.deliver(this.gather()).finally(() => {
+                --this.batches;
+                this.sendBatches();
+            });
+        }
+    }
+
+    private gather(): Batch {
+        const batch: Batch = { parts: [], lines: [] };
+        let room = batchChars;
+        let retrying: boolean | undefined;
+        for (const to of this.ready) {
+            // A batch is answered with its slowest line, so those that have stalled travel apart.
+            retrying ??= to.failures > 0;
+            if (retrying !== to.failures > 0) continue;
+            const lines = to.numbering.take(batchLines - batch.lines.length, room);
+            const chars = lines.reduce((sum, line) => sum + line.length, 0);
+            // A huge input goes alone, so that no other is refused with it.
+            if (chars > room && batch.parts.length > 0) break;
+            this.ready.delete(to);
+            batch.parts.push({ to, lines: lines.length });
+            batch.lines.push(...lines);
+            room -= chars;
+            if (room <= 0 || batch.lines.length === batchLines) break;
+        }
+        return batch;
+    }
+
+    private async deliver({ parts, lines }: Batch): Promise<void> {
+        const { answers, trouble } = await this.post(lines, Math.max(...parts.map(({ to }) => to.failures)));
+        let first = 0;
+        for (const { to, lines: count } of parts) {
+            const progressed = answers !== undefined && to.numbering.settle(answers.slice(first, first + count));
+            first += count;
+            if (progressed) Object.assign(to, { failures: 0, progressAt: performance.now() });
+            else ++to.failures;
+            const hopeless =
+                !answers || this.boxes.closed || performance.now() - to.progressAt > this.boxes.timing.patienceMs;
+            if (hopeless) to.numbering.giveUp(trouble);
+            to.active = to.numbering.size > 0;
+            if (to.active)
+                void backOff(to.failures).then(() => {
+                    this.makeReady(to);
+                });
+        }
+    }
+
+    /** There are no answers if the batch certainly was not taken, and sending it again would not help. */
+    private async post(lines: string[], failures: number): Promise<{ answers?: Answer[]; trouble: TandemError }> {
+        if (this.boxes.closed) return { trouble: new TandemError("unavailable", "the client is closed") };
+        try {
+            const answers = await this.boxes.once(failures, async (attempt) => {
+                const text = await attempt.text("/v1/inputs", lines.join("\n"));
+                return text
+                    .trimEnd()
+                    .split("\n")
+                    .map((line) => parseJson(line) as Answer);
+            });
+            return {
+                answers,
+                trouble: new TandemError("unavailable", "the process is overloaded, or its shard is stopped"),
+            };
+        } catch (error) {
+            const trouble = error as TandemError;
+            if (trouble.kind === "denied") return { trouble };
+            if (trouble.kind !== "refused") return { answers: [], trouble };
+            return { answers: lines.map(() => ({ status: "refused", detail: trouble.message })), trouble };
+        }
+    }
+}

@@ -1,0 +1,122 @@
+// The shapes of what a cluster sends. docs/http.md and docs/status.md say what each field means.
+
+/** A 64-bit field: a number up to 2^53 - 1, and a bigint beyond. */
+export type Int64 = number | bigint;
+
+/** One process type as a program sees it. `inputs` and `outputs` go from a struct's name to its fields. */
+export interface ProcessType {
+    state: unknown;
+    inputs: object;
+    outputs: object;
+}
+
+/** The types of a client that declares none. */
+export type AnyTypes = Record<
+    string,
+    { state: unknown; inputs: Record<string, object>; outputs: Record<string, unknown> }
+>;
+
+/** A record of a process's output. `missed` counts those just before it that were no longer kept. */
+export type OutputRecord<Outputs = Record<string, unknown>> = {
+    [Type in keyof Outputs]: { number: number; missed: number; type: Type; body: Outputs[Type] };
+}[keyof Outputs];
+
+export interface Parked {
+    reason: string;
+    sender: string;
+    since_us: Int64;
+    waiting: number;
+    event: { type: string; body?: unknown };
+}
+
+export interface ProcessSummary {
+    name: string;
+    box: string;
+    boxes: string[];
+    shard: number;
+    events: number;
+    events_per_second: number;
+    records: number;
+    timers: number;
+    pressed: boolean;
+    parked: false | Parked;
+}
+
+export interface Process<State = unknown> extends ProcessSummary {
+    state: State;
+}
+
+export interface ListOptions {
+    prefix?: string;
+    parked?: boolean;
+    sort?: "name" | "busy" | "events";
+    limit?: number;
+    after?: string;
+}
+
+export interface Listing {
+    processes: ProcessSummary[];
+    total: number;
+    silent_shards: number;
+    next?: string;
+}
+
+export interface NodeStatus {
+    primaries: number;
+    backups: number;
+    restarts: number;
+}
+
+export interface BoxFigures {
+    uptime_ms: number;
+    events_logged: number;
+    messages_taken: number;
+    requests_refused: number;
+    journal_bytes: Int64;
+    longest_commit_ms: number;
+    longest_turn_ms: number;
+}
+
+export interface BoxStatus {
+    id: number;
+    name: string;
+    address: string;
+    port: number;
+    state: "up" | "down" | "draining" | "drained" | "removed";
+    since_ms: number;
+    fault?: string;
+    reachable: boolean;
+    primaries: number;
+    backups: number;
+    nodes?: NodeStatus[];
+    figures?: BoxFigures;
+}
+
+export interface Milestone {
+    at_ms: number;
+    kind: string;
+    text: string;
+    box?: string;
+    took_ms?: number;
+}
+
+export interface Status {
+    healthy: boolean;
+    can_lose: number;
+    advice: string[];
+    alerts: { box: string; text: string }[];
+    answered_by: string;
+    now_ms: number;
+    in_touch: boolean;
+    coordinator: string | null;
+    module: string | null;
+    deploying: string | null;
+    failovers: number;
+    processes: number;
+    parked: number;
+    types: { type: string; processes: number; parked: number; inputs: Int64; messages: Int64; records: Int64 }[];
+    shards: Record<"total" | "safe" | "degraded" | "stopped" | "lost" | "moving", number>;
+    etcd: { quorum: boolean; leader: string | null; seats: string[]; wanted: number };
+    boxes: BoxStatus[];
+    timeline: Milestone[];
+}
