@@ -1,8 +1,8 @@
-# cmake -DFOLDER=... -DOUTPUT=... -P embed_files.cmake: writes the source that defines dashboard_files().
-file(GLOB names LIST_DIRECTORIES false RELATIVE ${FOLDER} ${FOLDER}/*)
+# cmake -DFILES=... -DOUTPUT=... -P embed_files.cmake: writes the source that defines dashboard_files().
 set(entries "")
-foreach(name IN LISTS names)
-    file(READ ${FOLDER}/${name} hex HEX)
+foreach(path IN LISTS FILES)
+    get_filename_component(name ${path} NAME)
+    file(READ ${path} hex HEX)
     string(REGEX REPLACE "(..)" "\\\\x\\1" escaped "${hex}")
     string(APPEND entries "        {\"${name}\", \"${escaped}\"sv},\n")
 endforeach()

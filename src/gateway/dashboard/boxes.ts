@@ -1,0 +1,63 @@
+// A card for each box and a square for each node, so that a thousand nodes fit on a screen. Troubled boxes come first.
+import type { BoxStatus, NodeStatus, Status } from "tandem-client";
+import { heading, html, show } from "./dom.js";
+import { clock, compact, countOf } from "./format.js";
+
+// With more boxes than this, a card has only a name and nodes, and the rest is in its tooltip.
+const mostFullCards = 60;
+const shades = 3;
+
+function conditionOf(box: BoxStatus): { label: string; tone: string; rank: number } {
+    if (box.state === "down") return { label: "down", tone: "bad", rank: 0 };
+    if (!box.reachable && box.state !== "drained") return { label: "silent", tone: "warn", rank: 1 };
+    return box.state === "up" ? { label: "up", tone: "good", rank: 3 } : { label: box.state, tone: "warn", rank: 2 };
+}
+
+function square(node: NodeStatus, place: number, mostPrimaries: number): Element {
+    const shade = node.restarts > 0 ? "restarted" : `shade${Math.ceil((shades * node.primaries) / mostPrimaries)}`;
+    const title = `Node ${place}: leads ${node.primaries}, backs up ${node.backups}, ${countOf(node.restarts, "restart", "restarts")}`;
+    return html("i", { class: `node ${shade}`, title });
+}
+
+function card(box: BoxStatus, status: Status, rate: number | undefined, mostPrimaries: number): Element {
+    const { label, tone } = conditionOf(box);
+    const roles = [box.name === status.coordinator && "coordinator", status.etcd.seats.includes(box.name) && "etcd"];
+    const note = box.state === "up" ? roles.filter(Boolean).join(" · ") : "";
+    const load =
+        box.state === "down"
+            ? `since ${clock(box.since_ms)}`
+            : `${countOf(box.primaries, "shard", "shards")}${rate === undefined ? "" : ` · ${compact(Math.round(rate))}/s`}`;
+    const title = [`${box.name} at ${box.address}:${box.port} is ${label}`, box.fault, load, note]
+        .filter(Boolean)
+        .join("\n");
+    return html(
+        "li",
+        { class: `box ${tone}`, "data-box": box.name, title },
+        html("div", {}, html("b", {}, box.name), html("span", { class: "condition" }, label), html("small", {}, note)),
+        html("div", { class: "nodes" }, ...(box.nodes ?? []).map((node, place) => square(node, place, mostPrimaries))),
+        html("small", {}, [box.fault, load].filter(Boolean).join(" ")),
+    );
+}
+
+export function showBoxes(status: Status, rates: ReadonlyMap<string, number>): void {
+    const boxes = status.boxes.filter((box) => box.state !== "removed");
+    boxes.sort((a, b) => conditionOf(a).rank - conditionOf(b).rank);
+    const nodes = boxes.flatMap((box) => box.nodes ?? []);
+    const mostPrimaries = nodes.reduce((most, node) => Math.max(most, node.primaries), 1);
+    const key = (shade: string): Element => html("i", { class: `node ${shade}` });
+    const legend = html(
+        "small",
+        { class: "legend" },
+        `${countOf(nodes.length, "node answers", "nodes answer")}. Shards led: none`,
+        ...["shade0", "shade1", "shade2", "shade3"].map(key),
+        `${mostPrimaries}`,
+        key("restarted"),
+        "restarted",
+    );
+    const cards = boxes.map((box) => card(box, status, rates.get(box.name), mostPrimaries));
+    show(
+        "#boxes",
+        heading("Boxes and nodes", legend),
+        html("ul", { class: boxes.length > mostFullCards ? "dense" : "" }, ...cards),
+    );
+}

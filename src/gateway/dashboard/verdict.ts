@@ -1,0 +1,62 @@
+// "Is it safe, how many more boxes can I lose, and what do I do?"
+import type { Status } from "tandem-client";
+import { facts, find, html, show } from "./dom.js";
+import { clock, countOf, grouped } from "./format.js";
+
+interface Verdict {
+    tone: "good" | "warn" | "bad";
+    title: string;
+    detail: string;
+}
+
+export function verdictOf({ healthy, in_touch, can_lose, shards, answered_by }: Status): Verdict {
+    if (!in_touch) return { tone: "bad", title: "Out of touch", detail: `${answered_by} cannot hear most boxes.` };
+    const halted = shards.stopped + shards.lost;
+    if (halted > 0) {
+        const detail = `${grouped(halted)} of ${grouped(shards.total)} shards cannot commit.`;
+        return { tone: "bad", title: halted === shards.total ? "Stopped" : "Partly stopped", detail };
+    }
+    const margin =
+        can_lose === 0 ? "No more boxes can be lost." : `It can lose ${countOf(can_lose, "more box", "more boxes")}.`;
+    if (!healthy) return { tone: "warn", title: "At risk", detail: margin };
+    return { tone: "good", title: "Safe", detail: `Every shard has three copies. ${margin}` };
+}
+
+/** The cluster puts commands in backquotes. */
+function adviceLine(line: string): Element {
+    return html("li", {}, ...line.split("`").map((part, place) => (place % 2 === 1 ? html("code", {}, part) : part)));
+}
+
+function showBanner({ tone, title, detail }: Verdict, advice: string[], figures?: Element): void {
+    document.title = `${title} · Tandem`;
+    find("#verdict", HTMLElement).className = `panel ${tone}`;
+    show(
+        "#verdict",
+        html("div", {}, html("h2", {}, title), html("p", {}, detail)),
+        figures,
+        advice.length > 0 && html("ul", {}, ...advice.map((line) => adviceLine(line))),
+    );
+}
+
+export function showVerdict(status: Status): void {
+    const { shards, etcd } = status;
+    const boxes = status.boxes.filter((box) => box.state !== "removed");
+    const up = boxes.filter((box) => box.state !== "down" && box.reachable);
+    const advice = [...status.advice, ...status.alerts.map(({ box, text }) => `${box}: ${text}`)];
+    if (status.deploying !== null) advice.push(`Deploying module ${status.deploying}.`);
+    if (shards.moving > 0) advice.push(`Moving ${countOf(shards.moving, "shard", "shards")}.`);
+    const figures = facts({
+        "Boxes up": `${up.length} / ${boxes.length}`,
+        "Shards safe": `${grouped(shards.safe)} / ${grouped(shards.total)}`,
+        "etcd seats": etcd.quorum ? `${etcd.seats.length} / ${etcd.wanted}` : "no quorum",
+        Processes: grouped(status.processes),
+        Failovers: grouped(status.failovers),
+    });
+    showBanner(verdictOf(status), advice, figures);
+}
+
+/** An old "Safe" must never stay on the screen. */
+export function showNoAnswer(why: string, last: Status | undefined): void {
+    const detail = last ? `No box answers. What is below is from ${clock(last.now_ms)}.` : "No box answers.";
+    showBanner({ tone: "bad", title: "No answer", detail }, [why]);
+}

@@ -1,0 +1,135 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type Int64, type TandemError } from "tandem-client";
+import { administer, boxNamed, connect, endpoints, eventually, freeze, makeReadToken, thaw, token } from "./cluster.js";
+
+function outcomeOf(sending: Promise<unknown>): Promise<string> {
+    return sending.then(
+        () => "saved",
+        (error: unknown) => (error as TandemError).kind,
+    );
+}
+
+test("64-bit integers keep every digit in an input, a reply, the state and a record", async () => {
+    const client = connect();
+    const total = 2n ** 63n - 1n;
+    assert.deepEqual(await client.ask("tally/big", "Add", { amount: total }), { total });
+    assert.equal((await client.inspect("tally/big"))?.state.total, total);
+    for await (const record of await client.follow("tally/big", { after: 0 })) {
+        assert.deepEqual(record, { number: 1, missed: 0, type: "Total", body: { total } });
+        break;
+    }
+});
+
+test("any key reaches its process, and a stream with no position starts now", async () => {
+    const client = connect();
+    const name = 'tally/a/b ?#%&+"é\n';
+    assert.equal(await client.inspect(name), undefined);
+    await client.send(name, "Note", { text: "old" });
+    const records = await client.follow(name);
+    await client.send(name, "Note", { text: "new\n\nid: 9" });
+    assert.deepEqual((await records.next()).value, {
+        number: 2,
+        missed: 0,
+        type: "Note",
+        body: { text: "new\n\nid: 9" },
+    });
+    assert.deepEqual(
+        (await client.list({ prefix: "tally/a/b ?#%&+" })).processes.map((process) => process.name),
+        [name],
+    );
+    client.close();
+    assert.equal((await records.next()).done, true);
+});
+
+test("a refused input says why, and those behind it carry on", async () => {
+    const client = connect();
+    const huge = "x".repeat(17 * 2 ** 20);
+    const outcomes = [
+        client.send("tally/r", "Add", { amount: 1 }),
+        client.send("tally/r", "Add", { amount: 2n ** 63n }),
+        client.send("tally/r", "Add", { amount: 10 }),
+        client.send("tally/r", "Note", { text: huge }),
+        client.send("tally/r", "Add", { amount: 100 }),
+    ].map(outcomeOf);
+    assert.deepEqual(await Promise.all(outcomes), ["saved", "refused", "saved", "refused", "saved"]);
+    // @ts-expect-error The types catch a misspelt field, and so does the cluster.
+    await assert.rejects(client.send("tally/r", "Add", { amuont: 1 }), { kind: "refused", message: /amuont/ });
+    assert.deepEqual(await client.ask("tally/r", "Add", { amount: 1000 }), { total: 1111 });
+});
+
+test("a client carries on after its producer is forgotten", async () => {
+    const client = connect();
+    await client.send("tally/f", "Add", { amount: 1 });
+    await administer("DELETE", `/v1/producers/${client.producer}`);
+    assert.deepEqual(await client.ask("tally/f", "Add", { amount: 2 }), { total: 3 });
+});
+
+test("a token that does not allow a call is reported, not retried", async () => {
+    const reader = new Client({ endpoints, token: await makeReadToken("reader") });
+    await assert.rejects(reader.send("tally/t", "Add", { amount: 1 }), { kind: "denied", message: /role send/ });
+    const stranger = new Client({ endpoints, token: "wrong" });
+    await assert.rejects(stranger.status(), { kind: "denied" });
+    await assert.rejects((await stranger.follow("tally/t", { after: 0 })).next(), { kind: "denied" });
+});
+
+test("a full window and a closed client turn inputs down unapplied", async () => {
+    const client = connect(undefined, { window: 2 });
+    const outcomes = [1, 2, 4].map((amount) => outcomeOf(client.send("tally/w", "Add", { amount })));
+    assert.deepEqual(await Promise.all(outcomes), ["saved", "saved", "unavailable"]);
+    client.close();
+    await assert.rejects(client.send("tally/w", "Add", { amount: 8 }), { kind: "unavailable" });
+    assert.equal((await connect().inspect("tally/w"))?.state.total, 3);
+});
+
+test("nothing is lost or doubled when the client's box and its process's primary die silently", async () => {
+    const victim = boxNamed((await connect().inspect("tally/big"))?.box);
+    const client = connect(victim);
+    const names = Array.from({ length: 20 }, (_, key) => `tally/k${key}` as const);
+    const rounds = 400;
+    const isInvalid = (round: number): boolean => round % 50 === 7;
+    const expected: number[] = [];
+    for (let round = 1; round <= rounds; ++round) if (!isInvalid(round)) expected.push(round + (expected.at(-1) ?? 0));
+
+    const reading = names.map(async (name) => {
+        const totals: Int64[] = [];
+        for await (const record of await client.follow(name, { after: 0 })) {
+            assert.deepEqual([record.number, record.missed], [totals.length + 1, 0]);
+            if (record.type === "Total" && totals.push(record.body.total) === expected.length) break;
+        }
+        return totals;
+    });
+    const sending: Promise<void>[] = [];
+    for (let round = 1; round <= rounds; ++round) {
+        if (round === 100) {
+            const led = await Promise.all(names.map(async (name) => (await client.inspect(name))?.box));
+            assert.ok(led.includes(victim.name));
+            freeze(victim);
+        }
+        // Waking, the box passes on the old copies that were waiting in its sockets.
+        if (round === 350) {
+            await Promise.all(sending);
+            thaw(victim);
+        }
+        for (const name of names) {
+            const outcome = outcomeOf(client.send(name, "Add", { amount: isInvalid(round) ? 0.5 : round }));
+            sending.push(outcome.then((kind) => assert.equal(kind, isInvalid(round) ? "refused" : "saved")));
+        }
+        await sleep(5);
+    }
+    await Promise.all(sending);
+    for (const totals of await Promise.all(reading)) assert.deepEqual(totals, expected);
+    await eventually(async () => assert.ok((await client.status()).boxes.every((box) => box.state === "up")));
+    assert.ok((await client.status()).failovers > 0);
+    for (const name of names) assert.equal((await client.inspect(name))?.state.total, expected.at(-1));
+});
+
+test("with its only box silent, a client says that an input's fate is unknown", async () => {
+    const box = boxNamed("b4");
+    const client = new Client({ endpoints: [box.endpoint], token }, { silenceMs: 100, patienceMs: 300 });
+    freeze(box);
+    await assert.rejects(client.send("tally/u", "Add", { amount: 1 }), { kind: "unknown", message: /silent/ });
+    await assert.rejects(client.status(), { kind: "unavailable" });
+    thaw(box);
+});

@@ -1,0 +1,113 @@
+// One visit to the dashboard of a real cluster. Each step goes on from the one before.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Browser } from "./browser.js";
+import {
+    administer,
+    boxes,
+    boxNamed,
+    connect,
+    endpoints,
+    eventually,
+    freeze,
+    makeReadToken,
+    thaw,
+    token,
+} from "./cluster.js";
+
+const client = connect();
+await client.send("tally/watched", "Add", { amount: 2n ** 62n + 1n });
+const home = boxNamed((await client.inspect("tally/watched"))?.box);
+const viewer = await makeReadToken("viewer");
+const page = await Browser.open(home.endpoint);
+
+test("a wrong token is turned down with the reason, and a right one shows the cluster", async () => {
+    await page.enter("#token", "wrong");
+    await page.sees("#sign-in-error", "the token is unknown");
+    await page.screenshot("sign-in");
+    await page.enter("#token", viewer);
+    await page.sees("#verdict", /^Safe\s+Every shard has three copies. It can lose 2 more boxes/);
+    await page.call("Page.reload");
+    await page.sees("#boxes", "10 nodes answer");
+    assert.equal(await page.count(".box.good .node"), 10);
+});
+
+test("a process shows every digit of its state, and its output and the charts move", async () => {
+    await page.click("#listing a");
+    await page.sees("#state", '"total": 4611686018427387905');
+    await eventually(async () => {
+        await client.send("tally/other", "Add", { amount: 1 });
+        assert.match(await page.sees("#throughput strong"), /^[1-9].* events\/s/);
+    });
+    await page.sees("#wait strong", /\d m?s/);
+    await client.send("tally/watched", "Add", { amount: 2 });
+    await page.sees("#output", /^2 Total { "total": 4611686018427387907 }\n1 Total/);
+});
+
+test("markup in a name or a payload is shown as text", async () => {
+    const text = "<img src=x onerror=alert(1)></pre><b id=x>&amp;#?";
+    await client.send(`tally/${text}`, "Note", { text });
+    await page.enter("#prefix", `tally/${text}`);
+    for (const panel of ["#listing", "#process h2", "#state", "#output"]) await page.sees(panel, text);
+    assert.equal(await page.count("main img, #x"), 0);
+});
+
+test("a parked process shows its event and the reason", async () => {
+    await client.send("tally/broken", "Add", { amount: -1 });
+    await page.enter("#prefix", "tally/broken");
+    await page.sees("#process", /Parked on Add {"amount":-1}.*a negative amount/s);
+    await page.sees("#listing", "parked tally/broken");
+    await page.sees("#verdict", "Parked processes: 1");
+    await page.screenshot("parked");
+});
+
+test("any page can import the client from a box and send with it", async () => {
+    const reply = await page.evaluate(`import("/dashboard/tandem.js").then(({ Client }) =>
+        new Client(${JSON.stringify({ endpoints, token })}).ask("tally/page", "Add", { amount: 5 }))`);
+    assert.deepEqual(reply, { total: 5 });
+});
+
+test("the page keeps going when its own box, the watched process's primary, dies silently", async () => {
+    await page.enter("#prefix", "tally/watched");
+    await page.sees("#output", /^2 Total/);
+    await page.sees("#source", home.name);
+    freeze(home);
+    await client.send("tally/watched", "Note", { text: "after the death" });
+    await page.sees("#output", /^3 Note { "text": "after the death" }\n2 Total.*\n1 Total.*$/);
+    await page.sees("#state", "after the death");
+    await page.sees(".box:first-child", new RegExp(`^${home.name}\\s+down`));
+    await page.sees("#timeline", new RegExp(`copies.*${home.name}`, "s"));
+    await page.sees("#verdict", /^Safe.*4 \/ 5/s);
+    assert.doesNotMatch(await page.sees("#source"), new RegExp(home.name));
+    assert.notEqual(await page.count("#wait .mark.bad"), 0);
+    await page.screenshot("failover");
+    thaw(home);
+    await page.sees("#verdict", /^Safe.*Boxes up\s+5 \/ 5/s);
+});
+
+test("revoking the token signs the page out and clears it", async () => {
+    await eventually(async () => {
+        await administer("DELETE", "/v1/tokens/viewer");
+    });
+    await page.sees("#sign-in-error", "revoked");
+    assert.equal(await page.count(".box, #state"), 0);
+});
+
+test("with every box silent the page stops saying that it is safe", async () => {
+    await page.enter("#token", token);
+    await page.sees("#verdict", /^Safe/);
+    boxes.forEach(freeze);
+    await page.sees("#verdict", /^No answer/);
+    await page.screenshot("no-answer");
+    boxes.forEach(thaw);
+    await page.sees("#verdict", /^Safe/);
+});
+
+test("the page threw nothing, and fetched only from the cluster", async () => {
+    await page.close();
+    assert.deepEqual(page.errors, []);
+    assert.deepEqual(
+        [...page.requested].filter((origin) => !endpoints.includes(origin)),
+        [],
+    );
+});

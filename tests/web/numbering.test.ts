@@ -1,0 +1,115 @@
+// Numbering against a model of one process, behind a network that loses, delays and reorders.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { TandemError } from "tandem-client";
+import { type Answer, Numbering } from "../../clients/typescript/src/numbering.js";
+import { seeded } from "./seeded.js";
+
+class World {
+    readonly numbering = new Numbering("tally/a", "first");
+    readonly latest = new Map<string, number>();
+    readonly applied: number[] = [];
+    readonly outcomes = new Map<number, string>();
+
+    /** A negative value is invalid. */
+    add(value: number, wantsReply = false): void {
+        this.numbering.add({
+            json: `"body":${value}`,
+            wantsReply,
+            resolve: () => this.outcomes.set(value, "saved"),
+            reject: (error) => this.outcomes.set(value, error.kind),
+        });
+    }
+
+    readonly arrive = (line: string): Answer => {
+        const { producer, seq, body } = JSON.parse(line) as { producer: string; seq: number; body: number };
+        const expected = (this.latest.get(producer) ?? 0) + 1;
+        if (body < 0) return { status: "refused", detail: "invalid" };
+        if (seq > expected) return { status: "gap", expected };
+        if (seq < expected) return { status: "duplicate" };
+        this.latest.set(producer, seq);
+        this.applied.push(body);
+        return { status: "saved" };
+    };
+
+    take(): string[] {
+        return this.numbering.take(100, Infinity);
+    }
+
+    drain(): void {
+        while (this.numbering.size > 0) this.numbering.settle(this.take().map(this.arrive));
+    }
+}
+
+test("each valid input is applied once and in order, though old copies turn up at any time", () => {
+    for (let seed = 0; seed < 3000; ++seed) {
+        const below = seeded(seed);
+        const world = new World();
+        const values = Array.from({ length: 30 }, (_, place) => (below(6) === 0 ? -1 : 1) * (place + 1));
+        const unsent = [...values];
+        const late: string[] = [];
+        while (unsent.length + world.numbering.size > 0) {
+            for (const value of unsent.splice(0, 1 + below(5))) world.add(value);
+            const lines = world.numbering.take(1 + below(8), Infinity);
+            const order = [...lines.entries()];
+            if (below(5) === 0) order.reverse();
+            const answers: Answer[] = [];
+            for (const [place, line] of order) {
+                if (below(2) === 0) late.splice(below(late.length + 1), 1).forEach(world.arrive);
+                const lost = below(6) === 0;
+                if (lost) late.push(line, line);
+                answers[place] = lost ? { status: "unknown" } : world.arrive(line);
+            }
+            world.numbering.settle(answers);
+        }
+        late.forEach(world.arrive);
+        assert.deepEqual(
+            world.applied,
+            values.filter((value) => value > 0),
+            `seed ${seed}`,
+        );
+        for (const value of values)
+            assert.equal(world.outcomes.get(value), value > 0 ? "saved" : "refused", `seed ${seed}`);
+    }
+});
+
+test("refusals alone need no second producer", () => {
+    const world = new World();
+    for (const value of [1, -2, 3, -4, 5]) world.add(value);
+    world.drain();
+    assert.deepEqual([...world.latest], [["first", 3]]);
+});
+
+test("nothing is sent past an input whose reply is wanted", () => {
+    const world = new World();
+    for (const value of [1, 2, 3]) world.add(value, value === 2);
+    assert.equal(world.take().length, 2);
+});
+
+test("when the cluster forgets the producer, only an unanswered input is in doubt", () => {
+    const world = new World();
+    world.add(1);
+    world.drain();
+    world.add(2);
+    world.take().forEach(world.arrive);
+    world.numbering.settle([]);
+    world.latest.clear();
+    world.add(3);
+    world.drain();
+    assert.deepEqual(world.applied, [1, 2, 3]);
+    assert.deepEqual([...world.outcomes.values()], ["saved", "unknown", "saved"]);
+});
+
+test("an input that was given up on is not taken for a later one", () => {
+    const world = new World();
+    world.add(1);
+    const late = world.take();
+    world.numbering.settle([]);
+    world.add(2);
+    world.numbering.giveUp(new TandemError("unavailable", "no box answers"));
+    late.forEach(world.arrive);
+    world.add(3);
+    world.drain();
+    assert.deepEqual(world.applied, [1, 3]);
+    assert.deepEqual([...world.outcomes.values()], ["unknown", "unavailable", "saved"]);
+});

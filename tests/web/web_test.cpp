@@ -1,0 +1,57 @@
+// Runs each TypeScript test file under Node, with a real cluster if it needs one.
+#include <gmock/gmock.h>
+
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+void run_script(const std::string& name, const std::string& input = "") {
+    const std::string script = SCRIPTS "/" + name + ".mjs";
+    const Outcome outcome =
+        Program({"/usr/bin/env", "node", "--enable-source-maps", script}, input).finish(std::chrono::minutes(10));
+    EXPECT_EQ(outcome.status, 0) << outcome;
+    EXPECT_THAT(outcome.out, testing::ContainsRegex(" pass [1-9]"));
+}
+
+void run_script_on_cluster(const std::string& name) {
+    const TestCluster cluster({.module = TALLY_MODULE, .nodes = 2});
+    boost::json::array boxes;
+    for (const BoxId box : cluster.boxes()) {
+        boxes.push_back(
+            {{"name", cluster.name(box)}, {"endpoint", cluster.endpoint(box)}, {"group", cluster.pid(box)}});
+    }
+    run_script(name,
+               boost::json::serialize(boost::json::object{{"token", cluster.cluster_file().token}, {"boxes", boxes}}));
+}
+
+TEST(Client, ReadsAndWritesItsFormats) {
+    run_script("formats");
+}
+
+TEST(Client, AppliesEachInputOnceWhateverIsLostOrLate) {
+    run_script("numbering");
+}
+
+TEST(Client, RetriesAndResumes) {
+    run_script("retries");
+}
+
+TEST(Client, KeepsItsPromisesOnARealCluster) {
+    run_script_on_cluster("client");
+}
+
+TEST(Dashboard, WorksOutRatesAndVerdicts) {
+    run_script("figures");
+}
+
+TEST(Dashboard, WatchesARealClusterInChromium) {
+    run_script_on_cluster("dashboard");
+}
+
+TEST(Dashboard, StaysReadableForLargeClusters) {
+    run_script_on_cluster("layout");
+}
+
+}  // namespace
+}  // namespace tandem::support
