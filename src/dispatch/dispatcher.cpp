@@ -29,7 +29,10 @@ void Dispatcher::deliver(ByteView frames) {
             if (plan.has_primary() && plan.primary() == frame.box) recover(shard);
         }
     };
-    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_answer, on_busy, on_link_broke});
+    const auto on_reloaded = [&](const to_gateway::Reloaded& frame) {
+        if (map_ && frame.shard < map_->shards.size()) recover(frame.shard);
+    };
+    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_reloaded});
 }
 
 void Dispatcher::set_map(MapPtr map) {

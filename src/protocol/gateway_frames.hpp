@@ -38,7 +38,12 @@ struct LinkBroke {
     BoxId box = 0;
 };
 
-using Any = std::variant<Answer, Busy, LinkBroke>;
+// The same hint for one shard, whose node has been loaded again.
+struct Reloaded {
+    ShardId shard = 0;
+};
+
+using Any = std::variant<Answer, Busy, LinkBroke, Reloaded>;
 
 }  // namespace to_gateway
 }  // namespace tandem

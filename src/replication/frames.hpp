@@ -98,6 +98,11 @@ struct Busy {
     std::uint64_t id = 0;
 };
 
+// The primary's node has been loaded again, so the answers to requests that were already logged are lost.
+struct Reloaded {
+    ShardId shard = 0;
+};
+
 // Asks for the next chunk: of a snapshot if the shard is running, of all that a disk holds if it is recovering.
 struct Fetch {
     ShardId shard = 0;
@@ -125,6 +130,6 @@ struct Ping {};
 struct Pong {};
 
 using Any = std::variant<AfterMap, Append, Ack, Probe, Standing, Message, Confirm, ChannelProbe, Resend, Request,
-                         Answer, Busy, Fetch, Chunk, Fetched, Ping, Pong>;
+                         Answer, Busy, Fetch, Chunk, Fetched, Ping, Pong, Reloaded>;
 
 }  // namespace tandem::peer

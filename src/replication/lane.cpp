@@ -194,6 +194,8 @@ void Lane::handle(Endpoint from, const Frame& frame) {
         wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Answer{frame.id, frame.payload});
     } else if constexpr (std::is_same_v<Frame, peer::Busy>) {
         wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Busy{frame.id});
+    } else if constexpr (std::is_same_v<Frame, peer::Reloaded>) {
+        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Reloaded{frame.shard});
     } else if constexpr (std::is_same_v<Frame, peer::Ping>) {
         lane_.send(from, peer::Pong{});
     } else if constexpr (std::is_same_v<Frame, peer::Pong>) {

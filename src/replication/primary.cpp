@@ -91,12 +91,22 @@ void Primary::on(const from_node::Leading& leading) {
     for (const auto& [from, highest] : leading.taken) service.highest_taken[from] = highest;
     // The previous primary may or may not have let these out. Receivers drop the repeats.
     service.gate.hold(led_from_, leading.outputs);
+    if (std::exchange(has_served_, true)) ask_gateways_to_resend();
 
     const Buffer deferred = std::exchange(deferred_, Buffer{});
     for (wire::Reader reader(deferred.view()); !reader.done();) {
         const auto from = reader.get<Endpoint>();
         wire::read_frame<std::variant<peer::Message, peer::Request>>(reader,
                                                                      [&](const auto& frame) { on(from, frame); });
+    }
+}
+
+// Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
+void Primary::ask_gateways_to_resend() {
+    for (std::size_t box = 0; box < lane_.map->boxes.size(); ++box) {
+        for (LaneId lane = 0; lane < lane_.map->lanes && lane_.map->boxes[box].serves(); ++lane) {
+            lane_.send(Endpoint{static_cast<BoxId>(box), lane}, peer::Reloaded{replica_.shard()});
+        }
     }
 }
 

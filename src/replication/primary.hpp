@@ -58,6 +58,7 @@ private:
     void defer(Endpoint from, const Frame& frame);
     void seal();
     Service* service();
+    void ask_gateways_to_resend();
     void confirm_highest(Service& service, ShardId sender);
     void set_alarm(WallTime at);
     [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica_.shard()]; }
@@ -71,6 +72,7 @@ private:
     LogIndex led_from_{};
     Instant lead_ordered_at_;
     bool three_complete_ = false;
+    bool has_served_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;
     Buffer deferred_;  // Messages and requests that came before the service began, each behind its sender.
