@@ -3,6 +3,7 @@
 // The index is not a library's because a lookup must come apart into steps, so that many can wait for memory at once.
 #pragma once
 
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
@@ -45,27 +46,39 @@ public:
     }
 
 private:
-    struct Slot {
-        std::uint64_t hash = 0;
-        Process* process = nullptr;  // Null if the slot is free.
+    // A record's address, which needs 48 bits, and 16 of its name's hash. Not the top 16: those chose the shard.
+    class Slot {
+    public:
+        Slot() = default;
+        Slot(std::uint64_t hash, Process* process) : bits_(tag_of(hash) | std::bit_cast<std::uint64_t>(process)) {}
+
+        [[nodiscard]] bool is_free() const { return bits_ == 0; }
+        [[nodiscard]] bool may_have(std::uint64_t hash) const { return (bits_ & tag_bits) == tag_of(hash); }
+        [[nodiscard]] Process* process() const { return std::bit_cast<Process*>(bits_ & ~tag_bits); }
+
+    private:
+        static constexpr std::uint64_t tag_bits = ~std::uint64_t{0} << 48U;
+        static std::uint64_t tag_of(std::uint64_t hash) { return (hash << 24U) & tag_bits; }
+
+        std::uint64_t bits_ = 0;
     };
 
     [[nodiscard]] std::size_t mask() const { return slots_.size() - 1; }
 
     template <class Matches>
     Process* probe(std::uint64_t hash, Matches&& matches) const {
-        for (std::size_t at = hash & mask(); slots_[at].process != nullptr; at = (at + 1) & mask()) {
-            if (slots_[at].hash == hash && matches(*slots_[at].process)) return slots_[at].process;
+        for (std::size_t at = hash & mask(); !slots_[at].is_free(); at = (at + 1) & mask()) {
+            if (slots_[at].may_have(hash) && matches(*slots_[at].process())) return slots_[at].process();
         }
         return nullptr;
     }
 
     Process& add(std::string_view name);
-    void index(Slot slot);
+    void index(Process& process);
     void unindex(const Process& process);
     void tidy_rare(Process& process);
 
-    static constexpr std::size_t fewest_slots = 128;
+    static constexpr std::size_t fewest_slots = 256;
 
     std::vector<std::unique_ptr<Process>> all_;
     // Linear probing. A power of two of them, at most three quarters full.

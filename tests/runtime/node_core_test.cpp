@@ -79,6 +79,26 @@ TEST_F(Node, AShardWithABacklogDoesNotHoldUpAnother) {
     EXPECT_EQ(reports<from_node::Snapshot>().at(0).position.index, LogIndex{1000});
 }
 
+TEST_F(Node, ALongEntryOnALargeShardRunsEveryEvent) {
+    constexpr std::uint64_t processes = 500;
+    queue(to_node::Load{});
+    queue(to_node::Lead{});
+    for (std::uint64_t index = 1; index <= 2; ++index) {
+        Buffer events;
+        for (std::uint64_t nth = 0; nth < processes; ++nth) {
+            Buffer request;
+            wire::put_frame<request::Any>(
+                request, request::Input{name_on(0, static_cast<int>(nth)), {}, index, encode_message(Script{})});
+            wire::put_frame<event::Any>(events, event::Request{{}, nth, request.view()});
+        }
+        queue(to_node::Execute{wire::encode(Entry{0, {Epoch{1}, LogIndex{index}}, {}, {}, events.view()})});
+    }
+    queue(to_node::Lead{});
+    flush();
+    while (core.has_backlog()) core.work(out);
+    EXPECT_EQ(reports<from_node::Census>().back().types.at(0).inputs, 2 * processes);
+}
+
 TEST_F(Node, AFrameThatIsCutShortIsLeftForLater) {
     queue(to_node::Load{});
     const std::size_t whole = orders.size();

@@ -88,7 +88,7 @@ public:
     }
 
     // The backup's snapshot replaces the backup, and is where any replay begins.
-    void reload_backup(ShardId shard);
+    void reload_backup(ShardId id);
     void fail_over();
     std::string snapshot_of(ShardId shard, bool primary);
 
@@ -106,12 +106,12 @@ private:
     template <class Order>
     void order(NodeCore& node, const Order& order);
     void hear(ByteView reports, bool from_primary);
-    void take_outputs(ShardId shard, ByteView outputs);
-    void append(ShardId shard, ByteView events);
+    void take_outputs(ShardId from, ByteView outputs);
+    void append(ShardId id, ByteView events);
     void begin_epoch(ShardId shard);
-    void replay(ShardId shard);
+    void replay(ShardId id);
     bool deliver_one();
-    void confirm(ShardId shard);
+    void confirm(ShardId id);
     void settle();
 
     std::unique_ptr<NodeCore> primary_;
