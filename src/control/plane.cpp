@@ -177,7 +177,7 @@ void Control::Plane::turn() {
     desk_.tick(now);
     links_.flush();
     hand_over_map();
-    errands_.report_progress(adopted_version_, store_.seats().serving_member());
+    errands_.report_progress(adopted_version_, store_.seats().live_member());
     if (due >= timer_due_) return;
     timer_due_ = due;
     run_after(timer_, due - now, [this] {

@@ -17,7 +17,7 @@ namespace tandem {
 struct BoxFigures {
     std::uint64_t incarnation = 0;
     std::uint64_t map_version = 0;  // Of the map that its lanes have.
-    etcd::MemberId seat = 0;        // Zero unless it has one that answers.
+    etcd::MemberId seat = 0;        // Zero unless it has one that is alive.
     Duration uptime{};
     std::vector<LaneFigures> lanes;
 };

@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration starting_gap = 15ms;
+constexpr Duration starting_limit = 15s;
 constexpr Duration watch_gap = 200ms;
 constexpr Duration watch_limit = 500ms;
 constexpr Duration step_limit = 1s;
@@ -67,6 +68,7 @@ void LocalSeat::launch(const SeatStart& start) {
     command.descriptors = {{log.fd(), STDOUT_FILENO}, {log.fd(), STDERR_FILENO}};
     process_.emplace(command);
     first_map_ = start.first_map;
+    launched_ = steady_now();
     misses_ = 0;
     run_after(timer_, starting_gap, [this] { watch(); });
 }
@@ -98,7 +100,8 @@ void LocalSeat::on_watched(const Reply& reply) {
     if (reply) {
         misses_ = 0;
         publish(read_status(*reply));
-    } else if (status_.state == SeatState::serving && ++misses_ >= misses_until_hung) {
+    } else if (status_.state == SeatState::starting ? steady_now() > launched_ + starting_limit
+                                                    : ++misses_ >= misses_until_hung) {
         publish({.state = SeatState::hung});
     }
     run_after(timer_, status_.state == SeatState::starting ? starting_gap : watch_gap, [this] { watch(); });

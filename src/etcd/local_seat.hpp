@@ -55,6 +55,7 @@ private:
     Blob first_map_;  // Until it is stored.
     SeatStatus status_;
     unsigned misses_ = 0;
+    Instant launched_;
 };
 
 }  // namespace tandem::etcd

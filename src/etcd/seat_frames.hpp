@@ -52,6 +52,11 @@ struct MapAge {
 
 enum class SeatState : std::uint8_t { none, starting, serving, hung };
 
+// A seat that caught up from a snapshot votes at once, but is `starting`, and mute to clients, for five seconds more.
+constexpr bool is_alive(SeatState state) {
+    return state == SeatState::starting || state == SeatState::serving;
+}
+
 // How things stand on one box.
 struct Standing {
     std::uint64_t incarnation = 0;

@@ -79,7 +79,8 @@ Instant Seats::tick(Instant now) {
 }
 
 bool Seats::has_quorum(Instant now) const {
-    return now < steward_heard_until_ && roster_.founding >= latest_founding() && (!is_seated() || standing(now).led);
+    const bool leaderless = seat_.state == SeatState::serving && !standing(now).led;
+    return now < steward_heard_until_ && roster_.founding >= latest_founding() && !leaderless;
 }
 
 const std::vector<Box>& Seats::boxes() const {

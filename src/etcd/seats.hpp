@@ -36,8 +36,8 @@ public:
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
-    // Zero unless this box has a seat that answers.
-    [[nodiscard]] MemberId serving_member() const { return seat_.state == SeatState::serving ? seat_.member : 0; }
+    // Zero unless this box has a seat that is alive.
+    [[nodiscard]] MemberId live_member() const { return is_alive(seat_.state) ? seat_.member : 0; }
     // The boxes of the newest map, or those that a new cluster starts with.
     [[nodiscard]] const std::vector<Box>& boxes() const;
 

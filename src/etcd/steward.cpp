@@ -84,10 +84,11 @@ std::optional<Step> Steward::next_step() const {
     for (const Seat& seat : roster_.seats) {
         if (is_dead(seat) && can_spare(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
     }
+    // etcd refuses this until the learner has caught up.
     for (const Seat& seat : roster_.seats) {
-        if (seat.learner && serves(seat)) return Step{.kind = Step::Kind::promote, .seat = seat};
+        if (seat.learner && works(seat)) return Step{.kind = Step::Kind::promote, .seat = seat};
     }
-    const bool settled = std::ranges::all_of(roster_.seats, [&](const Seat& seat) { return serves(seat); });
+    const bool settled = std::ranges::all_of(roster_.seats, [&](const Seat& seat) { return works(seat); });
     return settled ? fill_or_retire() : std::nullopt;
 }
 
@@ -144,10 +145,10 @@ const Steward::Peer& Steward::peer(BoxId box) const {
     return found == peers_.end() ? stranger : found->second;
 }
 
-bool Steward::serves(const Seat& seat) const {
+bool Steward::works(const Seat& seat) const {
     const Peer& host = peer(seat.box);
     return host.standing && host.unanswered <= 1 && host.standing->member == seat.member &&
-           host.standing->seat == SeatState::serving;
+           is_alive(host.standing->seat);
 }
 
 bool Steward::is_dead(const Seat& seat) const {
@@ -157,7 +158,7 @@ bool Steward::is_dead(const Seat& seat) const {
     if (!host.standing) return false;
     const Standing& standing = *host.standing;
     if (standing.member != seat.member) return standing.incarnation != seat.invited;
-    return standing.seat == SeatState::none || standing.seat == SeatState::hung;
+    return !is_alive(standing.seat);
 }
 
 bool Steward::is_wanted(BoxId box) const {
@@ -176,13 +177,13 @@ bool Steward::is_seated(BoxId box) const {
 bool Steward::can_spare(const Seat& seat) const {
     if (seat.learner) return true;
     std::size_t voters = 0;
-    std::size_t serving = 0;
+    std::size_t working = 0;
     for (const Seat& other : roster_.seats) {
         if (other.learner || other.member == seat.member) continue;
         ++voters;
-        serving += serves(other) ? 1 : 0;
+        working += works(other) ? 1 : 0;
     }
-    return 2 * serving > voters;
+    return 2 * working > voters;
 }
 
 std::optional<Seat> Steward::candidate() const {

@@ -38,7 +38,7 @@ private:
 
     [[nodiscard]] std::vector<Seat> seats_of(const std::vector<ListedMember>& members) const;
     [[nodiscard]] const Peer& peer(BoxId box) const;
-    [[nodiscard]] bool serves(const Seat& seat) const;
+    [[nodiscard]] bool works(const Seat& seat) const;
     [[nodiscard]] bool is_dead(const Seat& seat) const;
     [[nodiscard]] bool is_wanted(BoxId box) const;
     [[nodiscard]] bool is_down(BoxId box) const;

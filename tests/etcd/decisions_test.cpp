@@ -114,6 +114,15 @@ TEST_F(Decisions, APromiseFreezesTheMapEndsTheSeatAndOutlastsLaterInvitations) {
     EXPECT_EQ(seats_started, 1);
 }
 
+TEST_F(Decisions, ALearnerIsPromotedBeforeItServesClients) {
+    Steward steward({}, *this);
+    steward.on_present(1, {.member = 7, .seat = SeatState::starting});
+    steward.on_members({{{7, url_of(address_of(map->boxes[1]), etcd_peer_port), true}}}, now);
+    steward.tick(now);
+    ASSERT_EQ(steps.size(), 1);
+    EXPECT_EQ(steps[0].kind, Step::Kind::promote);
+}
+
 TEST_F(Decisions, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
     Steward steward({}, *this);
     std::vector<ListedMember> members;

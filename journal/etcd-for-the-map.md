@@ -1,0 +1,71 @@
+# etcd holds the map
+
+## The problem
+
+Each change of a shard's members must be agreed by everyone, once, even when two boxes believe that they coordinate.
+That needs one linearizable compare-and-swap register. It is off the path of messages but on the path of every
+failover, and the whole pause may be half a second, of which noticing a silent box takes about 180 ms.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Our own Paxos or Raft | Reasoned: the least tested code would guard the most important value |
+| An embedded Raft library | Reasoned: its storage, transport and membership handling would still be ours to get right |
+| etcd as it comes | Measured before the design: a frozen leader stops writes for 1.0 to 1.4 s |
+| etcd with short timers, run by the hosts | Chosen. With a 150 ms election timeout the same freeze cost 138 to 206 ms |
+
+Users never see it. Hosts start it, and talk to its JSON gateway over mutual TLS, so there is no gRPC dependency.
+
+## Hiding the election
+
+An election starts when the box dies, and so does detection. If the election ends first it costs nothing, provided
+that the coordinator finds the new leader at once. A request that a follower has passed to a frozen leader hangs for
+five seconds, so the client never waits on one request. It sends the swap to the leader that it knows. After 6 ms
+without an answer it asks every seat for its status, again each 6 ms, on connections that are already open, and sends
+the swap again as soon as one names a new leader.
+
+Sending the swap itself to every seat in turn would be simpler. It lost on reasoning: each copy, won or lost, puts a
+whole map into a log that etcd keeps in memory.
+
+A repeated swap is harmless, and so is one whose outcome is unknown. The transaction compares a key that holds the
+map's version, and its other branch reads the map. So every answer just says what the store now holds.
+
+## Measurements
+
+One 32-core machine, busy with builds (load 15 to 70). Each box was a process with the real control plane, real etcd and
+a stand-in for the lanes. The time runs from SIGSTOP of whole boxes until the **last** survivor had the new map synced.
+
+| Boxes | Frozen | Runs | Milliseconds |
+|---|---|---|---|
+| 25 | A box that neither leads nor coordinates | 14 | 165 to 193 |
+| 25 | etcd's leader | 14 | 162 to 205 |
+| 10 | etcd's leader | 56 | 157 to 261 |
+| 45, none restarted | etcd's leader | 20 | 172 to 217, and once **1,047** |
+| 100 | The leader and the coordinator or a neighbour | 4 | 205 to 217 |
+| 400 | The same | 2 | 205 and 263 |
+
+The 1,047 was not an election: the term rose once for each freeze. It did not recur and its logs were lost. It matches
+the one-second rule that catches a box whose observers are dead too, and up to 19 of the 45 were. That is a guess; slow
+swaps and slow syncs have been logged since.
+
+| Heartbeat, election timeout, Go threads | Leader and coordinator frozen, 12 boxes, 5 runs | Cores of five idle seats |
+|---|---|---|
+| **20 ms, 120 ms, 2** | 168 to 179 ms | 0.50 (0.33 to 0.50 over all runs) |
+| 20, 120, 1 | 180 to 213 | 0.40 |
+| 25, 125, 1 | 177 to 346 | 0.34 |
+| 30, 150, 1 | 171 to 232 | 0.34 |
+
+A timeout of 100 ms gained nothing (174 to 211 ms, 20 runs on 45 boxes): detection is the longer of the two by then.
+The price of the short heartbeat is 0.4 of a core for the whole cluster, whatever its size.
+
+## Memory and disk
+
+etcd keeps its last 5,000 log entries whatever it is told, which would be over a gigabyte with a 100 KB map. The map
+is compressed (about 5 KB for 4,000 shards on five boxes), the winner of every 64th revision compacts, and a snapshot is
+taken each 500 entries. Over 7,200 swaps a seat grew from 35 MB to 119 MB at 4,800 and then flattened at 129 MB. Its
+folder stayed at 123 MB, nearly all of it two preallocated log files.
+
+Seats run with `--unsafe-no-fsync`. They never restart from disk, so a sync buys nothing, and it would queue behind the
+journals. A folder in memory would do the same, but would leak when a box is killed. What makes a map durable is each
+host's own copy: two files overwritten in turn, so that one `fdatasync` with no metadata suffices.

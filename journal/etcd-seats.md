@@ -1,0 +1,45 @@
+# A seat never restarts
+
+## The problem
+
+Raft assumes that a voter remembers what it promised. Tandem promises to survive a box that returns with an old or empty
+disk. We assumed at first that etcd would notice one. Trials before the design showed that it does not: after a change
+of leader an old disk rejoins as a voter without a word, and when all five seats restarted, an old disk and two laggards
+rolled back an acknowledged write in two starts of four.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Restart seats from their disks | Loses writes, as above |
+| Compare the seats' logs first, and rig the election for the longest | Kept the write in six of six trials, but reads etcd's log lines and leaves four seats to rejoin anyway |
+| `--force-new-cluster` | 14 of 15 disks came back without the last acknowledged write |
+| Treat every start as a new member | Chosen. One path serves a restart, a new box and any kind of disk |
+
+## How
+
+The host beside etcd's leader is the *steward*. That needs no election of ours, and a steward without a quorum can
+change nothing. Four times a second it announces the roster, and the answers say which seats are alive. It then takes
+one step: remove a dead seat, promote a learner, invite a box, or retire the seat of a box that is draining.
+
+- The roster is also the invitation. It names the incarnation that may start a learner, so no member starts twice.
+- Dead seats go first. With a frozen one still listed, a new learner hung for 22 s and for over 40 s.
+- etcd's own check on membership changes is off, because it forbids a second replacement for five seconds. The steward
+  instead removes a voter only while most of the others are answering it.
+- Its patience is counted in rounds, not in time, so a steward that was frozen blames nobody when it wakes.
+- A new etcd starts as one seat and grows by the same steps, 80 ms each. Five started together take 4.2 s.
+
+From freezing the leader's box to a healthy status, with five live voters, took 0.8 to 1.2 s, on 10 to 400 boxes.
+
+## What went wrong
+
+- **Only an old cluster showed this one.** Once etcd has trimmed its log, after 5,000 swaps, a learner catches up from
+  a snapshot. It then times out once while announcing itself, and is mute to clients for 5.2 s. The steward waited for
+  a learner to answer before promoting it, so a replacement took 5.6 s. It now just tries the promotion, which etcd
+  refuses until the learner has caught up. The same restart then had five voters again in 0.3 s.
+- A restarted box was invited on the strength of an answer from before its restart, and then rested for two seconds
+  as a failed learner. The answer must now carry the incarnation that the map has.
+- Status counted a listed seat as a live one, so it could say "healthy" with a dead seat. Each box now reports the
+  member that it runs.
+- The first version took the seat from any box that the map marked down. Among five boxes there is no other to take
+  it, so that only made the quorum weaker. A seat that works now stays until it has a successor.

@@ -1,0 +1,52 @@
+# Founding etcd afresh
+
+## The problem
+
+Seats never restart, so a blackout, or three seats lost at once, ends etcd for good. A new one must be founded from
+the maps on the hosts' disks. Two things must never happen: two etcds taking swaps, and a founding from a map older
+than one that some box has acted on. Silence proves nothing, since a seat that is cut off looks like a dead one.
+
+## Options (all reasoned)
+
+| Option | Verdict |
+|---|---|
+| Found after a timeout, or once most boxes agree | The missing box may have the only copy of the newest map |
+| Prove from the member lists that no quorum is left | Lists are stale just when it matters, halfway through a replacement |
+| Have every box promise on disk | Correct until the disk is old or empty, which is the case that we must survive |
+| Make it true, and see that twice | Chosen |
+
+## How
+
+The first box that has not been removed is the founder. Every box must answer anyway, so no election is needed.
+
+1. It polls every box. Any with a newer map sends it, and that map may name more boxes to poll.
+2. If no seat has had a leader for a second, it asks for a promise with a higher number. A box that promises kills its
+   seat, refuses invitations from earlier etcds, and stops taking their maps.
+3. It waits for two whole rounds in which each box, with the same incarnation, has promised and has no seat. Between
+   the rounds there was a moment with no seat anywhere, so the old etcd can never work again. No promise needs a disk.
+4. It starts one seat and stores the newest map. The founding's number forms the high bits of the version, so no
+   version is ever used twice.
+
+Step 2's second is only a matter of speed. A needless founding costs under a second without failovers, never an answer.
+A new cluster takes the same path and finds that no box has a map. A damaged map counts as one, and so prevents that.
+
+`tandem recover` cannot go through etcd when there is none. The names go to the founder, which leaves those boxes out of
+the poll and removes them in the founding map. A box that is still heard is refused.
+
+With five boxes restarted together, the founding began after 0.13 s, hosts had a new map at 0.27 s, and the fifth seat
+was invited at 0.44 s.
+
+## What the tests found
+
+The logic does no I/O. `tests/etcd` runs it against a model of etcd through 150 seeds of kills, cuts, loss and swapped
+disks, and checks both dangers at each swap and founding. It passed first time, which proved little: of five guards that
+we then removed in turn, the random faults missed at least three, because their races are microseconds wide. Each guard
+now has a test that steps it by hand, and removing it fails that test.
+
+## Limits
+
+- One box that stays away holds up a founding until an operator names it. A cluster that was running keeps running
+  meanwhile, but cannot fail over.
+- If the operator names boxes that are only cut off, and they hold a quorum, there are two clusters.
+- If every founding box comes back empty, and no box that was added later reaches them first, they found a new cluster.
+- A box that promised a founder which then died ignores the old etcd's maps until that founder returns or is named.
