@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/health.hpp"
 
@@ -91,7 +92,7 @@ private:
 
 void plan_boxes(Draft& draft, const std::vector<Standing>& standings, const ClusterTuning& tuning, WallTime time) {
     BoxPlanner planner(draft, tuning, time);
-    for (BoxId box = 0; box < static_cast<BoxId>(standings.size()); ++box) planner.plan(box, standings[box]);
+    for (const BoxId box : box_ids(standings.size())) planner.plan(box, standings[box]);
 }
 
 }  // namespace tandem

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/box_ids.hpp"
 #include "base/rare.hpp"
 
 namespace tandem {
@@ -92,11 +93,13 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
     for (const BoxId box : roster_.boxes()) {
         Standing& standing = standings[box];
         const agent_frame::Report* report = standing.report;
-        standing.well = standing.fault == BoxFault::none && report != nullptr && report->in_touch &&
+        Witness& witness = witnesses_[box];
+        if (standing.fault != BoxFault::none) witness.at_fault = now;
+        // A report from before the fault may be the last words of a host that has since been replaced.
+        standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
                         report->reaches_all && std::max(report->disk_stall, report->lane_stall) < tuning_.stall;
-        Instant& since = witnesses_[box].well_since;
-        since = standing.well ? std::min(since, now) : far_ahead;
-        standing.well_for = now - since;
+        witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
+        standing.well_for = now - witness.well_since;
     }
     return standings;
 }
@@ -122,7 +125,7 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
     };
     std::vector<Slow> slow;
     StallGraph graph;
-    for (BoxId box = 0; box < static_cast<BoxId>(standings.size()); ++box) {
+    for (const BoxId box : box_ids(standings.size())) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || !at_work(box)) continue;
         if (report->disk_stall >= limits.shared) {

@@ -38,6 +38,7 @@ private:
         agent_frame::Report report;
         Instant received = long_ago;
         Instant well_since = far_ahead;
+        Instant at_fault = long_ago;
     };
     struct Slow {
         BoxId box = 0;

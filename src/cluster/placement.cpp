@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/box_ids.hpp"
 #include "cluster/ring.hpp"
 
 namespace tandem {
@@ -11,7 +12,7 @@ Placement::Placement(std::size_t scatter_width)
 
 void Placement::follow(const Map& map) {
     std::vector<BoxId> boxes;
-    for (BoxId id = 0; id < static_cast<BoxId>(map.boxes.size()); ++id) {
+    for (const BoxId id : box_ids(map.boxes.size())) {
         if (map.boxes[id].incarnation != 0 && map.boxes[id].state != BoxState::removed) boxes.push_back(id);
     }
     if (boxes == boxes_) return;

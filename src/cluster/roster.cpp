@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/box_ids.hpp"
 #include "cluster/post.hpp"
 #include "cluster/ring.hpp"
 
@@ -15,34 +16,43 @@ constexpr std::int64_t unheard = 255;
 
 }  // namespace
 
-Roster::Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch) : self_(self), out_of_touch_(out_of_touch) {
-    std::vector<BoxId> boxes(known_boxes);
-    std::iota(boxes.begin(), boxes.end(), BoxId{0});
-    set_boxes(std::move(boxes), known_boxes);
+Roster::Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch)
+    : self_(self), out_of_touch_(out_of_touch), boxes_(known_boxes) {
+    std::iota(boxes_.begin(), boxes_.end(), BoxId{0});
+    find_neighbours(known_boxes);
 }
 
 bool Roster::follow(const Map& map) {
     std::vector<BoxId> boxes;
-    for (BoxId id = 0; id < static_cast<BoxId>(map.boxes.size()); ++id) {
+    std::vector<BoxId> serving;
+    for (const BoxId id : box_ids(map.boxes.size())) {
         if (map.boxes[id].state != BoxState::removed) boxes.push_back(id);
+        if (map.boxes[id].serves()) serving.push_back(id);
     }
-    if (boxes == boxes_ && map.boxes.size() <= size()) return false;
-    set_boxes(std::move(boxes), map.boxes.size());
+    if (boxes == boxes_ && serving == serving_ && map.boxes.size() <= size()) return false;
+    boxes_ = std::move(boxes);
+    serving_ = std::move(serving);
+    find_neighbours(map.boxes.size());
     return true;
 }
 
-void Roster::set_boxes(std::vector<BoxId> boxes, std::size_t size) {
-    boxes_ = std::move(boxes);
+void Roster::find_neighbours(std::size_t size) {
     heard_.resize(std::max({size, heard_.size(), std::size_t{self_} + 1}), long_ago);
     neighbours_.assign(heard_.size(), {});
+    link_in_rings(boxes_);
+    // The same rings again, closed over their gaps, so that no box is left with only dead observers.
+    link_in_rings(serving_);
+}
+
+void Roster::link_in_rings(const std::vector<BoxId>& boxes) {
     const auto introduce = [&](BoxId one, BoxId other) {
         if (one == other || std::ranges::count(neighbours_[one], other) > 0) return;
         neighbours_[one].push_back(other);
         neighbours_[other].push_back(one);
     };
-    const std::size_t reach = boxes_.size() <= all_watch_all ? all_watch_all / 2 : 1;
+    const std::size_t reach = boxes.size() <= all_watch_all ? all_watch_all / 2 : 1;
     for (std::size_t number = 0; number < watch_rings; ++number) {
-        const std::vector<BoxId> ring = ring_of(boxes_, number);
+        const std::vector<BoxId> ring = ring_of(boxes, number);
         for (std::size_t place = 0; place < ring.size(); ++place) {
             for (std::size_t step = 1; step <= reach; ++step)
                 introduce(ring[place], ring[(place + step) % ring.size()]);

@@ -14,7 +14,7 @@ class Roster {
 public:
     Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch);
 
-    // True if the boxes have changed.
+    // True if neighbours may have changed.
     bool follow(const Map& map);
 
     [[nodiscard]] BoxId self() const { return self_; }
@@ -22,7 +22,7 @@ public:
     // Without the removed ones.
     [[nodiscard]] const std::vector<BoxId>& boxes() const { return boxes_; }
     [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > boxes_.size(); }
-    // Neighbours watch each other. A box has about six, however large the cluster.
+    // Neighbours watch each other. A box has about six that serve, however large the cluster or its losses.
     [[nodiscard]] const std::vector<BoxId>& neighbours(BoxId box) const { return neighbours_[box]; }
 
     [[nodiscard]] std::string ages(Instant now) const;
@@ -33,11 +33,13 @@ public:
     [[nodiscard]] bool in_touch(Instant now) const;
 
 private:
-    void set_boxes(std::vector<BoxId> boxes, std::size_t size);
+    void find_neighbours(std::size_t size);
+    void link_in_rings(const std::vector<BoxId>& boxes);
 
     BoxId self_;
     Duration out_of_touch_;
     std::vector<BoxId> boxes_;
+    std::vector<BoxId> serving_;
     std::vector<std::vector<BoxId>> neighbours_;
     std::vector<Instant> heard_;
 };

@@ -1,5 +1,7 @@
 #include "sim/client.hpp"
 
+#include "base/box_ids.hpp"
+
 namespace tandem::sim {
 namespace {
 
@@ -196,7 +198,7 @@ void Client::watch() {
                               world_.now() - calls_.begin()->second.sent > answer_patience;
     if (world_.now() - served_at_ >= gateway_silence || kept_waiting) {
         std::vector<BoxId> serving;
-        for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()); ++box) {
+        for (const BoxId box : box_ids(hosts_.size())) {
             const bool allowed =
                 stays_ ? box == box_ && hosts_[box] != connections_.back()->host : box != box_ || !kept_waiting;
             if (allowed && hosts_[box] != nullptr && !hosts_[box]->frozen() && hosts_[box]->may_serve())

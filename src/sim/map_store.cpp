@@ -1,5 +1,6 @@
 #include "sim/map_store.hpp"
 
+#include "base/box_ids.hpp"
 #include "cluster/map_codec.hpp"
 #include "sim/describe.hpp"
 #include "sim/map_rules.hpp"
@@ -109,7 +110,7 @@ void MapStore::seat_running_boxes() {
 void MapStore::found_afresh() {
     std::vector<Host*> founders;
     std::optional<BoxId> first;
-    for (BoxId box = 0; box < static_cast<BoxId>(map_->boxes.size()); ++box) {
+    for (const BoxId box : box_ids(map_->boxes.size())) {
         const Box& listed = map_->boxes[box];
         if (listed.state == BoxState::removed || (recover_ && std::ranges::count(recover_->gone, listed.name) > 0))
             continue;

@@ -41,6 +41,27 @@ TEST(Detection, AResetCountsAtOnce) {
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(11));
 }
 
+TEST(Detection, ACrashAndAQuickRestartAreOneFailover) {
+    for (Duration gap = 5ms; gap < 100ms; gap += 5ms) {
+        Story story;
+        story.cluster.crash(3);
+        story.cluster.machine(3).disk = {};
+        story.cluster.run_for(gap);
+        story.cluster.start(3);
+        story.cluster.run_for(1s);
+        EXPECT_EQ(story.cluster.map().failovers, 1) << seconds(gap);
+    }
+}
+
+TEST(Detection, StaysAsQuickWhileNearlyHalfTheBoxesDieInTurn) {
+    Story story(with_boxes(45));
+    for (BoxId box = 44; box > 23; --box) {
+        story.cluster.power_off(box);
+        story.cluster.run_for(300ms);
+        EXPECT_FALSE(story.cluster.map().boxes[box].serves()) << box;
+    }
+}
+
 TEST(Detection, ThreadsDescheduledForTensOfMillisecondsCauseNoFailover) {
     Story story(with_boxes(12));
     story.workload.start();
