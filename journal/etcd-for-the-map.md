@@ -69,3 +69,9 @@ folder stayed at 123 MB, nearly all of it two preallocated log files.
 Seats run with `--unsafe-no-fsync`. They never restart from disk, so a sync buys nothing, and it would queue behind the
 journals. A folder in memory would do the same, but would leak when a box is killed. What makes a map durable is each
 host's own copy: two files overwritten in turn, so that one `fdatasync` with no metadata suffices.
+
+## Priority
+
+The control thread, its helpers and the seat run at nice -15 where the host may ask for that. With the kernel's
+autogroups that ranks them only against processes started from the same terminal or service. When other work overloaded
+the machine for 25 s, a seat took 4.7 s to start, swaps took up to 402 ms, and one box was taken out for a stuck lane.

@@ -40,6 +40,8 @@ void Errands::report_progress(std::uint64_t map_version, etcd::MemberId seat) {
 void Errands::report(LaneId lane, LaneFigures figures) {
     const std::lock_guard lock(own_mutex_);
     own_.lanes.at(lane) = std::move(figures);
+    // Taken with the counters, so that a rate worked out from two answers is right.
+    if (lane == 0) own_.uptime = steady_now() - started_;
 }
 
 void Errands::upload_module(std::string bytes, std::function<void(UploadResult)> done) {
@@ -75,7 +77,6 @@ void Errands::on_link_fault(Endpoint peer, net::LinkFault fault) {
 
 BoxFigures Errands::own_figures() {
     const std::lock_guard lock(own_mutex_);
-    own_.uptime = steady_now() - started_;
     return own_;
 }
 
