@@ -1,0 +1,44 @@
+# One byte an event finds a copy that differs
+
+## Problem
+
+A module check cannot see an address used as a value or an uninitialised field. Such a backup looks healthy until the day
+that it is promoted and contradicts released output. It must be found in normal running, and the report must name the
+process and the event. The log is the only ordered path from a primary to its backups, and a byte for each event costs as
+much there as 2% of an entry.
+
+## Options (reasoned)
+
+| Option | Verdict |
+|---|---|
+| A 64-bit digest for each event | Exact, but a sixth more log |
+| One total for each 100 ms | Nearly free, but it names 60 events and no process |
+| Compare snapshots | Copies take them at different entries, and minutes apart |
+| **One byte for each event, and a 64-bit running total** | Chosen. The total proves a difference; the bytes place it 255 times in 256. Otherwise the report says "or an event shortly before it" |
+
+The byte is of the event's own digest, not of the running total. With the total's, a collision would blame the next event,
+which is usually another process, and nothing would show that it had.
+
+The total and the count of events are in the snapshot; the trail of recent events is not. A copy compares whatever part of a
+note it remembers, so a reload, a new primary or a dropped note needs no special case.
+
+## States
+
+Outputs alone miss a bad value that sits in a state. Saving 16 KiB costs as much as several events, so audits are rationed
+by the log itself, and every copy audits at the same event: about once for every eight bytes of state in events, and, at each
+note, the process that ran last, within 5 kB a second for each shard. The second rule is for a quiet cluster, where no
+process would ever be due. A rarely used process on a busy shard can still go unaudited for long.
+
+The same audit enforces the limit on a state's size. Counting allocations would have been cheaper, but a vector's capacity
+differs between a copy that grew it and one that loaded it, so copies would have parked at different events.
+
+## The trap
+
+A park rewrites history: the step that ran, or began to, is replayed as not having run. A note made before that can arrive
+after it, and would condemn every copy at once. So a note carries its author's count of parks, and is ignored if that differs.
+
+## Evidence
+
+`tests/runtime/digests_test.cpp` plants a differing output and a differing state, and both are named. Twenty random histories
+of 400 rounds, with failovers, reloads, parks, stopped shards and dropped notes, raise no alarm and keep the two copies'
+snapshots equal byte for byte.

@@ -1,0 +1,42 @@
+# The cost of an event is cache misses, and then pages
+
+## Problem
+
+At full load 1,000 nodes run 7.5 million events a second on a few cores. Each wakes for 10 to 15 events, after others have
+emptied the caches. The first version allocated nothing and took 0.25 µs an event when warm, but 1.4 µs in the full cluster,
+where looking up the process alone was 17% of the nodes' time.
+
+## Built in from the start (reasoned)
+
+- A process's first timer lies in its own record, and the shard's queue holds a lower bound that is put right only when it
+  comes due. A watchdog's cancel and reset touch no tree and leave no garbage.
+- The highest number taken from each shard is appended to a short list and folded into its table in batches.
+- The outbox holds the very frames that go to the host, and an output the very bytes that go to a reader.
+
+## Tried
+
+`runtime_benchmark` on a 32-core AMD EPYC virtual machine with a load average of 20 to 50. One binary varied by a quarter
+from run to run, so the later rows ran side by side, twice.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Prefetch 32 events together, a link of the chain at a time, with an index that can be probed in steps | 12,000 shards, 2 events an entry | 2.15 µs an event | 1.39 |
+| The same | 32 events an entry | 0.73 | 0.45 |
+| A shard's small tables in one page, and its digests in one stream | 1,000 nodes, 16 events a wake-up | 25.1, 24.0 µs a wake-up | 24.9, 22.0 |
+| Huge pages, on top of that (`glibc.malloc.hugetlb=1`, `MALLOC_TOP_PAD_` of 64 MiB) | The same | 24.9, 22.0 | 16.1, 18.4 |
+| Inlined XXH3 and `-fno-semantic-interposition` | The same | 25.1, 24.0 | 22.2, 23.5 |
+| Those with `-O3` and link-time optimisation | The same | 25.1, 24.0 | 20.7, 26.2 |
+
+## Wrong guesses
+
+- Going from seven pages an entry to three was expected to halve the cold cost. It gave 0 to 8%, which is within the noise.
+- Prefetching was expected to bring a cold event near a warm one. It stayed at four times that, with the stalls now on
+  the prefetches themselves. Huge pages helping suggests that page walks, which a virtual machine makes twice, set the pace.
+- The runtime was taken for the main cost of a node. With 200 real nodes at 10 events a wake-up, a wake-up cost 26 to 39 µs,
+  spread flat over the kernel, the runtime and the handlers. Fewer wake-ups are worth more than any of the rows above.
+
+## Memory and snapshots
+
+An idle process cost 209 bytes beyond its state with 16-byte slots in the index, and 195 with the address and a tag in eight.
+A snapshot of 75 processes of 16 KiB took 131 µs, and one of 2,500 of 100 bytes 83 µs, both warm: states are written
+straight into the outgoing frame.
