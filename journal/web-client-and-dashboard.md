@@ -1,0 +1,60 @@
+# The TypeScript client and the dashboard
+
+## TypeScript without npm
+
+Building Tandem must not need npm, yet the program embeds the page. All reasoned:
+
+| Option | For | Against |
+|---|---|---|
+| Commit the bundle | No tool at all | A generated file that goes stale |
+| JavaScript with JSDoc types | Served as written | Generic types are hard to read in comments, and users want declarations anyway |
+| Debian's `tsc` 4.8 | Checks types too | Every build needs Node |
+| **Debian's `esbuild`** | One static program | Checks no types, so lint does |
+
+Lint alone uses npm, since Debian's ESLint 6 cannot read TypeScript. The tests use Node's own runner and drive Chromium
+over its DevTools pipe, so they need no package either. One surprise: with `--platform=node`, esbuild 0.17 turned
+`node:test` into `test`, which does not exist. `--external:node:*` leaves it alone.
+
+## A refusal in the middle of a batch
+
+A refused input uses no number, so those behind it must move down. If a copy of one went unanswered, it can still arrive
+under its old number and be applied twice. A frozen box that wakes may well deliver such copies. Reasoned:
+
+| Option | Cost |
+|---|---|
+| One input in flight for each process | A commit's wait for every input |
+| Always renumber | Applies inputs twice |
+| Give up on the process | An error that the caller can do nothing about |
+| Always take a new producer | The cluster remembers one for every refusal |
+| **A new producer only if a copy is unanswered** | One more producer, only when a refusal meets a failure |
+
+The old producer's missing number is never filled, so its late copies meet a gap for ever. This assumes that what was
+refused stays invalid: a deploy that makes it valid while such a copy is still on its way would let them in.
+
+A seeded model with lost, late and reordered copies checks this. Of three bugs planted in turn, it caught always
+renumbering at seed 2, and taking an overtaken line for a forgotten producer at seed 3. A scripted case caught the third,
+reusing a number after giving up.
+
+## Silence
+
+`EventSource` cannot send a token or report a silent box, so streams use `fetch` with a deadline on each read. A request
+has a deadline too, which doubles, because a gateway may rightly hold one for 10 s. A separate heartbeat would leave a
+dead box sooner, but costs one of a browser's six connections. With six boxes, about 4,500 inputs a second and a busy
+machine, the longest wait through the freeze of one box was 1.09 s and 1.14 s in two runs, against 0.15 s before it: the 1 s deadline, not the
+failover, sets the pause.
+
+## What looking at the page found
+
+The browser tests passed before anyone had seen a chart under load. The first screenshot showed two faults in the figures:
+
+- Under steady load, throughput fell to zero about every ten seconds. Counters are refreshed once a second, but the
+  uptime beside them was read on request, so two polls 0.9 s apart could see the same count. The uptime is now taken
+  with the counters, and the dips are gone.
+- The wait stayed under 40 ms through a failover, because only an acknowledgement recorded a wait, and a dead backup
+  never sends one. The chart is therefore named for commits, not clients.
+
+Rates are summed box by box rather than taken from the totals for each type, which lose a dead box's shards and regain
+them at promotion (reasoned).
+
+For 1,000 nodes, a square for each node in a card for each box fits one screen. For 400 boxes the cards shrink to a name.
+The layout tests use a made-up status of those sizes.
