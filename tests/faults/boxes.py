@@ -20,6 +20,7 @@ class Box:
         self.name = f"b{index}"
         self.data = folder / f"{self.name}.data"
         self.log = folder / f"{self.name}.log"
+        self.may_end = False  # Whether the host has a reason to stop by itself.
         self._clock = folder / f"{self.name}.clock"
         self._clock.write_bytes(struct.pack("q", 0))
         self._command = [*network.inside(index), str(build / "bin/tandem"), "host",
@@ -28,8 +29,9 @@ class Box:
                              "FALSE_CLOCK": str(self._clock), "ASAN_OPTIONS": "verify_asan_link_order=0"}
         self._host: subprocess.Popen[bytes] | None = None
 
-    def start(self) -> None:
+    def start(self, may_end: bool = False) -> None:
         assert self._host is None
+        self.may_end = may_end
         with self.log.open("a") as log:
             self._host = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                           env=self._environment, start_new_session=True)

@@ -103,13 +103,15 @@ def restart_gently(stage: Stage, box: Box) -> None:
     box.start()
 
 
-def fill_disk(stage: Stage, box: Box) -> None:
+def fill_disk(stage: Stage, box: Box, megabytes: int | None = None) -> None:
     """The box returns on an empty disk that is too small for it, and runs out of room as it starts or catches up."""
     box.kill()
-    megabytes = stage.chance.choice([1, 4, 20, 40])
+    megabytes = megabytes or stage.chance.choice([1, 2, 4, 20])
     with disks.small_disk(box.data, megabytes):
         stage.note(f"restart {box.name} on a disk of {megabytes} MB")
-        box.start()
+        box.start(may_end=True)
+        stage.until(f"{box.name} to be readmitted or to stop",
+                    lambda: box.exit_status() is not None or stage.is_up(box))
         time.sleep(LONG_ENOUGH)
         stage.note(f"{box.name} has exit status {box.exit_status()}")
         stage.expect(box.exit_status() in (None, 1), f"{box.name} crashed on a full disk; see {box.log}")

@@ -54,12 +54,12 @@ def partitions(stage: Stage) -> None:
 
 
 def bad_disks(stage: Stage) -> None:
-    """A primary returns with each kind of damaged disk, and then its disk fills up."""
+    """A box's disk fills up; then a primary returns with each kind of damaged disk."""
     def restart(damage: disks.Damage) -> None:
         with dead(stage, box := primary(stage), silently=False):
             faults.harm_disk(stage, box, damage)
-    in_turn(stage, *(partial(restart, damage) for damage in disks.DAMAGES),
-            lambda: faults.fill_disk(stage, primary(stage)))
+    in_turn(stage, lambda: faults.fill_disk(stage, primary(stage), megabytes=1),
+            *(partial(restart, damage) for damage in disks.DAMAGES))
 
 
 def blackouts(stage: Stage) -> None:

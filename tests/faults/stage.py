@@ -84,6 +84,11 @@ class Stage:
         gateways.close()
         return lines[0] if status == 200 else None
 
+    def is_up(self, box: Box) -> bool:
+        """By its own account."""
+        status = self.ask_box(box, "/v1/status")
+        return bool(status and status["in_touch"] and status["boxes"][box.index]["state"] == "up")
+
     def started(self) -> list[Box]:
         return [box for box in self.boxes if box.is_started()]
 
@@ -99,7 +104,7 @@ class Stage:
         deadline = time.monotonic() + HEALING_TIME
         while not (found := look()):
             for box in self.boxes:
-                if (status := box.exit_status()) is not None:
+                if not box.may_end and (status := box.exit_status()) is not None:
                     raise Failure(f"{box.name} ended by itself with status {status}; see {box.log}")
             if time.monotonic() > deadline:
                 raise Failure(f"waited {HEALING_TIME} s for {what}: {self.tandem('status', '--json').stdout}")
