@@ -2,8 +2,8 @@
 
 ## One binary for commands, hosts and nodes
 
-A host starts its nodes from its own executable, so the two can never be of different versions, even while a package is
-being upgraded under a running box. The price is that a node maps libraries that it never calls.
+A host starts its nodes from its own executable, so an installation cannot mix versions of the two.
+The price is that a node maps libraries that it never calls.
 
 Measured at the entry of `main`, from `/proc/PID/smaps`: 908 KiB of private memory, of which 404 KiB is libcrypto's
 relocations and 56 KiB libssl's. Starting and ending takes 6.6 ms (100 runs, on a busy machine). A thousand nodes pay
@@ -47,3 +47,18 @@ a missing key leaves no half-added box.
 
 Certificates are valid from 2000 to 9999. Boxes' clocks may be stepped, and an expiry would stop all boxes in the same
 second, years later. The cost is that there is no rotation and no revocation yet.
+
+## What the commands' tests found
+
+Typing commands in the order that an operator would found two faults that no component's own tests had.
+
+- A refused `box remove` was carried out later. Standby coordinators had kept the request, and one acted on it when
+  draining that same box made it the coordinator.
+- A rolling restart at under two seconds a box was taken for a shutdown of the whole cluster, so the last box left
+  without draining.
+
+## Linting
+
+clang-tidy's path analyzer was tried on all of `src/`. Most of its findings were in Asio's own headers or in code
+that passes callbacks around, and the whole lint took 41 CPU minutes. It now runs only on the folders without Asio,
+with a shortened search.
