@@ -39,6 +39,7 @@ int run_node(int argc, char** argv) {
     }
     options.first_module = parse_module_hash(first_module);
     options.modules = modules_in(modules);
+    options.clock = steady_now;
 
     std::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and the host needs its nodes to drain.
     NodeCore core(options);

@@ -78,7 +78,7 @@ private:
     void fold();
 
     std::size_t count_ = 0;
-    std::array<from_node::Leading::Taken, 48> latest_{};
+    std::array<from_node::Leading::Taken, 44> latest_{};
     boost::unordered_flat_map<ShardId, SendNumber> highest_;
 };
 

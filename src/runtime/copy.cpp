@@ -79,6 +79,7 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     reports_.executed(generation_, entry.position.index);
     if (leading_) {
         if (turn.ticked) wake_ = never;
+        if (turn.new_pace) propose_pace(*turn.new_pace, out);
         if (turn.changed_census()) census_due_ = std::min(census_due_, state_.now + census_interval);
         report_as_primary(out);
     }
@@ -118,11 +119,17 @@ void Copy::report_as_primary(Buffer& out) {
     if (state_.now >= proposal_due_) {
         proposal_due_ = never;
         workspace_.encoded.clear();
+        wire::put(workspace_.encoded, NoteKind::digests);
         state_.digests.propose(workspace_.encoded);
         reports_.put(out, from_node::Propose{state_.id, generation_, workspace_.encoded.view()});
     }
     if (state_.now >= census_due_ || state_.parked.size() != parked_in_census_) report_census(out);
     ask_for_tick(out);
+}
+
+void Copy::propose_pace(const Pace& pace, Buffer& out) {
+    TANDEM_RARE("a slow process is paced");
+    reports_.put(out, from_node::Propose{state_.id, generation_, wire::encode(NoteKind::pace) + wire::encode(pace)});
 }
 
 void Copy::report_census(Buffer& out) {
@@ -136,7 +143,7 @@ void Copy::ask_for_tick(Buffer& out) {
     if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
         wanted = std::min(wanted, report + patience);
     }
-    if (state_.has_leftover_work()) wanted = std::min({wanted, wake_, state_.now});
+    if (state_.has_leftover_work() || !state_.awaiting_tick.empty()) wanted = std::min({wanted, wake_, state_.now});
     if (wanted == never || wanted == wake_) return;
     wake_ = wanted;
     reports_.put(out, from_node::Wake{state_.id, generation_, wanted});

@@ -47,6 +47,7 @@ private:
     static constexpr WallTime never = WallTime::max();
 
     void report_as_primary(Buffer& out);
+    void propose_pace(const Pace& pace, Buffer& out);
     void report_census(Buffer& out);
     void ask_for_tick(Buffer& out);
     void stop_diverged(std::string_view detail, Buffer& out);

@@ -46,6 +46,7 @@ void forget_instance(Turn& turn, Process& process) {
     process.audited_size = 0;
     process.audit_shift = 0;
     if (!process.ties) return;
+    process.ties->slice = process.ties->slice_used = 0;
     for (const std::string& watcher : std::exchange(process.ties->watchers, {})) {
         turn.post(letter::Exited{watcher, process.name});
     }
@@ -67,9 +68,20 @@ void account(Turn& turn, Process& process, const Event& event, const Handled& ha
     if (handled.exits) {
         --tally.processes;
         forget_instance(turn, process);
+        if (process.ties) reconsider(turn, process);  // Its mail may have been waiting for a slice.
     } else if (is_audit_due(process)) {
         audit(turn, process);
     }
+}
+
+Handled run_timed(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
+    Stopwatch& stopwatch = turn.workspace.stopwatch;
+    const auto started = turn.outputs != nullptr ? stopwatch.start(process, turn.shard.now) : std::nullopt;
+    const Handled handled = run_handler(turn, process, event, message_type);
+    if (started) {
+        if (std::optional<Pace> pace = stopwatch.stop(process, *started)) turn.new_pace = std::move(pace);
+    }
+    return handled;
 }
 
 // False if the message is malformed. The process must not be parked.
@@ -90,7 +102,8 @@ bool run(Turn& turn, Process& process, const Event& original) {
         park_on(turn, process, original, park->reason);
         return true;
     }
-    const Handled handled = run_handler(turn, process, event, accepted->name);
+    if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
+    const Handled handled = run_timed(turn, process, event, accepted->name);
     if (!handled.malformed) account(turn, process, event, handled);
     return !handled.malformed;
 }
@@ -172,7 +185,7 @@ void work_off_mail(Turn& turn) {
 }  // namespace
 
 bool deliver(Turn& turn, Process& process, const Event& event) {
-    if (process.is_behind()) [[unlikely]] {
+    if (process.must_keep(event.cause)) [[unlikely]] {
         keep_mail(turn, process, event, MailEnd::back);
     } else if (event.cause == Cause::input) {
         return run(turn, process, event);

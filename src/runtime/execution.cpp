@@ -47,6 +47,7 @@ public:
     // Timers and leftovers have a budget each, so that neither can starve the other.
     void operator()(const event::Tick& /*tick*/) {
         turn_.ticked = true;
+        begin_slices(turn_);
         turn_.budget = limits::steps_per_tick;
         fire_timers(turn_);
         turn_.budget = limits::steps_per_tick;
@@ -60,7 +61,9 @@ public:
     void operator()(const event::Park& /*park*/) {}
 
     void operator()(const event::Note& note) {
-        if (const std::optional<Mismatch> mismatch = shard_.digests.check(note.payload)) {
+        wire::Reader reader(note.payload);
+        if (reader.get<NoteKind>() == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
+        if (const std::optional<Mismatch> mismatch = shard_.digests.check(reader.rest())) {
             throw std::runtime_error(describe(turn_, *mismatch));
         }
         audit_sample(turn_);
@@ -105,6 +108,7 @@ ByteView take_next_events(const ShardState& shard, ByteView& events) {
 void execute(Turn& turn, const Entry& entry) {
     ShardState& shard = turn.shard;
     shard.position = entry.position;
+    shard.subscriptions.excuse_silence(entry.time - shard.now);
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) sweep(shard);
     for (ByteView events = entry.events; !events.empty();) {

@@ -20,6 +20,7 @@ struct NodeOptions {
     std::uint32_t shard_count = 0;
     ModuleHash first_module{};  // What every shard runs until a deploy. Zero: no code, so inputs are refused.
     ModuleSource modules;
+    Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
 };
 
 // Whose code the node is running, for signal handlers. The other fields hold only while `serial` is odd.

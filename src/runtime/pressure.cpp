@@ -83,6 +83,7 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     Ties& ties = ensure(process.ties);
     Mail mail{event.cause, std::string(event.sender), std::string(event.message), event.producer, event.seq};
     ties.mail_bytes += bytes_of(mail);
+    ties.inputs_in_mail += event.cause == Cause::input ? 1 : 0;
     ties.mail.insert(end == MailEnd::front ? ties.mail.begin() : ties.mail.end(), std::move(mail));
     reconsider(turn, process);
     if (event.cause == Cause::message) press_feeder(turn, process, event.sender);
@@ -93,6 +94,7 @@ Mail take_mail(Process& process) {
     Mail mail = std::move(ties.mail.front());
     ties.mail.pop_front();
     ties.mail_bytes -= bytes_of(mail);
+    ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
     return mail;
 }
 
@@ -105,7 +107,9 @@ void reconsider(Turn& turn, Process& process) {
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
         if (signal.hops == 0) ties.feeders.clear();
     }
-    if (!ties.parked && !ties.mail.empty() && !ties.draining) {
+    if (ties.awaits_tick()) {
+        turn.shard.awaiting_tick.insert(process.name);
+    } else if (!ties.parked && !ties.mail.empty() && !ties.draining) {
         ties.draining = true;
         turn.shard.draining.push_back(&process);
     }
@@ -135,6 +139,25 @@ void on_pressure(Turn& turn, const letter::Pressure& letter) {
     }
     reconsider(turn, process);
     turn.shard.processes.tidy(process);
+}
+
+void set_pace(Turn& turn, const Pace& pace) {
+    Process* const process = turn.shard.processes.find(pace.process);
+    if (process == nullptr || !process->instance) return;
+    Ties& ties = ensure(process->ties);
+    ties.slice = pace.slice;
+    ties.slice_used = 0;
+    reconsider(turn, *process);
+    turn.shard.processes.tidy(*process);
+}
+
+void begin_slices(Turn& turn) {
+    for (const std::string& name : std::exchange(turn.shard.awaiting_tick, {})) {
+        Process* const process = turn.shard.processes.find(name);
+        if (process == nullptr || !process->ties || !process->ties->awaits_tick()) continue;
+        process->ties->slice_used = 0;
+        reconsider(turn, *process);
+    }
 }
 
 void apply_debts(Turn& turn, const DebtChanges& changes) {

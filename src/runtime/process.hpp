@@ -56,7 +56,11 @@ struct Ties {
     std::optional<Parked> parked;
     std::list<Mail> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
+    std::uint64_t inputs_in_mail = 0;
     bool draining = false;  // It is in ShardState::draining.
+
+    std::uint32_t slice = 0;  // How many messages it may handle before it must wait for a Tick. Zero: any number.
+    std::uint32_t slice_used = 0;
 
     Debt debt;
     std::map<std::string, Signal, std::less<>> holds;  // What congested receivers have asked of it.
@@ -66,9 +70,12 @@ struct Ties {
     Names watchers;
     Names watching;
 
+    [[nodiscard]] bool has_used_slice() const { return slice != 0 && slice_used >= slice; }
+    [[nodiscard]] bool awaits_tick() const { return has_used_slice() && !mail.empty() && !parked; }
+
     [[nodiscard]] bool empty() const {
-        return !parked && mail.empty() && !draining && debt == Debt{} && holds.empty() && feeders.empty() &&
-               watchers.empty() && watching.empty();
+        return !parked && slice == 0 && mail.empty() && !draining && debt == Debt{} && holds.empty() &&
+               feeders.empty() && watchers.empty() && watching.empty();
     }
 };
 
@@ -132,6 +139,12 @@ struct Process {
     [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
     // New events must wait behind the mail.
     [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
+    [[nodiscard]] bool must_keep(Cause cause) const {
+        if (!ties) return false;
+        if (ties->slice == 0 || ties->parked) return is_behind();
+        // An input overtakes messages that wait only for a slice, since its client may be waiting for the reply.
+        return cause == Cause::input ? ties->inputs_in_mail != 0 : is_behind() || ties->has_used_slice();
+    }
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
 };

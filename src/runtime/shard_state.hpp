@@ -36,6 +36,7 @@ struct ShardState {
     Outbox outbox;
     TimerQueue timers;
     Names parked;
+    Names awaiting_tick;  // Has every process of which Ties::awaits_tick is true, and perhaps others.
 
     boost::container::small_vector<Tally, 4> tallies;  // For each type that ever ran. The census fills in `parked`.
     Taken taken;

@@ -34,6 +34,9 @@ struct SavedHold {
 struct SavedTies {
     std::optional<Parked> parked;
     std::uint64_t mail_bytes = 0;
+    std::uint64_t inputs_in_mail = 0;
+    std::uint32_t slice = 0;
+    std::uint32_t slice_used = 0;
     bool pressed = false;
     Debt debt;
     std::vector<SavedHold> holds;
@@ -62,8 +65,9 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     std::vector<SavedHold> holds;
     holds.reserve(ties.holds.size());
     for (const auto& [receiver, signal] : ties.holds) holds.push_back({receiver, signal});
-    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, pressed, ties.debt, std::move(holds), ties.signal,
-                             views_of(ties.feeders), views_of(ties.watchers), views_of(ties.watching)});
+    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.slice, ties.slice_used, pressed,
+                             ties.debt, std::move(holds), ties.signal, views_of(ties.feeders), views_of(ties.watchers),
+                             views_of(ties.watching)});
     wire::put(out, ties.mail);
 }
 
@@ -72,6 +76,9 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in) {
     Ties& ties = ensure(process.ties);
     ties.parked = saved.parked;
     ties.mail_bytes = saved.mail_bytes;
+    ties.inputs_in_mail = saved.inputs_in_mail;
+    ties.slice = saved.slice;
+    ties.slice_used = saved.slice_used;
     ties.debt = saved.debt;
     for (const SavedHold& hold : saved.holds) ties.holds.emplace(hold.receiver, hold.signal);
     ties.signal = saved.signal;
@@ -81,6 +88,7 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in) {
     in.read(ties.mail);
     process.pressed = saved.pressed;
     if (ties.parked) shard.parked.insert(process.name);
+    if (ties.awaits_tick()) shard.awaiting_tick.insert(process.name);
 }
 
 void save_life(const ShardState& shard, const Process& process, Buffer& out) {

@@ -47,6 +47,10 @@ answer::Renewed Subscriptions::renew(Endpoint gateway, WallTime now) {
     return renewed;
 }
 
+void Subscriptions::extend_leases(Duration by) {
+    for (auto& [gateway, lease] : leases_) lease.renewed += by;
+}
+
 void Subscriptions::expire(WallTime now, ProcessTable& processes) {
     std::vector<Subscriber> expired;
     for (const auto& [gateway, lease] : leases_) {

@@ -14,6 +14,10 @@ public:
     void add(Subscriber subscriber, Process& process, WallTime now);
     void remove(Subscriber subscriber, ProcessTable& processes);
     answer::Renewed renew(Endpoint gateway, WallTime now);
+    // For the time between two entries. A long one may be a step of the clock, in which no gateway could have renewed.
+    void excuse_silence(Duration silence) {
+        if (silence > longest_counted_silence) extend_leases(silence - longest_counted_silence);
+    }
     void expire(WallTime now, ProcessTable& processes);
 
     // Appends an output::Answer that tells each subscriber the latest record's number.
@@ -23,6 +27,10 @@ public:
     void load(wire::Reader& in, ProcessTable& processes);
 
 private:
+    static constexpr Duration longest_counted_silence = std::chrono::seconds(1);
+
+    void extend_leases(Duration by);
+
     struct Lease {
         WallTime renewed;
         std::map<std::uint64_t, Process*> by_id;  // Never empty.

@@ -4,6 +4,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "runtime/pacing.hpp"
 #include "runtime/shard_state.hpp"
 
 namespace tandem::runtime {
@@ -25,12 +26,16 @@ public:
     virtual void on_parked(const Process& process) = 0;
 };
 
-// What a node's shards share. Nothing in it carries over from one event to the next.
+// What a node's shards share. Nothing in it lets one event affect another.
 struct Workspace {
     explicit Workspace(const NodeOptions& options)
-        : shard_count(options.shard_count), first_module(options.first_module), programs(options.modules) {}
+        : shard_count(options.shard_count),
+          stopwatch(options.clock),
+          first_module(options.first_module),
+          programs(options.modules) {}
 
     std::uint32_t shard_count;
+    Stopwatch stopwatch;
     Observer* observer = nullptr;
     Activity activity;
     Buffer encoded;    // A letter or an answer on its way out.
@@ -42,6 +47,9 @@ struct Workspace {
     ModuleHash first_module;
     Programs programs;
 };
+
+// The first byte of an event::Note.
+enum class NoteKind : std::uint8_t { digests, pace };
 
 // User code failed. The shard's state is now useless, since the step ran in part.
 class Fault : public std::runtime_error {
@@ -59,6 +67,7 @@ struct Turn {
     std::int64_t budget = 0;  // How many more pieces of local work it may do.
     bool ticked = false;
     bool killed = false;
+    std::optional<Pace> new_pace;  // For the primary to propose.
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
 

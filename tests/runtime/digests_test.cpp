@@ -40,6 +40,7 @@ protected:
 
     Action any_action() {
         if (below(60) == 0) return {fail};
+        if (below(8) == 0) return {toil, 3000};
         constexpr std::array verbs{add, send, send, send_each, reply, emit, emit_random, after, cancel, exit, watch};
         const Verb verb = verbs.at(below(verbs.size()));
         return {verb, verb == after ? below(3000) : below(4), anyone()};
@@ -56,7 +57,10 @@ protected:
     }
 
     void disturb() {
-        switch (below(10)) {
+        switch (below(11)) {
+            case 10:
+                rig.run(anyone(), {{send_each, 45, anyone()}, {toil, 2000}});
+                break;
             case 0:
                 rig.fail_over();
                 break;

@@ -41,12 +41,24 @@ TEST_F(Outputs, ASubscriptionPrecedesItsProcessAndSurvivesAFailover) {
 
 TEST_F(Outputs, ALeaseLastsOnlyWhileItIsRenewed) {
     subscribe(std::nullopt);
+    const auto stay_busy_for = [&](int seconds) {
+        for (; seconds > 0; --seconds) {
+            rig.jump(1s);
+            rig.tick(0);
+        }
+    };
     for (int round = 0; round < 5; ++round) {
-        rig.jump(20s);
+        stay_busy_for(20);
         EXPECT_EQ(renew(), 1);
     }
-    rig.jump(61s);
+    stay_busy_for(61);
     EXPECT_EQ(renew(), 0);
+}
+
+TEST_F(Outputs, AStepOfTheClockEndsNoLease) {
+    subscribe(std::nullopt);
+    rig.jump(10min);
+    EXPECT_EQ(renew(), 1);
 }
 
 TEST_F(Outputs, FiveMinutesAndAThousandRecordsAreKept) {

@@ -99,6 +99,28 @@ TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
     EXPECT_EQ(rig.state(b).total, 140);
 }
 
+TEST_F(Pressure, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
+    const auto flood = [&](std::int64_t count, std::int64_t microseconds) {
+        rig.run(b, {{send_each, count, a}, {toil, microseconds}, {add, 1}});
+    };
+    flood(50, 1000);
+    flood(100, 1000);
+    EXPECT_EQ(rig.state(a).total, 50 + 10);
+    rig.run(c, {{send, 0, beside_a}, {add, 1}});
+    EXPECT_EQ(rig.state(beside_a).total, 1);
+    EXPECT_NE(std::get<answer::Saved>(rig.run(a, {{reply}})).reply, "");
+    restart_from_snapshots();
+    rig.pass(100ms);
+    EXPECT_EQ(rig.state(a).total, 50 + 20);
+    rig.pass(2s);
+    EXPECT_EQ(rig.state(a).total, 150);
+
+    flood(200, 0);  // It has become quick, and is freed.
+    rig.pass(1s);
+    flood(200, 0);
+    EXPECT_EQ(rig.state(a).total, 550);
+}
+
 TEST_F(Pressure, OneThatFloodsItselfLevelsOff) {
     rig.run(a, {{spin, 2, std::string(100'000, 'x')}});
     rig.pass(1s);

@@ -33,7 +33,7 @@ void Rig::order(NodeCore& node, const Order& order) {
 }
 
 Rig::Rig(ModuleHash first_module) {
-    const NodeOptions options{shard_count, first_module, test_module};
+    const NodeOptions options{shard_count, first_module, test_module, handler_clock};
     primary_ = std::make_unique<NodeCore>(options);
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {

@@ -5,6 +5,11 @@
 namespace tandem::rig {
 namespace {
 
+Instant& toiled() {
+    static Instant clock;
+    return clock;
+}
+
 std::int64_t unsteady() {
     static std::int64_t calls = 0;
     return ++calls;
@@ -64,6 +69,9 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
         case Verb::fail_while_small:
             if (worker.total < action.number) throw std::runtime_error("too small");
             break;
+        case Verb::toil:
+            toiled() += Duration(action.number);
+            break;
         case Verb::grow:
             worker.ballast.append(static_cast<std::size_t>(action.number), 'x');
             break;
@@ -93,6 +101,10 @@ void Worker::on(Context& context, const Script& script) {
     for (auto action = script.actions.begin(); action != script.actions.end(); ++action) {
         if (!perform(*this, context, *action, Script{{action + 1, script.actions.end()}})) return;
     }
+}
+
+Instant handler_clock() {
+    return toiled();
 }
 
 std::shared_ptr<const Module> test_module(ModuleHash hash) {

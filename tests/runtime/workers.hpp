@@ -25,6 +25,7 @@ enum class Verb : std::uint8_t {
     spin,  // Sends itself the script `number` times, for ever.
     fail,
     fail_while_small,  // Throws unless the total is at least `number`.
+    toil,              // Takes `number` microseconds by the handler clock.
     grow,              // The state, by `number` bytes.
 };
 
@@ -117,5 +118,8 @@ inline constexpr ModuleHash first_version{1};
 inline constexpr ModuleHash second_version{2};
 inline constexpr ModuleHash third_version{3};
 std::shared_ptr<const Module> test_module(ModuleHash hash);
+
+// Moves only when a worker toils.
+Instant handler_clock();
 
 }  // namespace tandem::rig
