@@ -14,11 +14,15 @@ constexpr std::size_t fewest_accusers = 2;
 constexpr std::size_t enough_accusers = 3;  // More than the two boxes that may be sick at once.
 constexpr std::size_t few_slow = 2;
 constexpr int reports_missed = 3;
+constexpr std::chrono::seconds stalls_remembered{10};
 
 // Pairs of boxes of which one waits for the other. Either may be to blame.
 class StallGraph {
 public:
     void add(BoxId waiting, const Stall& stall) { edges_.push_back({waiting, stall.box, stall.length}); }
+
+    // Where one link stalls, the end that has lately had trouble with others too is the likelier culprit.
+    void add_past_trouble(BoxId box) { ++past_trouble_[box]; }
 
     // Removes and returns the box that has such stalls with most others, if it has them with `partners` or more.
     std::optional<BoxId> take_worst(const Map& map, Duration length, std::size_t partners) {
@@ -31,7 +35,7 @@ public:
         }
         const auto worst = std::ranges::max_element(blames, {}, [&](const auto& entry) {
             const auto& [box, blame] = entry;
-            return std::tuple(blame.partners.size(), blame.accusers, map.boxes[box].strikes, box);
+            return std::tuple(blame.partners.size(), past_trouble_[box], blame.accusers, map.boxes[box].strikes, box);
         });
         if (worst == blames.end() || worst->second.partners.size() < partners) return std::nullopt;
         remove(worst->first);
@@ -53,6 +57,7 @@ private:
         std::size_t accusers = 0;
     };
     std::vector<Edge> edges_;
+    std::map<BoxId, std::size_t> past_trouble_;
 };
 
 }  // namespace
@@ -67,6 +72,7 @@ bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
     }
     const bool news = report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded;
+    for (const Stall& stall : report.stalls) stalled_pairs_[std::minmax(from, stall.box)] = now;
     witness.report = std::move(report);
     witness.received = now;
     return news;
@@ -119,7 +125,7 @@ bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant 
 }
 
 // The fewest boxes, found greedily, that explain every stall beyond the limits.
-std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits) {
+std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits) const {
     const auto at_work = [&](BoxId box) {
         return box < standings.size() && map.boxes[box].serves() && standings[box].fault == BoxFault::none;
     };
@@ -137,6 +143,11 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
             if (stall.box != box && at_work(stall.box)) graph.add(box, stall);
         }
     }
+    for (const auto& [pair, when] : stalled_pairs_) {
+        if (!at_work(pair.first) || !at_work(pair.second)) continue;
+        graph.add_past_trouble(pair.first);
+        graph.add_past_trouble(pair.second);
+    }
     for (const Slow& stuck : slow) graph.remove(stuck.box);
     while (const auto box = graph.take_worst(map, limits.shared, 2)) slow.push_back({*box, BoxFault::unreachable});
     while (const auto box = graph.take_worst(map, limits.lone, 1)) slow.push_back({*box, BoxFault::unreachable});
@@ -144,6 +155,7 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
 }
 
 void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now) {
+    std::erase_if(stalled_pairs_, [&](const auto& pair) { return now - pair.second > stalls_remembered; });
     const std::size_t lagging = find_slow(map, standings, {tuning_.stall / 2, tuning_.stall / 2}).size();
     if (lagging == 0) return;
     if (lagging > few_slow) {

@@ -2,6 +2,7 @@
 // another for silence, and where many boxes look slow at once it suspects a common cause and holds back.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "cluster/frames.hpp"
@@ -51,11 +52,13 @@ private:
 
     [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
-    static std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits);
+    [[nodiscard]] std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings,
+                                              Limits limits) const;
 
     ClusterTuning tuning_;
     const Roster& roster_;
     std::vector<Witness> witnesses_;
+    std::map<std::pair<BoxId, BoxId>, Instant> stalled_pairs_;  // When each was last reported, however briefly.
     Instant calm_since_ = long_ago;
     Instant widely_slow_at_ = long_ago;
 };
