@@ -143,7 +143,8 @@ void Copy::ask_for_tick(Buffer& out) {
     if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
         wanted = std::min(wanted, report + patience);
     }
-    if (state_.has_leftover_work() || !state_.awaiting_tick.empty()) wanted = std::min({wanted, wake_, state_.now});
+    if (!state_.awaiting_tick.empty()) wanted = std::min(wanted, state_.next_slices);
+    if (state_.has_leftover_work()) wanted = std::min({wanted, wake_, state_.now});
     if (wanted == never || wanted == wake_) return;
     wake_ = wanted;
     reports_.put(out, from_node::Wake{state_.id, generation_, wanted});

@@ -22,6 +22,10 @@ inline constexpr std::size_t timers_per_process = 1'000'000;
 inline constexpr std::int64_t steps_per_event = 16;
 inline constexpr std::int64_t steps_per_tick = 1024;
 
+// A slow process gets two thirds of a core at most, so that a copy that has fallen behind can catch up.
+inline constexpr Duration slice_time = std::chrono::milliseconds(10);
+inline constexpr Duration slice_period = std::chrono::milliseconds(15);
+
 inline constexpr Duration output_age = std::chrono::minutes(5);
 inline constexpr std::uint64_t output_records = 1000;
 inline constexpr std::size_t output_bytes = 256 * mib;  // Overrides the two above.

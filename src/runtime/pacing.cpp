@@ -6,7 +6,6 @@ namespace tandem::runtime {
 
 std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
     constexpr Duration slow{20};
-    constexpr Duration slice_time{10'000};
     constexpr int enough = 8;
 
     const Duration took = clock_() - started;
@@ -24,7 +23,7 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
     suspect_ = nullptr;
     const Duration usual = (total_ - longest_) / (enough - 1);  // The node may have lost the CPU during one.
     if (usual < slow) return current != 0 && usual < slow / 2 ? std::optional(Pace{process.name, 0}) : std::nullopt;
-    const auto slice = static_cast<std::uint32_t>(std::max<std::int64_t>(slice_time / usual, 1));
+    const auto slice = static_cast<std::uint32_t>(std::max<std::int64_t>(limits::slice_time / usual, 1));
     if (slice <= 2 * current && current <= 2 * slice) return std::nullopt;
     return Pace{process.name, slice};
 }

@@ -152,6 +152,8 @@ void set_pace(Turn& turn, const Pace& pace) {
 }
 
 void begin_slices(Turn& turn) {
+    if (turn.shard.now < turn.shard.next_slices) return;
+    turn.shard.next_slices = turn.shard.now + limits::slice_period;
     for (const std::string& name : std::exchange(turn.shard.awaiting_tick, {})) {
         Process* const process = turn.shard.processes.find(name);
         if (process == nullptr || !process->ties || !process->ties->awaits_tick()) continue;

@@ -44,6 +44,7 @@ struct ShardState {
 
     std::uint64_t random = 0;
     WallTime next_sampled_audit;
+    WallTime next_slices;
     Keys keys;
     Subscriptions subscriptions;
     std::vector<ModuleHash> ran;  // Every module that has been `program`.

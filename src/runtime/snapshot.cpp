@@ -14,6 +14,7 @@ struct Head {
     WallTime now;
     WallTime next_sweep;
     WallTime next_sampled_audit;
+    WallTime next_slices;
     wire::Fixed64 random{};
     std::uint64_t last_timer = 0;
     std::uint32_t last_active = 0;
@@ -144,6 +145,7 @@ void save_head(ShardState& shard, Buffer& out) {
     wire::put(out, Head{shard.now,
                         shard.next_sweep,
                         shard.next_sampled_audit,
+                        shard.next_slices,
                         wire::Fixed64{shard.random},
                         shard.last_timer,
                         shard.last_active,
@@ -162,6 +164,7 @@ void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
     shard.now = head.now;
     shard.next_sweep = head.next_sweep;
     shard.next_sampled_audit = head.next_sampled_audit;
+    shard.next_slices = head.next_slices;
     shard.random = static_cast<std::uint64_t>(head.random);
     shard.last_timer = head.last_timer;
     shard.last_active = head.last_active;
