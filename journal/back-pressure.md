@@ -4,7 +4,7 @@
 
 Messages between shards are always taken, so that cycles cannot deadlock. Something else must then bound memory when a shard
 is stopped for minutes, a receiver is slow or a process is parked, and it must spare the other 74 processes of a typical
-shard. All of this is reasoned; `tests/runtime/pressure_test.cpp` has a story for each row.
+shard. The options are reasoned; `tests/runtime/pressure_test.cpp` has a story for each row.
 
 ## Options
 
@@ -29,10 +29,28 @@ if its message was kept as mail or led to a send into the congestion.
 
 ## Thresholds
 
-A send counts as stuck after one second and 16 MiB as too much. A half-second failover of the receiver of a process that
+A send counts as stuck after one second, and 32 stuck sends or 16 MiB as too much. A half-second failover of the receiver of a process that
 sends 200,000 messages a second leaves about 8 MB, so an ordinary failover presses nobody.
 
 A park at the 128 MiB quota ends by itself. Asking for an operator would have broken the promise that two lost boxes need none.
+
+## What failed: a slow receiver
+
+Confirmations were expected to handle a slow receiver too. On real boxes, with 1,000 senders flooding one 60 µs handler
+(`tests/faults/run.py play overload --seed 2`), unrelated processes waited 3 to 15.6 s throughout. A second's grace at ten
+times the receiver's speed is ten seconds of log, and everyone else in that shard queues behind it. Worse, one stuck send was
+enough to press a process, so 19 of 32 bystanders were pressed.
+
+The queue had to leave the log. Copies cannot time a handler alike, but the primary can time it and log the result. A note
+gives a slow process a slice of so many messages for each Tick; the rest become mail, which is quick, and presses only its senders.
+
+| One run each, load average 30 to 70 on 32 cores | Bystanders before the kill | Repair | Longest wait after the kill |
+|---|---|---|---|
+| A slice for each Tick | 2.6 s at the onset, then under 0.9 s | 5.7 s | 5.8 s |
+| A slice every 15 ms, which leaves a joiner time to catch up | 0.7 s at the onset and under 0.4 s for 30 s; then one episode of 14 s | 1.5 s | 2.1 s |
+
+Both runs failed the 5 s rule. The cause of the 14 s was not established. The guess is a backup that was short of CPU: the
+slice fits the primary's speed, and a shard with a backup behind turns all inputs away.
 
 ## Left open
 

@@ -37,6 +37,8 @@ inline constexpr Duration sweep_interval = std::chrono::seconds(30);
 
 // Back pressure. A process past a `press` limit takes no inputs or timers; past a `park` limit it does not run.
 inline constexpr Duration press_unconfirmed_age = std::chrono::seconds(1);
+inline constexpr std::int64_t press_overdue_sends =
+    32;  // So that a light sender is not stopped for the flood of others.
 inline constexpr std::uint64_t press_unsettled_bytes = 16 * mib;
 inline constexpr std::uint64_t park_unsettled_bytes = 128 * mib;
 inline constexpr std::uint64_t press_mail_bytes = 4 * mib;

@@ -15,7 +15,8 @@ std::uint64_t bytes_of(const Mail& mail) {
 }
 
 bool is_congested(const Ties& ties) {
-    return ties.debt.overdue_sends > 0 || std::cmp_greater(ties.debt.bytes, limits::press_unsettled_bytes) ||
+    return ties.debt.overdue_sends >= limits::press_overdue_sends ||
+           std::cmp_greater(ties.debt.bytes, limits::press_unsettled_bytes) ||
            ties.mail_bytes > limits::press_mail_bytes;
 }
 

@@ -17,11 +17,12 @@ TEST_F(Pressure, AFailoverPressesNobody) {
     }
 }
 
-TEST_F(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkToIt) {
+TEST_F(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkMuchToIt) {
     rig.stopped = {1};
     rig.run(a, {{after, 1500}, {add, 1}});
-    rig.run(a, {{send, 0, b}});
-    rig.run(beside_a, {{send, 0, c}});
+    rig.run(a, {{send_each, 32, b}});
+    rig.run(beside_a, {{send_each, 32, c}});
+    rig.run(beside_a, {{send_each, 31, b}});
     rig.pass(2s);
     restart_from_snapshots();
     rig.pass(1s);
@@ -38,7 +39,7 @@ TEST_F(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkToIt) {
 TEST_F(Pressure, ItPassesUpstreamToThoseThatFeedTheCongestion) {
     const std::string source = name_on(3);
     const std::string bystander = name_on(3, 1);
-    const std::vector<Action> chain{{send, 0, c}, {send, 0, a}, {send, 0, b}};
+    const std::vector<Action> chain{{send, 0, c}, {send, 0, a}, {send_each, 32, b}};
     rig.stopped = {1};
     rig.run(source, chain);
     rig.pass(1500ms);
@@ -57,7 +58,7 @@ TEST_F(Pressure, ItPassesUpstreamToThoseThatFeedTheCongestion) {
 
 TEST_F(Pressure, ACycleDoesNotKeepItselfPressed) {
     rig.stopped = {1};
-    rig.run(a, {{send, 0, b}});
+    rig.run(a, {{send_each, 32, b}});
     rig.pass(1500ms);
     rig.run(name_on(3), {{send, 0, c}, {send, 0, a}, {send, 0, b}});
     rig.run(name_on(3, 1), {{send, 0, c}, {send, 0, a}, {send, 0, c}, {send, 0, a}, {send, 0, c}, {send, 0, a}});
