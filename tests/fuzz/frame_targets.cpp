@@ -1,0 +1,103 @@
+// What travels between boxes, between a host and its nodes, and on the binary client protocol.
+#include "cluster/changes.hpp"
+#include "cluster/frames.hpp"
+#include "control/errand_frames.hpp"
+#include "etcd/seat_frames.hpp"
+#include "net/hello.hpp"
+#include "net/packet.hpp"
+#include "protocol/client_frames.hpp"
+#include "protocol/gateway_frames.hpp"
+#include "protocol/node_frames.hpp"
+#include "protocol/requests.hpp"
+#include "replication/frames.hpp"
+#include "runtime/letters.hpp"
+#include "targets.hpp"
+
+namespace tandem::fuzz {
+namespace {
+
+namespace mp11 = boost::mp11;
+
+using Families =
+    mp11::mp_list<peer::Any, agent_frame::Any, change::Any, errand::Any, etcd::frame::Any, event::Any, request::Any,
+                  answer::Any, runtime::letter::Any, output::Any, to_node::Any, from_node::Any, from_gateway::Any,
+                  to_gateway::Any, from_client::Any, to_client::Any, std::variant<net::Hello, net::Reply>>;
+constexpr std::size_t family_count = mp11::mp_size<Families>::value;
+
+// Whatever is read can be written, and then reads as the same.
+template <class Family>
+bool read_frames(ByteView input) {
+    const auto rewrite = [](ByteView frames, Buffer& out) {
+        return wire::for_each_frame<Family>(frames, [&](const auto& frame) { wire::put_frame<Family>(out, frame); });
+    };
+    Buffer once;
+    Buffer twice;
+    const ByteView unread = rewrite(input, once);
+    TANDEM_CHECK(input.ends_with(unread));
+    TANDEM_CHECK(rewrite(once.view(), twice).empty() && once.view() == twice.view());
+    return unread.empty();
+}
+
+// The first byte chooses the family.
+bool frames(ByteView input) {
+    if (input.empty()) return false;
+    return mp11::mp_with_index<family_count>(static_cast<std::uint8_t>(input[0]) % family_count, [&](auto place) {
+        return read_frames<mp11::mp_at_c<Families, place>>(input.substr(1));
+    });
+}
+
+Seeds one_frame_of_each_kind() {
+    Seeds seeds;
+    mp11::mp_for_each<mp11::mp_iota_c<family_count>>([&](auto place) {
+        using Family = mp11::mp_at_c<Families, place>;
+        mp11::mp_for_each<Family>(
+            [&](const auto& frame) { seeds.push_back(static_cast<char>(place) + frames_of<Family>(frame)); });
+    });
+    return seeds;
+}
+
+std::vector<std::string> read_packets(ByteView stream, std::size_t piece) {
+    net::PacketReader reader;
+    std::vector<std::string> packets;
+    for (std::size_t at = 0; at < stream.size(); at += piece) {
+        reader.input().append(stream.substr(at, piece));
+        while (const auto packet = reader.next()) packets.emplace_back(*packet);
+    }
+    return packets;
+}
+
+std::string packet_of(ByteView bytes) {
+    Buffer packet;
+    net::put_packet_header(packet, bytes);
+    return std::string(packet.view()).append(bytes);
+}
+
+// How the stream is cut up on its way makes no difference.
+bool packets(ByteView input) {
+    const std::string stream = packet_of(input).append(input);
+    const std::vector<std::string> whole = read_packets(stream, stream.size());
+    TANDEM_CHECK(whole.at(0) == input && whole == read_packets(stream, 1 + input.size() % 7));
+    return whole.size() > 1;
+}
+
+bool client_batches(ByteView input) {
+    const NextBatch found = next_batch(input, max_client_batch_bytes);
+    TANDEM_CHECK(found.state != NextBatch::State::whole || found.bytes_taken() <= input.size());
+    Buffer batch;
+    put_batch(batch, input);
+    TANDEM_CHECK(next_batch(batch.view(), input.size()).frames == input);
+    return read_frames<from_client::Any>(input);
+}
+
+}  // namespace
+
+std::vector<Target> frame_targets() {
+    return {{"frames", frames, one_frame_of_each_kind},
+            {"packets", packets, [] { return Seeds{packet_of("one") + packet_of("") + packet_of("three")}; }},
+            {"client_batches", client_batches, [] {
+                 return Seeds{frames_of<from_client::Any>(from_client::Hello{}, from_client::Describe{"types"},
+                                                          from_client::Input{}, from_client::Subscribe{})};
+             }}};
+}
+
+}  // namespace tandem::fuzz

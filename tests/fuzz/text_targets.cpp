@@ -1,0 +1,96 @@
+// The pieces of text that Tandem takes apart itself, after or without a library.
+#include <boost/json/parse.hpp>
+
+#include "config/box_config.hpp"
+#include "etcd/api.hpp"
+#include "gateway/json_fields.hpp"
+#include "gateway/refusal.hpp"
+#include "gateway/target.hpp"
+#include "gateway/text.hpp"
+#include "rest/output_reader.hpp"
+#include "targets.hpp"
+
+namespace tandem::fuzz {
+namespace {
+
+bool request_target(ByteView input) try {
+    const gateway::Target target(input);
+    static_cast<void>(target.count("after"));
+    static_cast<void>(target.flag("state"));
+    target.allow_only("after state");
+    if (!target.matches("/v1/processes/*/*")) return false;
+    gateway::checked_type_of(target.segments()[2] + "/" + target.segments()[3]);
+    return true;
+} catch (const gateway::Refusal&) {
+    return false;
+}
+
+bool batch_line(ByteView input) try {
+    std::string to;
+    std::uint64_t seq = 0;
+    bool skip = false;
+    std::vector<std::string> gone;
+    gateway::RawJson body;
+    gateway::read_json_fields(
+        input, {{"to", &to}, {"seq", &seq}, {"body", &body}, {"skip", &skip, false}, {"gone", &gone, false}});
+    TANDEM_CHECK(gateway::is_utf8(to) && input.find(body.text) != ByteView::npos);
+    return true;
+} catch (const gateway::Refusal&) {
+    return false;
+}
+
+// Any bytes become one line of valid JSON, and UTF-8 comes back unchanged.
+bool quoted_text(ByteView input) {
+    const std::string quoted = gateway::json_string(input);
+    const boost::json::value text = boost::json::parse(quoted);
+    TANDEM_CHECK(quoted.find_first_of("\r\n") == std::string::npos);
+    TANDEM_CHECK(gateway::is_utf8(input) == (text.as_string() == input));
+    return gateway::is_utf8(input);
+}
+
+bool event_stream(ByteView input) try {
+    std::string unread(input);
+    while (rest::take_event(unread)) TANDEM_CHECK(unread.size() < input.size());
+    return unread.empty();
+} catch (const std::runtime_error&) {
+    return false;
+}
+
+bool box_address(ByteView input) try {
+    check_boxes({parse_box_address(input)});
+    return true;
+} catch (const std::runtime_error&) {
+    return false;
+}
+
+bool etcd_reply(ByteView input) {
+    boost::json::error_code error;
+    const boost::json::value reply = boost::json::parse(input, error);
+    static_cast<void>(etcd::read_status(reply));
+    static_cast<void>(etcd::read_swap(reply));
+    static_cast<void>(etcd::read_members(reply));
+    return !error;
+}
+
+Seeds etcd_seeds() {
+    return {R"({"header":{"member_id":"7","revision":"9"},"leader":"7","raftTerm":"2","isLearner":true})",
+            R"({"succeeded":false,"responses":[{"response_range":{"kvs":[{"value":"bWFw"}]}}]})",
+            R"({"members":[{"ID":"7","name":"b0","peerURLs":["https://127.0.0.1:7403"],"isLearner":true}]})"};
+}
+
+}  // namespace
+
+std::vector<Target> text_targets() {
+    return {{"request_target", request_target, [] { return Seeds{"/v1/processes/m/{a}%2F?after=7&state=false&_=1"}; }},
+            {"batch_line", batch_line,
+             [] { return Seeds{R"({"to":"m/\u00e9","seq":1.0,"body":{"a":[1]},"skip":true,"gone":["b0"]})"}; }},
+            {"quoted_text", quoted_text, [] { return Seeds{"a text of over sixteen bytes, \"é\"\r\n\\ \U0001F600"}; }},
+            {"event_stream", event_stream, [] { return Seeds{"id: 7\ndata: {}\n\n: note\nevent: gap\ndata: 1\n\n"}; }},
+            {"box_address", box_address,
+             [] {
+                 return Seeds{"b0=[::1]:7400", "b1=localhost:7404"};
+             }},
+            {"etcd_reply", etcd_reply, etcd_seeds}};
+}
+
+}  // namespace tandem::fuzz
