@@ -99,7 +99,11 @@ void tail(Session& session, const TailOptions& options) {
 }
 
 void inspect(Session& session, const std::string& process) {
-    const rest::Response response = session.ask({.target = rest::process_path(process)});
+    constexpr unsigned too_large = 413;
+    const std::string path = rest::process_path(process);
+    const rest::Response whole = session.client().call({.target = path});
+    if (!whole.ok() && whole.status != too_large) throw std::runtime_error(whole.problem());
+    const rest::Response response = whole.ok() ? whole : session.ask({.target = path + "?state=false"});
     if (session.wants_json()) return say_json(response.body);
     const json::value answer = response.json();
     say("{} is in shard {}, on {} (primary first)", process, count_at(answer, "shard"),
@@ -111,6 +115,7 @@ void inspect(Session& session, const std::string& process) {
         for (const auto& [name, value] : *state) table.add({"", name, brief(value)});
         table.print();
     }
+    if (!whole.ok()) say("  (not shown: {})", whole.problem());
     if (field(answer, "parked").is_object()) print_parking(process, answer.at("parked"));
 }
 

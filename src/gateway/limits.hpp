@@ -1,4 +1,4 @@
-// What a gateway allows its clients. docs/http.md states each of these.
+// What a gateway allows its clients. docs/limits.md states each of these.
 #pragma once
 
 #include <cstddef>

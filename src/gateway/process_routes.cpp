@@ -62,6 +62,9 @@ void get_process(Exchange& exchange) {
     exchange.ask(
         process, request::Read{process, with_state},
         [&services = exchange.services, reply = exchange.reply, process, with_state](const answer::Any& answer) {
+            if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+                return reply.problem(Status::payload_too_large, refused->detail);
+            }
             const auto* state = std::get_if<answer::State>(&answer);
             if (state == nullptr) return reply_not_running(reply, process);
             reply_with_state(services, reply, *state, with_state);
