@@ -53,7 +53,8 @@ void add_cluster_flags(CLI::App& app, Options& options) {
              app.add_option("--lanes", options.lanes, "Host threads on each box; 0 as in `tandem up`"),
              app.add_option("--shards", options.shards, "Shards; 0 as in `tandem up`"),
              app.add_option("--journal-bytes", options.journal_bytes, "Trim a journal above this; 0 as in `tandem up`"),
-             app.add_option("--pin", options.pin, "Pin each box to this many cores, handed out in turn"),
+             app.add_flag("--pin,!--no-pin", options.pin,
+                          "Keep each box to its share of the cores, as `tandem up` does"),
          }) {
         flag->excludes(outside);
     }

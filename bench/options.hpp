@@ -21,7 +21,7 @@ struct Options {
     LaneId lanes = 0;
     std::uint32_t shards = 0;
     std::uint64_t journal_bytes = 0;
-    std::uint32_t pin = 0;  // Cores for each box; zero leaves it to the kernel.
+    bool pin = true;
 
     // The load.
     Load load = Load::grid;

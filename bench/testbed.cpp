@@ -62,11 +62,7 @@ LocalCluster::Options Testbed::plan(const Options& options) {
         for (BoxId box = 0; box < options.boxes; ++box) plan.spec.boxes[box].address = Network::address(box);
         plan.prefix = [this](BoxId box) { return network_->enter(box); };
     }
-    plan.adjust = [cores = options.pin](BoxConfig& config) {
-        for (std::uint32_t core = 0; core < cores; ++core) {
-            config.cpus.push_back(static_cast<int>((config.self * cores + core) % std::thread::hardware_concurrency()));
-        }
-    };
+    plan.share_out_cores = options.pin;
     return plan;
 }
 

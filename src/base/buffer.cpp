@@ -11,9 +11,8 @@ Buffer::~Buffer() {
 void Buffer::make_room(std::size_t count) {
     constexpr std::size_t smallest = 128;
     const std::size_t used = size();
-    const auto capacity = static_cast<std::size_t>(limit_ - storage_);
     // Sliding down only when that frees at least as much as it moves keeps appends amortised constant.
-    if (2 * used + count <= capacity) {
+    if (2 * used + count <= capacity()) {
         std::memmove(storage_, begin_, used);
     } else {
         const std::size_t larger = std::max(smallest, 2 * used + count);

@@ -29,6 +29,7 @@ public:
     [[nodiscard]] ByteView view() const { return {begin_, size()}; }
     [[nodiscard]] char* data() { return begin_; }
     [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(end_ - begin_); }
+    [[nodiscard]] std::size_t capacity() const { return static_cast<std::size_t>(limit_ - storage_); }
     [[nodiscard]] bool empty() const { return begin_ == end_; }
 
     // Room for `count` more bytes. Write into it, then say with `grow` how many were written.

@@ -1,6 +1,7 @@
 // The one hash behind placement, checksums and digests. Stored data depends on it, so it can never change.
 #pragma once
 
+#define XXH_INLINE_ALL  // Most inputs are a few bytes, for which the call would cost more than the hash.
 #include <xxhash.h>
 
 #include <cstdint>

@@ -6,6 +6,7 @@
 #include "bench/bench.hpp"
 #include "cli/command_line.hpp"
 #include "cli/terminal.hpp"
+#include "host/scheduling.hpp"
 #include "node/node.hpp"
 
 int main(int argc, char** argv) {
@@ -14,6 +15,7 @@ int main(int argc, char** argv) {
         const std::string_view command = argc > 1 ? argv[1] : "";
         if (command == "node") return tandem::run_node(argc - 1, argv + 1);
         if (command == "bench") return tandem::bench::run(argc - 1, argv + 1);
+        if (command == "host") tandem::restart_with_huge_pages(argv);
         return tandem::cli::run_command_line(argc, argv);
     } catch (const std::exception& error) {
         tandem::cli::complain(error.what());

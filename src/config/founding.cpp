@@ -14,7 +14,6 @@ namespace tandem {
 namespace {
 
 constexpr std::size_t fewest_boxes = 3;
-constexpr std::size_t shards_per_node = 4;
 constexpr std::size_t most_chosen_lanes = 4;
 
 // A lane without a core of its own only splits batches, and it needs a node or two to feed.
@@ -28,16 +27,22 @@ LaneId choose_lanes(const ClusterSpec& spec) {
         std::clamp<std::size_t>(std::min<std::size_t>(cores * 2 / 3, spec.nodes / 2), 1, most_chosen_lanes));
 }
 
+// Each shard costs its lanes a little in every cycle, but the count is fixed for life, so a small cluster gets some
+// more for each node to leave it room to grow.
+std::uint32_t choose_shards(std::size_t nodes) {
+    return static_cast<std::uint32_t>(
+        std::clamp<std::size_t>(2 * nodes, std::min<std::size_t>(4 * nodes, 400), most_shards));
+}
+
 BoxConfig shared_settings(const ClusterSpec& spec) {
     if (spec.boxes.size() < fewest_boxes) {
         throw std::runtime_error("a cluster needs at least three boxes, and five to ride through the loss of two");
     }
     check_boxes(spec.boxes);
-    const auto chosen_shards = std::min<std::size_t>(shards_per_node * spec.nodes * spec.boxes.size(), most_shards);
     BoxConfig config{.cluster_id = hash64(make_token()),
                      .boxes = spec.boxes,
                      .founders = static_cast<std::uint16_t>(spec.boxes.size()),
-                     .shards = spec.shards != 0 ? spec.shards : static_cast<std::uint32_t>(chosen_shards),
+                     .shards = spec.shards != 0 ? spec.shards : choose_shards(spec.nodes * spec.boxes.size()),
                      .lanes = spec.lanes != 0 ? spec.lanes : choose_lanes(spec),
                      .nodes = spec.nodes,
                      .module = spec.module,

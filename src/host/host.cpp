@@ -10,6 +10,7 @@
 
 #include "control/control.hpp"
 #include "host/lane_thread.hpp"
+#include "host/scheduling.hpp"
 #include "net/listener.hpp"
 #include "os/error.hpp"
 
@@ -25,6 +26,7 @@ sigset_t prepare_process(const BoxConfig& config) {
         for (const int cpu : config.cpus) CPU_SET(cpu, &cpus);
         os::checked(::sched_setaffinity(0, sizeof cpus, &cpus), "cannot keep to the configured cpus");
     }
+    ask_for_prompt_turns();
     rlimit files{};
     ::getrlimit(RLIMIT_NOFILE, &files);
     files.rlim_cur = files.rlim_max;

@@ -1,8 +1,8 @@
 #include "host/lane_thread.hpp"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "launch/installation.hpp"
 #include "protocol/gateway_frames.hpp"
 
 namespace tandem {
@@ -10,7 +10,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration batch_interval = 2ms;
+void await_readable(int descriptor, Instant deadline) {
+    pollfd wanted{descriptor, POLLIN, 0};
+    const timespec limit{0, std::chrono::nanoseconds(std::max(deadline - steady_now(), Duration{})).count()};
+    ::ppoll(&wanted, 1, &limit, nullptr);
+}
 
 NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
     return static_cast<NodeId>((config.nodes + config.lanes - 1 - lane) / config.lanes);
@@ -31,8 +35,8 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
     poller_.watch(log_links_.fd(), from_log_links);
     poller_.watch(bulk_links_.fd(), from_bulk_links);
     poller_.watch(store_.fd(), from_store);
-    poller_.watch(nodes_.fd(), from_nodes);
-    poller_.watch(doorbell_.fd(), from_gateway);
+    poller_.watch(nodes_.fd(), node_exits);
+    poller_.watch(doorbell_.fd(), from_doorbell);
     poller_.watch(maps_.fd(), from_control);
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -46,8 +50,14 @@ void LaneThread::run(const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "lane");
     try {
         while (!stop.stop_requested()) {
-            turn(orders_wait_ ? Duration{} : lane_.next_turn() - steady_now());
-            std::this_thread::sleep_until(now_ + batch_interval);
+            const std::uint64_t wakeups_before = wakeups();
+            if (pace_.keeps_the_beat()) {
+                cycle_on_the_beat();
+            } else {
+                cycle_freely();
+            }
+            pace_.note_cycle(wakeups() - wakeups_before);
+            report();
         }
     } catch (const std::exception& error) {
         // After a failed write nothing that this box says can be trusted, so it says nothing more.
@@ -56,17 +66,77 @@ void LaneThread::run(const std::stop_token& stop) {
     }
 }
 
-void LaneThread::turn(Duration longest_wait) {
+void LaneThread::cycle_freely() {
+    turn(await_input());
+    store_.flush();
+    flush_links();
+    flush_nodes();
+    std::this_thread::sleep_until(now_ + pace_.rest());
+}
+
+// All busy lanes of the cluster take these steps together, so that a commit needs one cycle, and each node, journal
+// and most links are touched once in it. Whatever comes late just leaves with the next step.
+void LaneThread::cycle_on_the_beat() {
+    constexpr unsigned gateway = 1U << from_doorbell;
+    const Instant start = Pace::next_beat(steady_now(), control_.now());
+
+    std::this_thread::sleep_until(start);
+    turn(ready_sources(Duration{}) & ~gateway);  // Messages become entries.
+    flush_links();
+    flush_nodes();
+
+    std::this_thread::sleep_until(start + Pace::journal_step);
+    turn(ready_sources(Duration{}) & ~gateway);  // Backups take them.
+    store_.flush();
+    if (store_.unsynced_bytes() != 0) await_readable(store_.fd(), start + Pace::release_step);
+    turn(1U << from_store);  // They are on disk.
+    flush_links();
+
+    std::this_thread::sleep_until(start + Pace::release_step);
+    turn(ready_sources(Duration{}));  // They are committed, and their outputs leave.
+    flush_links();
+}
+
+void LaneThread::flush_links() {
+    log_links_.flush();
+    if (!to_gateway_.empty()) gateway_.deliver(to_gateway_.view());
+    to_gateway_.clear();
+    bulk_links_.flush();
+}
+
+void LaneThread::flush_nodes() {
+    const Nodes::Flushed flushed = nodes_.flush();
+    node_wakeups_ += flushed.nodes;
+    orders_wait_ = !flushed.all;
+}
+
+unsigned LaneThread::ready_sources(Duration longest_wait) {
     unsigned ready = 0;
     poller_.poll(longest_wait, [&](std::uint32_t source) { ready |= 1U << source; });
+    return ready;
+}
+
+unsigned LaneThread::await_input() {
+    unsigned ready = ready_sources(Duration{});
+    if (ready != 0) return ready;
+    flush_nodes();  // The last beat may have left some orders or entries behind.
+    store_.flush();
+    if (nodes_.set_host_asleep(true)) ready = ready_sources(orders_wait_ ? 1ms : lane_.next_turn() - steady_now());
+    nodes_.set_host_asleep(false);
+    return ready;
+}
+
+void LaneThread::turn(unsigned ready) {
     now_ = steady_now();
     lane_.begin_turn(now_, control_.now());
-    for (const Source source : {from_control, from_store, from_log_links, from_bulk_links, from_nodes, from_gateway}) {
+    for (const Source source : {from_control, from_store, from_log_links, from_bulk_links, node_exits, from_doorbell}) {
         if ((ready & (1U << source)) != 0) take_input(source);
     }
+    nodes_.receive(lane_);
     lane_.end_turn();
-    send_effects();
-    report();
+    // A packet names its map only where it begins or the map changes, so that turn's frames must leave alone.
+    if ((ready & (1U << from_control)) != 0) flush_links();
+    longest_turn_ = std::max(longest_turn_, steady_now() - now_);
 }
 
 void LaneThread::take_input(Source source) {
@@ -79,9 +149,9 @@ void LaneThread::take_input(Source source) {
             return log_links_.poll(*this);
         case from_bulk_links:
             return bulk_links_.poll(*this);
-        case from_nodes:
-            return nodes_.poll(lane_);
-        case from_gateway:
+        case node_exits:
+            return nodes_.restart_ended(lane_);
+        case from_doorbell:
             doorbell_.silence();
             gateway_.take_requests(from_gateway_);
             lane_.on_gateway_frames(from_gateway_.view());
@@ -95,9 +165,10 @@ void LaneThread::adopt_maps() {
     if (maps.empty()) return;
     const MapPtr& map = maps.back();
     if (!nodes_.started()) {
-        nodes_.start({this_program(),
+        nodes_.start({"/proc/self/exe",
                       {"node", "--shards", std::to_string(map->shards.size()), "--modules", control_.module_folder(),
-                       "--first-module", map->modules.first.empty() ? "0" : map->modules.first}});
+                       "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
+                      {{doorbell_.fd(), lane_doorbell_fd}}});
     }
     lane_.on_map(map);
     // Only now, or the gateway's resends could be routed by the old map.
@@ -106,15 +177,6 @@ void LaneThread::adopt_maps() {
 
 void LaneThread::on_link_fault(Endpoint peer, net::LinkFault /*fault*/) {
     wire::put_frame<to_gateway::Any>(to_gateway_, to_gateway::LinkBroke{peer.box});
-}
-
-void LaneThread::send_effects() {
-    store_.flush();
-    log_links_.flush();
-    orders_wait_ = !nodes_.flush();
-    if (!to_gateway_.empty()) gateway_.deliver(to_gateway_.view());
-    to_gateway_.clear();
-    bulk_links_.flush();
 }
 
 void LaneThread::report() {
@@ -126,7 +188,6 @@ void LaneThread::report() {
         check_nodes_at_ = now_ + 100ms;
         nodes_.kill_stuck(lane_);
     }
-    longest_turn_ = std::max(longest_turn_, steady_now() - now_);
     if (now_ < figures_at_) return;
     figures_at_ = now_ + 1s;
     LaneFigures figures = lane_.take_figures();

@@ -7,6 +7,7 @@
 #include "control/control.hpp"
 #include "gateway/gateway.hpp"
 #include "host/nodes.hpp"
+#include "host/pace.hpp"
 #include "net/links.hpp"
 #include "os/mailbox.hpp"
 #include "replication/lane.hpp"
@@ -24,14 +25,27 @@ public:
     void post(MapPtr map) { maps_.post(std::move(map)); }
 
 private:
-    enum Source : std::uint32_t { from_log_links, from_bulk_links, from_store, from_nodes, from_gateway, from_control };
+    enum Source : std::uint32_t {
+        from_log_links,
+        from_bulk_links,
+        from_store,
+        node_exits,
+        from_doorbell,
+        from_control
+    };
 
     void run(const std::stop_token& stop);
-    void turn(Duration longest_wait);
+    void cycle_freely();
+    void cycle_on_the_beat();
+    unsigned ready_sources(Duration longest_wait);
+    unsigned await_input();
+    void turn(unsigned ready);
     void take_input(Source source);
     void adopt_maps();
-    void send_effects();
+    void flush_links();
+    void flush_nodes();
     void report();
+    [[nodiscard]] std::uint64_t wakeups() const { return node_wakeups_ + log_links_.counters().packets_sent; }
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override {
         return (traffic == Traffic::log ? log_links_ : bulk_links_).outbox(peer);
@@ -58,6 +72,8 @@ private:
     Poller poller_;
     Instant now_;
     bool orders_wait_ = false;
+    Pace pace_;
+    std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;
     Instant figures_at_;
     Duration longest_turn_{};

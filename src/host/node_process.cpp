@@ -1,27 +1,39 @@
 #include "host/node_process.hpp"
 
 #include <ctime>
+#include <fstream>
 
-#include "pipe/node_pipe.hpp"
+#include "host/scheduling.hpp"
 
 namespace tandem {
 namespace {
 
-os::Command with_pipe(os::Command command, const os::Fd& node_end) {
-    command.descriptors.push_back({node_end.get(), node_pipe_fd});
+os::Command with_pipe(os::Command command, const HostPipe& pipe) {
+    command.descriptors.push_back({pipe.memory_fd(), pipe_memory_fd});
     return command;
+}
+
+// For a processor or the disk. Killing such a node would only add to the load.
+bool waits_for_the_machine(pid_t pid) {
+    std::string stat;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), stat);
+    return stat.find(") R ") != std::string::npos || stat.find(") D ") != std::string::npos;
 }
 
 }  // namespace
 
-NodeProcess::NodeProcess(os::Command command) : child_(with_pipe(std::move(command), pipe_.take_node_end())) {}
+NodeProcess::NodeProcess(os::Command command) : child_(with_pipe(std::move(command), pipe_)) {
+    give_way_to_host(child_.pid());
+}
 
 unsigned NodeProcess::count_idle_checks() {
     clockid_t clock{};
     timespec used{};
     if (::clock_getcpuclockid(child_.pid(), &clock) == 0) ::clock_gettime(clock, &used);
     const std::int64_t nanoseconds = used.tv_sec * 1'000'000'000 + used.tv_nsec;
-    idle_checks_ = std::exchange(cpu_nanoseconds_, nanoseconds) == nanoseconds ? idle_checks_ + 1 : 0;
+    idle_checks_ = std::exchange(cpu_nanoseconds_, nanoseconds) == nanoseconds && !waits_for_the_machine(child_.pid())
+                       ? idle_checks_ + 1
+                       : 0;
     return idle_checks_;
 }
 

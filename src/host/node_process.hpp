@@ -14,7 +14,7 @@ public:
     HostPipe& pipe() { return pipe_; }
     os::Child& child() { return child_; }
 
-    // Call at intervals. Counts the calls in a row before which the node has used no processor time. Counting calls
+    // Call at intervals. Counts the calls in a row before which the node has neither run nor waited to. Counting calls
     // and not time keeps a pause of the whole box from looking like a stuck node.
     unsigned count_idle_checks();
     void forget_idle_checks() { idle_checks_ = 0; }

@@ -14,37 +14,38 @@ void Nodes::start(os::Command command) {
 void Nodes::spawn(NodeId node) {
     nodes_[node].reset();
     nodes_[node] = std::make_unique<NodeProcess>(command_);
-    poller_.watch(nodes_[node]->pipe().fd(), 2U * node);
-    poller_.watch(nodes_[node]->child().fd(), 2U * node + 1);
+    exits_.watch(nodes_[node]->child().fd(), node);
 }
 
-bool Nodes::flush() {
-    bool all_sent = true;
+Nodes::Flushed Nodes::flush() {
+    Flushed flushed;
     for (const auto& node : nodes_) {
-        if (!node) continue;
+        if (!node || node->pipe().outbox().empty()) continue;
         node->pipe().flush();
-        all_sent &= node->pipe().outbox().empty();
+        ++flushed.nodes;
+        flushed.all &= node->pipe().outbox().empty();
     }
-    return all_sent;
+    return flushed;
 }
 
-bool Nodes::receive(NodeId node, Lane& lane) {
-    HostPipe& pipe = nodes_[node]->pipe();
-    if (!pipe.receive()) return false;
-    const ByteView frames = pipe.inbox().view();
-    pipe.inbox().consume(frames.size() - lane.on_node_frames(frames).size());
-    return true;
+bool Nodes::set_host_asleep(bool asleep) {
+    bool quiet = true;
+    for (const auto& node : nodes_) quiet &= !node || node->pipe().set_host_asleep(asleep);
+    return quiet;
 }
 
-void Nodes::poll(Lane& lane) {
-    poller_.poll(Duration{}, [&](std::uint32_t tag) {
-        const auto node = static_cast<NodeId>(tag / 2);
-        if (tag % 2 == 0) return static_cast<void>(receive(node, lane));
+void Nodes::receive(Lane& lane) {
+    for (const auto& node : nodes_) {
+        if (node) node->pipe().receive([&](ByteView frames) { return lane.on_node_frames(frames); });
+    }
+}
+
+void Nodes::restart_ended(Lane& lane) {
+    exits_.poll(Duration{}, [&](std::uint32_t tag) {
+        const auto node = static_cast<NodeId>(tag);
         const auto status = nodes_[node]->child().try_wait();
         if (!status) return;
-        // Its last words may say which handler crashed.
-        while (receive(node, lane)) {
-        }
+        receive(lane);  // Its last words may say which handler crashed.
         spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(*status));
         spawn(node);
         lane.on_node_restarted(node);

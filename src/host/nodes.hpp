@@ -19,19 +19,25 @@ public:
     void start(os::Command command);
 
     Buffer& outbox(NodeId node) { return nodes_[node]->pipe().outbox(); }
-    // False if some orders found no room and must be flushed again soon.
-    bool flush();
-    // Readable when `poll` has work.
-    [[nodiscard]] int fd() const { return poller_.fd(); }
-    void poll(Lane& lane);
+    struct Flushed {
+        std::size_t nodes = 0;
+        bool all = true;  // False if some orders found no room and must be flushed again soon.
+    };
+    Flushed flush();
+    void receive(Lane& lane);
+    // While the host is asleep, nodes ring the doorbell that they inherited. False if one has something already.
+    bool set_host_asleep(bool asleep);
+
+    // Readable when a node has ended.
+    [[nodiscard]] int fd() const { return exits_.fd(); }
+    void restart_ended(Lane& lane);
     void kill_stuck(const Lane& lane);
 
 private:
     void spawn(NodeId node);
-    bool receive(NodeId node, Lane& lane);
 
     os::Command command_;
-    Poller poller_;
+    Poller exits_;
     std::vector<std::unique_ptr<NodeProcess>> nodes_;
 };
 

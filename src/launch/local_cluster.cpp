@@ -1,6 +1,7 @@
 #include "launch/local_cluster.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <sched.h>
 #include <sys/wait.h>
 
 #include <boost/json.hpp>
@@ -19,6 +20,19 @@ using namespace std::chrono_literals;
 
 constexpr Duration status_timeout = 2s;
 constexpr Duration time_to_stop = 3s;
+
+// Neighbours' shares overlap, so that a busy box can borrow from a quiet one.
+std::string share_of_cores(std::size_t box, std::size_t boxes) {
+    cpu_set_t allowed{};
+    ::sched_getaffinity(0, sizeof allowed, &allowed);
+    std::vector<int> cores;
+    for (int core = 0; core < CPU_SETSIZE; ++core) {
+        if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+    }
+    std::vector<int> share(cores.size() / boxes + 1 + (cores.size() < boxes ? 1 : 0));
+    for (std::size_t i = 0; i < share.size(); ++i) share[i] = cores[(box * cores.size() / boxes + i) % cores.size()];
+    return fmt::format("{}", fmt::join(share, ","));
+}
 
 }  // namespace
 
@@ -92,6 +106,7 @@ void LocalCluster::stop_all() {
 void LocalCluster::start(BoxId box) {
     if (is_running(box)) throw std::runtime_error(fmt::format("box {} is running already", name(box)));
     std::vector<std::string> words = options_.prefix ? options_.prefix(box) : std::vector<std::string>{};
+    if (options_.share_out_cores) words.insert(words.end(), {"taskset", "-c", share_of_cores(box, boxes_.size())});
     words.insert(words.end(), {options_.program, "host", "--config", folder_.config(name(box)), "--data", data(box)});
     const os::Command command{.program = words.front(), .arguments = {words.begin() + 1, words.end()}};
     at(box).replace(std::make_shared<ProcessGroup>(command, log(box)));

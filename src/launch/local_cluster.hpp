@@ -27,6 +27,7 @@ public:
         // Words before a box's command, such as {"ip", "netns", "exec", "b0"}. They must exec it, not fork it.
         std::function<std::vector<std::string>(BoxId)> prefix;
         std::function<void(BoxConfig&)> adjust;  // Changes each new configuration before it is first used.
+        bool share_out_cores = true;  // Waking a node on another core costs several times as much as on the same one.
     };
 
     // Prepares the folder and starts nothing.

@@ -1,5 +1,7 @@
 #include "node/node.hpp"
 
+#include <sys/prctl.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 
@@ -13,8 +15,9 @@ namespace {
 // Long enough that a backlog costs few system calls, and short enough that other shards' entries do not wait.
 constexpr Duration longest_burst{500};
 
-void serve_host(NodeCore& core, NodePipe& pipe) {
-    while (pipe.receive(/*wait=*/!core.has_backlog())) {
+[[noreturn]] void serve_host(NodeCore& core, NodePipe& pipe) {
+    for (;;) {
+        pipe.receive(/*wait=*/!core.has_backlog());
         pipe.inbox().consume(core.receive(pipe.inbox().view(), pipe.outbox()));
         if (core.has_backlog()) {
             const Instant until = steady_now() + longest_burst;
@@ -42,11 +45,11 @@ int run_node(int argc, char** argv) {
     options.clock = steady_now;
 
     std::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and the host needs its nodes to drain.
+    ::prctl(PR_SET_NAME, "tandem-node");
     NodeCore core(options);
     NodePipe pipe;
     guard_steps(core.activity(), pipe);
     serve_host(core, pipe);
-    std::_Exit(0);  // Destructors would only spend time, and run user code, for memory that is about to go.
 }
 
 }  // namespace tandem

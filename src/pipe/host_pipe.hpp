@@ -1,8 +1,8 @@
 // The host's end of the stream to one node. No call blocks.
 #pragma once
 
-#include "base/buffer.hpp"
 #include "os/fd.hpp"
+#include "pipe/pipe_memory.hpp"
 
 namespace tandem {
 
@@ -10,24 +10,33 @@ class HostPipe {
 public:
     HostPipe();
 
-    // For the node to inherit as node_pipe_fd.
-    os::Fd take_node_end() { return std::move(node_end_); }
-    // Readable when `receive` has work.
-    [[nodiscard]] int fd() const { return fd_.get(); }
-
-    Buffer& inbox() { return inbox_; }
+    // For the node to inherit as pipe_memory_fd.
+    [[nodiscard]] int memory_fd() const { return fd_.get(); }
     Buffer& outbox() { return outbox_; }
 
-    // False if nothing had arrived.
-    bool receive();
+    // Calls `take` with what has arrived, if anything has. It returns the end of that if it cannot use it yet.
+    template <class Taker>
+    void receive(Taker&& take) {
+        const bool any = memory_->from_node.read([&](ByteView bytes) {
+            if (unfinished_.empty()) return unfinished_.append(take(bytes));
+            unfinished_.append(bytes);
+            unfinished_.consume(unfinished_.size() - take(unfinished_.view()).size());
+            if (unfinished_.empty()) unfinished_ = Buffer{};  // It may have held a huge snapshot.
+        });
+        if (any) memory_->wake_node(PipeMemory::awaits_room);
+    }
+
     // Sends as much of the outbox as there is room for.
     void flush();
 
+    // While the host is asleep, the node rings the lane's doorbell when it sends. False if it has sent already.
+    bool set_host_asleep(bool asleep);
+
 private:
     os::Fd fd_;
-    os::Fd node_end_;
-    Buffer inbox_;
+    MappedPipe memory_;
     Buffer outbox_;
+    Buffer unfinished_;
 };
 
 }  // namespace tandem

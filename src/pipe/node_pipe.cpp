@@ -1,16 +1,15 @@
 #include "pipe/node_pipe.hpp"
 
-#include <sys/socket.h>
-
-#include <cerrno>
+#include <sys/eventfd.h>
 
 namespace tandem {
 
-bool NodePipe::receive(bool wait) {
-    constexpr std::size_t most = std::size_t{64} << 10U;
-    const ssize_t count = ::recv(fd_, inbox_.reserve(most), most, wait ? 0 : MSG_DONTWAIT);
-    if (count > 0) inbox_.grow(static_cast<std::size_t>(count));
-    return count > 0 || (count < 0 && (errno == EAGAIN || errno == EINTR));
+void NodePipe::receive(bool wait) {
+    while (!memory_->to_node.read([&](ByteView bytes) { inbox_.append(bytes); }) && wait) {
+        memory_->node = PipeMemory::awaits_orders;
+        if (memory_->to_node.empty()) memory_->sleep_node(PipeMemory::awaits_orders);
+        memory_->node = PipeMemory::awake;
+    }
 }
 
 void NodePipe::flush() {
@@ -18,11 +17,14 @@ void NodePipe::flush() {
     outbox_.clear();
 }
 
-void NodePipe::send(ByteView bytes) {  // NOLINT(readability-make-member-function-const)
+void NodePipe::send(ByteView bytes) {
     while (!bytes.empty()) {
-        const ssize_t count = ::send(fd_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-        if (count < 0 && errno != EINTR) return;  // The next receive reports that the host is gone.
-        if (count > 0) bytes.remove_prefix(static_cast<std::size_t>(count));
+        bytes.remove_prefix(memory_->from_node.write(bytes));
+        if (memory_->host_asleep && memory_->host_asleep.exchange(false)) ::eventfd_write(lane_doorbell_fd, 1);
+        if (bytes.empty()) return;
+        memory_->node = PipeMemory::awaits_room;
+        if (!memory_->from_node.empty()) memory_->sleep_node(PipeMemory::awaits_room);
+        memory_->node = PipeMemory::awake;
     }
 }
 

@@ -1,29 +1,25 @@
-// A reliable, ordered byte stream in each direction between a host and one of its nodes.
+// A node's end of the reliable, ordered byte stream to and from its host.
 // Frames may arrive in pieces: consume the whole ones from the inbox and leave the rest.
 #pragma once
 
-#include "base/buffer.hpp"
+#include "pipe/pipe_memory.hpp"
 
 namespace tandem {
 
-// The descriptor under which a node inherits its end.
-constexpr int node_pipe_fd = 3;
-
-// The node's end.
 class NodePipe {
 public:
     Buffer& inbox() { return inbox_; }
     Buffer& outbox() { return outbox_; }
 
-    // Adds what has arrived to the inbox. With `wait`, sleeps until something has. False once the host is gone.
-    bool receive(bool wait);
+    // Adds what has arrived to the inbox. With `wait`, sleeps until something has. A node dies with its host.
+    void receive(bool wait);
     // Sends the whole outbox, waiting for room if need be.
     void flush();
     // Sends these bytes without the outbox. Allocates nothing, so a signal handler may call it while a handler runs.
     void send(ByteView bytes);
 
 private:
-    int fd_ = node_pipe_fd;
+    MappedPipe memory_ = map_pipe(pipe_memory_fd);
     Buffer inbox_;
     Buffer outbox_;
 };

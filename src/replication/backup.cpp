@@ -58,6 +58,7 @@ void Backup::acknowledge() {
 }
 
 void Backup::sweep() {
+    if (replica_.log().base().index < replica_.log().committed()) replica_.catch_up();
     if (behind() || replica_.fault()) report_standing(std::nullopt);
 }
 

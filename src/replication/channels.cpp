@@ -11,7 +11,10 @@ void Channels::send(const output::Send& send) {
     last_number_ = std::max(last_number_, send.number);
     const auto [place, fresh] = channels_.try_emplace(send.to);
     Channel& channel = place->second;
-    if (fresh) renew_patience(channel);
+    if (fresh) {
+        renew_patience(channel);
+        channel.unconfirmed = lane_.spare_buffers.take();
+    }
     wire::put(channel.unconfirmed, Queued{send.number, send.payload});
     transmit(send.to, channel);
 }
@@ -35,7 +38,10 @@ void Channels::on(const peer::Confirm& confirm) {
     wire::Reader queue(channel.unconfirmed.view());
     ByteView left = queue.rest();
     while (!queue.done() && queue.get<Queued>().number <= confirm.number) left = queue.rest();
-    if (left.empty()) return channels_.erase(found);
+    if (left.empty()) {
+        lane_.spare_buffers.give(std::move(channel.unconfirmed));
+        return channels_.erase(found);
+    }
 
     const std::size_t confirmed_bytes = channel.unconfirmed.size() - left.size();
     if (confirmed_bytes == 0) return;

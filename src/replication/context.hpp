@@ -18,6 +18,27 @@
 
 namespace tandem {
 
+// Most channels live for one message. The buffer given back last is still in the cache, and spares an allocation.
+class SpareBuffers {
+public:
+    Buffer take() {
+        if (spares_.empty()) return {};
+        Buffer spare = std::move(spares_.back());
+        spares_.pop_back();
+        return spare;
+    }
+    void give(Buffer buffer) {
+        constexpr std::size_t largest = 1024;
+        constexpr std::size_t most = 16384;
+        if (buffer.capacity() > largest || spares_.size() == most) return;
+        buffer.clear();
+        spares_.push_back(std::move(buffer));
+    }
+
+private:
+    std::vector<Buffer> spares_;
+};
+
 struct LaneContext {
     static constexpr Endpoint nowhere{std::numeric_limits<BoxId>::max(), 0};
 
@@ -69,6 +90,7 @@ struct LaneContext {
 
     Buffer to_self;
     Buffer scratch;
+    SpareBuffers spare_buffers;
     PeerWatch peers;
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;

@@ -23,7 +23,12 @@ public:
         runs_.push_back({cause, outputs.size()});
     }
 
-    void hold(LogIndex cause, Confirmation confirmation) { confirmations_.push_back({cause, confirmation}); }
+    void hold(LogIndex cause, Confirmation confirmation) {
+        const bool supersedes = !confirmations_.empty() && confirmations_.back().cause == cause &&
+                                confirmations_.back().confirmation.sender == confirmation.sender;
+        if (supersedes) confirmations_.pop_back();
+        confirmations_.push_back({cause, confirmation});
+    }
 
     // Calls `let_out` with each output::Send, output::Answer and Confirmation that may leave, in the order they came.
     template <class Exit>

@@ -16,6 +16,7 @@ void Primary::follow_map(const Map* before) {
     three_complete_ = plan().complete_count() >= copies_per_shard;
     if (!replicator_ || replicator_->epoch() != plan().epoch) {
         seal();
+        if (replicator_) replicator_->note_waits();
         replicator_ = std::make_unique<Replicator>(lane_, replica_, plan());
         log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}, plan().forced});
         seal();

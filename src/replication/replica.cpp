@@ -42,10 +42,19 @@ void Replica::commit_through(LogIndex index) {
         new_verdict = true;
     }
     if (new_verdict) reload();
-    feed();
-    // While the node cannot take entries they wait in memory, and beyond a bound only on disk.
-    const bool spill = state_ != State::reading && log_.bytes() > lane_.tuning.tail_that_stops;
-    if (state_ == State::live || spill) log_.forget_committed();
+    catch_up();
+}
+
+// A backup's node replays in runs, because most of what a single entry costs it is cache misses.
+void Replica::catch_up() {
+    if (state_ == State::live) {
+        if (!ahead_ && lane_.now < replay_at_) return;
+        replay_at_ = lane_.now + lane_.tuning.replay_interval;
+        feed();
+        log_.forget_committed();
+    } else if (state_ != State::reading && log_.bytes() > lane_.tuning.tail_that_stops) {
+        log_.forget_committed();  // The node cannot take them, and beyond this bound they wait only on disk.
+    }
 }
 
 void Replica::start_empty() {
@@ -55,6 +64,7 @@ void Replica::start_empty() {
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
     feed();
+    catch_up();
 }
 
 void Replica::load(Position position, ByteView snapshot) {

@@ -44,6 +44,7 @@ public:
     void cut_after(LogIndex index);
     void note_synced(WriteNumber through) { log_.note_synced(through); }
     void commit_through(LogIndex index);
+    void catch_up();
 
     // The node. A primary executes ahead of the commit point; a backup never does.
     void start_empty();
@@ -83,6 +84,7 @@ private:
     LogIndex executed_{};
     LogIndex awaited_{};
     Instant awaited_since_;
+    Instant replay_at_;
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
     std::optional<Position> installing_;

@@ -41,7 +41,7 @@ Replicator::Follower* Replicator::heed(BoxId from, Epoch epoch, LogIndex held) {
         return nullptr;
     }
     if (held > follower->held) {
-        lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - follower->waiting_since);
+        note_wait(*follower);
         follower->held = held;
         follower->sent = std::max(follower->sent, held);
         follower->waiting_since = lane_.now;
@@ -76,6 +76,15 @@ void Replicator::advance_commit() {
     // Older entries count only behind one of this epoch. Recovery trusts the latest epoch that it finds, and without
     // this an abandoned branch on a former member's disk could outrank them.
     if (everywhere >= first_of_epoch_ && everywhere > replica_.log().committed()) replica_.commit_through(everywhere);
+}
+
+void Replicator::note_wait(const Follower& follower) const {
+    if (follower.held == follower.sent) return;
+    lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - follower.waiting_since);
+}
+
+void Replicator::note_waits() const {
+    for (const Follower& follower : followers_) note_wait(follower);
 }
 
 void Replicator::probe_overdue() {

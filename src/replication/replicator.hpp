@@ -36,10 +36,13 @@ public:
     void on(BoxId from, const peer::Standing& standing);
     void advance_commit();
     void probe_overdue();
+    // Counts the waits that will never end in an answer, for the figures.
+    void note_waits() const;
 
 private:
     Follower* heed(BoxId from, Epoch epoch, LogIndex held);
     void ship(Follower& follower);
+    void note_wait(const Follower& follower) const;
 
     LaneContext& lane_;
     Replica& replica_;

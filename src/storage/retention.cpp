@@ -56,6 +56,7 @@ void Retention::end_save(ShardId shard, Stamp stamp, Position position, std::uin
 }
 
 void Retention::set_snapshot(Shard& shard, Position position, std::uint64_t bytes) {
+    if (!shard.snapshot) ++with_snapshot_;
     shard.snapshot = position;
     snapshot_bytes_ += bytes;
     snapshot_bytes_ -= std::exchange(shard.snapshot_bytes, bytes);
@@ -64,6 +65,7 @@ void Retention::set_snapshot(Shard& shard, Position position, std::uint64_t byte
 void Retention::drop(ShardId shard) {
     Shard& dropped = shards_[shard];
     snapshot_bytes_ -= dropped.snapshot_bytes;
+    if (dropped.snapshot) --with_snapshot_;
     dropped = {.saves_in_flight = dropped.saves_in_flight, .dropped = ++stamp_};
     for (auto& [serial, segment] : segments_) segment.pins.erase(shard);
 }
@@ -78,6 +80,12 @@ bool Retention::release(Serial segment) {
     if (found == segments_.end() || !found->second.pins.empty() || &found->second.pins == current_) return false;
     segments_.erase(found);
     return true;
+}
+
+// Shards that have given no snapshot yet are taken to be like those that have, or a new cluster's first lap would
+// write all of them at the pace of a small journal.
+std::uint64_t Retention::expected_bytes() const {
+    return with_snapshot_ == 0 ? 0 : snapshot_bytes_ * std::max(with_entries_, with_snapshot_) / with_snapshot_;
 }
 
 // Shards take turns by their oldest segment. The pace is the slowest steady one that meets every segment's deadline;
@@ -96,6 +104,7 @@ void Retention::plan() {
         const Clock slack = std::max(deadline_of(segment) - now_, patience());
         asks_per_byte_ = std::max(asks_per_byte_, static_cast<double>(turns_.size()) / static_cast<double>(slack));
     }
+    with_entries_ = seen.size();
 }
 
 std::optional<ShardId> Retention::next_to_ask() {

@@ -25,7 +25,7 @@ public:
 
     explicit Retention(std::uint64_t least_target) : least_target_(least_target) {}
 
-    [[nodiscard]] std::uint64_t target_bytes() const { return std::max(least_target_, snapshot_bytes_); }
+    [[nodiscard]] std::uint64_t target_bytes() const { return std::max(least_target_, 3 * expected_bytes() / 2); }
     [[nodiscard]] std::uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
     // Entries go to this segment from now on.
@@ -82,10 +82,13 @@ private:
         return segment.start + static_cast<Clock>(target_bytes());
     }
     void set_snapshot(Shard& shard, Position position, std::uint64_t bytes);
+    [[nodiscard]] std::uint64_t expected_bytes() const;
     void plan();
 
     const std::uint64_t least_target_;
     std::uint64_t snapshot_bytes_ = 0;
+    std::size_t with_snapshot_ = 0;  // Shards.
+    std::size_t with_entries_ = 0;
     Clock now_ = 0;
     Stamp stamp_ = 0;
     std::map<Serial, Segment> segments_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "os/error.hpp"
 #include "storage/pages.hpp"
 
 namespace tandem::storage {
@@ -13,15 +14,11 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t most_spares = 3;
 
-// Not fallocate: the first write to each such block would still have to sync the file's extents.
-void fill_to(const fs::path& path, std::uint64_t bytes) {
-    const os::File file = open_direct(path, O_WRONLY | O_CREAT);
-    Pages zeros;
-    for (std::uint64_t offset = file.size() / page_bytes * page_bytes; offset < bytes; offset += zeros.size()) {
-        zeros.resize(std::min<std::uint64_t>(transfer_bytes, bytes - offset));
-        std::fill_n(zeros.data(), zeros.size(), '\0');
-        file.write_at(offset, zeros.view());
-    }
+// Not filled with zeros: that would make the first lap's syncs cheaper, but write every byte of it twice.
+void allocate(const fs::path& path, std::uint64_t bytes) {
+    const os::File file(path, O_WRONLY | O_CREAT);
+    errno = ::posix_fallocate(file.fd(), 0, static_cast<off_t>(bytes));
+    os::checked(-errno, "cannot allocate {}", path.native());
     file.sync();
 }
 
@@ -38,7 +35,7 @@ OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
             fs::rename(spare, path);
         }
     }
-    fill_to(path, whole_pages(bytes));
+    allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
     auto file = std::make_shared<os::File>(open_direct(path, O_WRONLY | O_DSYNC));
     return {highest_, file->size(), std::move(file)};

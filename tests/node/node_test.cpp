@@ -24,10 +24,9 @@ class RealNode {
 public:
     explicit RealNode(const std::vector<event::Park>& parks = {}) {
         std::filesystem::copy_file(WRECKER, modules_ / "00000000000000ab.so");
-        const os::Fd node_end = pipe_.take_node_end();
         child_.emplace(os::Command{TANDEM_PROGRAM,
                                    {"node", "--shards", "1", "--modules", modules_.path(), "--first-module", "ab"},
-                                   {{node_end.get(), node_pipe_fd}}});
+                                   {{pipe_.memory_fd(), pipe_memory_fd}}});
         order(to_node::Load{.generation = 3, .parks = parks});
         order(to_node::Lead{.generation = 3});
     }
@@ -59,7 +58,6 @@ private:
     }
 
     void listen() {
-        pipe_.receive();
         const wire::Overloaded on_report{
             [&](const from_node::Executed& executed) { executed_ = executed.index; },
             [&](const from_node::Faulted& faulted) {
@@ -69,8 +67,7 @@ private:
             [](const from_node::Diverged& diverged) { ADD_FAILURE() << diverged.detail; },
             [](const auto&) {},
         };
-        Buffer& inbox = pipe_.inbox();
-        inbox.consume(inbox.size() - wire::for_each_frame<from_node::Any>(inbox.view(), on_report).size());
+        pipe_.receive([&](ByteView frames) { return wire::for_each_frame<from_node::Any>(frames, on_report); });
     }
 
     support::TempFolder modules_;

@@ -74,7 +74,7 @@ TEST_F(RetentionTest, ShardsThatFellIdleDoNotSlowTheTrimmingOrGetAskedAgain) {
 TEST_F(RetentionTest, LargeSnapshotsAreAskedForLessOften) {
     snapshot_bytes = 4 * writes_in_lap * write_bytes / shards;
     for (int count = 0; count < 8; ++count) run_lap(shards);
-    EXPECT_NEAR(run_lap(shards).asks, shards / 4.0, shards * 0.05);
+    EXPECT_NEAR(run_lap(shards).asks, shards / 6.0, shards * 0.05);
 }
 
 TEST_F(RetentionTest, ALostRequestIsRepeated) {

@@ -1,0 +1,50 @@
+#include "host/scheduling.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <filesystem>
+
+namespace tandem {
+namespace {
+
+// Since Linux 6.12, a thread with a shorter time slice is run sooner. Zero is the default slice.
+void schedule(pid_t thread, std::uint32_t policy, std::uint64_t slice_nanoseconds) {
+    struct {  // The kernel's sched_attr, which glibc 2.36 does not declare.
+        std::uint32_t size, policy;
+        std::uint64_t flags;
+        std::int32_t nice;
+        std::uint32_t priority;
+        std::uint64_t runtime, deadline, period;
+    } attributes{sizeof attributes, policy, 0, ::getpriority(PRIO_PROCESS, 0), 0, slice_nanoseconds, 0, 0};
+    ::syscall(SYS_sched_setattr, thread, &attributes, 0);
+}
+
+}  // namespace
+
+// NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread yet.
+void restart_with_huge_pages(char** argv) {
+    if (std::getenv("GLIBC_TUNABLES") != nullptr) return;
+    // Without the padding the heap grows in steps too small for a huge page. Nothing uses rseq, which costs each
+    // wake-up.
+    ::setenv("GLIBC_TUNABLES",
+             "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.mmap_threshold=33554432:glibc.pthread."
+             "rseq=0",
+             1);
+    ::execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+void ask_for_prompt_turns() {
+    schedule(0, SCHED_OTHER, 500'000);
+}
+
+void give_way_to_host(pid_t node) {
+    schedule(node, SCHED_BATCH, 0);
+}
+
+}  // namespace tandem
