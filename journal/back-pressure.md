@@ -48,8 +48,9 @@ gives a slow process a slice of so many messages for each Tick; the rest become 
 |---|---|---|---|
 | A slice for each Tick | 2.6 s at the onset, then under 0.9 s | 5.7 s | 5.8 s |
 | A slice every 15 ms, which leaves a joiner time to catch up | 0.7 s at the onset and under 0.4 s for 30 s; then one episode of 14 s | 1.5 s | 2.1 s |
+| The same, and 32 stuck sends before a process is pressed | 1.4 s at the onset, then under 0.7 s | 0.4 s | under 0.7 s |
 
-Both runs failed the 5 s rule. The cause of the 14 s was not established. The guess is a backup that was short of CPU: the
+The first two runs failed the 5 s rule. The cause of the 14 s was not established. The guess is a backup that was short of CPU: the
 slice fits the primary's speed, and a shard with a backup behind turns all inputs away.
 
 ## Left open
