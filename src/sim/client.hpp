@@ -39,6 +39,7 @@ public:
     [[nodiscard]] std::size_t unanswered() const { return calls_.size(); }
     [[nodiscard]] const std::string& name() const { return name_; }
     [[nodiscard]] BoxId box() const { return box_; }
+    [[nodiscard]] bool has_reconnected() const { return connections_.size() > 1; }
 
 private:
     class Connection;

@@ -18,12 +18,18 @@ TEST(Scenario, TwentyFirstMessagesStartOneProcess) {
     story.cluster.power_off(story.cluster.plan_of("cell/new").primary());
     for (BoxId number = 0; number < 20; ++number) {
         Client& client = story.cluster.add_client(fmt::format("first{}", number), number % 6);
-        client.send("cell/new", encode_message(Start{}), [&](const answer::Any& answer) {
-            replies.push_back(decode_message<Mark>(std::get<answer::Saved>(answer).reply).value_or(Mark{}).notes);
+        client.send("cell/new", encode_message(Start{}), [&, sender = &client](const answer::Any& answer) {
+            // Only a client that has itself sent the input twice may hear that it is a repeat.
+            const auto* repeat = sender->has_reconnected() ? std::get_if<answer::Duplicate>(&answer) : nullptr;
+            const ByteView reply = repeat != nullptr ? repeat->reply : std::get<answer::Saved>(answer).reply;
+            replies.push_back(decode_message<Mark>(reply).value_or(Mark{}).notes);
         });
     }
+    std::size_t events = 0;
+    story.workload.client(0).follow("cell/new", [&](RecordNumber /*number*/, ByteView /*message*/) { ++events; });
     story.cluster.run_for(5s);
 
+    EXPECT_EQ(events, 20);
     std::vector<std::uint64_t> one_to_twenty(20);
     std::iota(one_to_twenty.begin(), one_to_twenty.end(), 1);
     EXPECT_THAT(replies, testing::UnorderedElementsAreArray(one_to_twenty));
