@@ -38,7 +38,7 @@ struct Input {
     ByteView message;
 };
 
-// Answered by State or NotFound.
+// Answered by State or NotFound; by Refused if the state is too large to send; by Busy among many large answers.
 struct Read {
     ByteView process;
     bool with_state = true;

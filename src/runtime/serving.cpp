@@ -1,5 +1,7 @@
 #include "runtime/serving.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "runtime/delivery.hpp"
@@ -21,8 +23,13 @@ public:
         if (turn_.outputs == nullptr) return;
         const Process* const process = find_alive(read.process);
         if (process == nullptr) return;
+        if (read.with_state && turn_.outputs->size() > limits::read_state_bytes) return answer(answer::Busy{});
         Buffer state;
         if (read.with_state && process->instance) process->instance.save(state);
+        if (state.size() > limits::read_state_bytes) {
+            return refuse(fmt::format("its state of {} bytes is over the {} MiB that can be read", state.size(),
+                                      limits::read_state_bytes / limits::mib));
+        }
         const Program* const program = process->instance ? process->instance.type().program : shard_.program;
         answer(answer::State{summarize(turn_, *process, Detail::full),
                              program == nullptr ? ModuleHash{} : program->hash(), state.view()});

@@ -143,6 +143,12 @@ TEST_F(Processes, AKillIsAnExitAndItsRepeatSparesTheSuccessor) {
     EXPECT_EQ(rig.state(b).total, 2);
 }
 
+TEST_F(Processes, AStateTooLargeToSendIsRefusedButItsSummaryIsNot) {
+    rig.run(a, {{grow, 17 << 20}});
+    EXPECT_THAT(refusal(rig.ask(request::Read{a})), HasSubstr("16 MiB"));
+    EXPECT_EQ(rig.summary(a).events, 1);
+}
+
 TEST_F(Processes, AListIsFilteredSortedAndPaged) {
     std::set<std::string> sorted;
     for (int nth = 0; nth < 5; ++nth) rig.run(*sorted.insert(name_on(0, nth)).first, {});
