@@ -1,0 +1,79 @@
+#include "fixture.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+
+namespace tandem::containment {
+namespace {
+
+support::ClusterShape five_small_boxes() {
+    // AddressSanitizer's quarantine of freed memory would look like growth.
+    ::setenv("ASAN_OPTIONS", "quarantine_size_mb=4", 0);
+    return {.module = SUSPECTS_MODULE, .nodes = 2, .shards = 20};
+}
+
+}  // namespace
+
+void report(std::string_view what, double value, std::string_view unit) {
+    fmt::print("[ MEASURED ] {}: {:.0f} {}\n", what, value, unit);
+}
+
+void report(std::string_view what, Duration length) {
+    report(what, std::chrono::duration<double, std::milli>(length).count(), "ms");
+}
+
+std::uint64_t memory_of(pid_t process) {
+    std::uint64_t mapped = 0;
+    std::uint64_t resident = 0;
+    std::uint64_t backed = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> backed;
+    return (resident - backed) * static_cast<std::uint64_t>(::getpagesize());
+}
+
+Contained::Contained() : cluster(five_small_boxes()), client(client_of(cluster)) {}
+
+json::value Contained::summary_of(const std::string& name) {
+    return cluster.client().get(rest::process_path(name) + "?state=false");
+}
+
+std::string Contained::await_parking(const std::string& name) {
+    json::value parked;
+    if (!eventually([&] { return (parked = summary_of(name).at("parked")).is_object(); })) return "it never parked";
+    return std::string(parked.at("reason").as_string());
+}
+
+BoxId Contained::box_without(const std::string& name) {
+    const std::vector<BoxId> holders = cluster.boxes_of(name);
+    BoxId box = 0;
+    while (std::ranges::count(holders, box) > 0) ++box;
+    return box;
+}
+
+std::vector<pid_t> Contained::nodes_of(BoxId box) const {
+    std::vector<pid_t> nodes = cluster.pids(box);
+    std::erase_if(nodes, [](pid_t process) {
+        std::ifstream words(fmt::format("/proc/{}/cmdline", process));
+        std::string word;
+        std::getline(std::getline(words, word, '\0'), word, '\0');
+        return word != "node";
+    });
+    return nodes;
+}
+
+std::int64_t Contained::figure(std::string_view name) {
+    const json::value status = cluster.status();
+    std::int64_t sum = 0;
+    for (const json::value& box : status.at("boxes").as_array()) {
+        if (const json::value* figures = box.as_object().if_contains("figures")) sum += figures->at(name).as_int64();
+    }
+    return sum;
+}
+
+void Contained::expect_no_long_pause(Bystanders& bystanders) {
+    const Duration longest = bystanders.longest_wait();
+    report("a bystander's longest wait", longest);
+    EXPECT_LT(longest / 1ms, 5000);
+}
+
+}  // namespace tandem::containment

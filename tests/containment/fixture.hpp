@@ -1,0 +1,54 @@
+// Five real boxes that run the suspects, and the questions that these tests ask of them.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "bystanders.hpp"
+#include "support/outcomes.hpp"
+#include "suspects.hpp"
+
+namespace tandem::containment {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+using namespace suspects;
+using support::eventually;
+using support::fails_with;
+using support::prints;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::uint64_t mib = 1U << 20U;
+
+// Prints a measurement that the test does not judge, or judges only against a promise.
+void report(std::string_view what, double value, std::string_view unit);
+void report(std::string_view what, Duration length);
+
+// What the process holds in memory that no file backs.
+std::uint64_t memory_of(pid_t process);
+
+class Contained : public testing::Test {
+protected:
+    Contained();
+
+    std::int64_t total_of(const std::string& name) { return cluster.state(name).at("total").as_int64(); }
+    json::value summary_of(const std::string& name);
+    // Waits until the process is parked, and returns why.
+    std::string await_parking(const std::string& name);
+    [[nodiscard]] ShardId shard(std::string_view name) const { return shard_of(name, cluster.config(0).shards); }
+    // A box that holds no copy of the process.
+    BoxId box_without(const std::string& name);
+    [[nodiscard]] std::vector<pid_t> nodes_of(BoxId box) const;
+    // The sum over all boxes of one of the figures in the status.
+    std::int64_t figure(std::string_view name);
+    std::int64_t failovers() { return cluster.status().at("failovers").as_int64(); }
+
+    // The promise: no process pauses for over 5 s.
+    static void expect_no_long_pause(Bystanders& bystanders);
+
+    support::TestCluster cluster;
+    Client client;
+};
+
+}  // namespace tandem::containment
