@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
+#include <future>
 #include <iostream>
 #include <thread>
 
@@ -44,13 +45,14 @@ ClusterFolder folder_around(const Session& session) {
     return ClusterFolder(std::filesystem::absolute(session.cluster_file()).parent_path());
 }
 
-BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& box, std::uint16_t nodes) {
+BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& box, BoxId number, std::uint16_t nodes) {
     if (!std::filesystem::exists(folder.authority_key())) {
         throw std::runtime_error(fmt::format("{} is missing. Adding a box takes the folder that `tandem init` wrote",
                                              folder.authority_key().string()));
     }
     BoxConfig config = folder.load_configs().front();
-    config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box);
+    config.self = number;
+    config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box, number);
     config.cpus.clear();
     if (nodes != 0) config.nodes = nodes;
     if (config.nodes < config.lanes) {
@@ -58,6 +60,14 @@ BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& bo
             fmt::format("this cluster has {0} lanes, so a box needs {0} nodes or more", config.lanes));
     }
     return config;
+}
+
+// A founder whose configuration lists an added box never starts the cluster empty, whatever becomes of the disks.
+void tell_others_of(const ClusterFolder& folder, const BoxConfig& added) {
+    for (BoxConfig& other : folder.load_configs()) {
+        other.boxes = added.boxes;
+        save_box_config(other, folder.config(other.boxes.at(other.self).name));
+    }
 }
 
 template <typename Edit>
@@ -72,6 +82,28 @@ void forget_box(const Session& session, const BoxAddress& box) {
     edit_endpoints(session, [&](auto& endpoints) { std::erase(endpoints, endpoint_of(box)); });
     const std::filesystem::path config = folder_around(session).config(box.name);
     if (std::filesystem::exists(config)) std::filesystem::rename(config, config.string() + ".removed");
+}
+
+// The operator's machine may reach a box that the cluster does not.
+bool answers(const ClusterFile& cluster, const BoxAddress& box) {
+    constexpr Duration patience = 2s;
+    try {
+        rest::Connection(cluster, endpoint_of(box), patience).call({.target = "/v1/tokens"}, patience);
+        return true;
+    } catch (const rest::Unreachable&) {
+        return false;
+    }
+}
+
+void require_silence(const ClusterFile& cluster, const std::vector<BoxAddress>& boxes) {
+    std::vector<std::future<bool>> answered;
+    answered.reserve(boxes.size());
+    for (const BoxAddress& box : boxes) answered.push_back(std::async(std::launch::async, answers, cluster, box));
+    for (std::size_t place = 0; place < boxes.size(); ++place) {
+        if (!answered[place].get()) continue;
+        throw std::runtime_error(
+            fmt::format("{} is running, so it is not gone. Reconnect it to the others, or stop it", boxes[place].name));
+    }
 }
 
 void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
@@ -101,8 +133,8 @@ void deploy(Session& session, const std::filesystem::path& module) {
 void add_box(Session& session, const AddBoxOptions& options) {
     const BoxAddress box = parse_box_address(options.box);
     const ClusterFolder folder = folder_around(session);
-    // First, so that the cluster never gains a box for which no keys can be made.
-    BoxConfig config = config_with_new_keys(folder, box, options.nodes);
+    // A trial, so that the cluster never gains a box for which no keys can be made.
+    config_with_new_keys(folder, box, 0, options.nodes);
 
     json::value status = session.status();
     const auto known = find_box(status, box.name);
@@ -116,10 +148,11 @@ void add_box(Session& session, const AddBoxOptions& options) {
         if (steady_now() > deadline) throw std::runtime_error("the box is not listed yet; run this command again");
         std::this_thread::sleep_for(20ms);
     }
-    config.self = find_box(status, box.name).value_or(0);
+    BoxConfig config = config_with_new_keys(folder, box, find_box(status, box.name).value_or(0), options.nodes);
     config.boxes.clear();
     for (const json::value& listed : list_at(status, "boxes")) config.boxes.push_back(address_of(listed));
     const std::filesystem::path file = folder.config(box.name);
+    tell_others_of(folder, config);
     save_box_config(config, file);
     edit_endpoints(session, [&](auto& endpoints) {
         std::erase(endpoints, endpoint_of(box));
@@ -129,8 +162,11 @@ void add_box(Session& session, const AddBoxOptions& options) {
     if (session.wants_json()) return say_json({{"status", "added"}, {"id", config.self}, {"config", file.string()}});
     say("Added {}. It takes its share of the shards once it runs:", box.name);
     say("  tandem host --config {} --data PATH", file.string());
-    if (is_loopback(box.address))
+    if (is_loopback(box.address)) {
         say("In a cluster started by `tandem up`, run `tandem up --dir {}` instead.", folder.path().string());
+    } else {
+        say("The other boxes' configurations now list it. Copy them to their boxes too; no restart is needed.");
+    }
 }
 
 void drain_box(Session& session, const std::string& name, bool wait) {
@@ -171,6 +207,7 @@ void recover(Session& session, const std::vector<std::string>& gone, bool confir
     boxes.reserve(gone.size());
     for (const std::string& name : gone) boxes.push_back(address_of(box_named(status, name)));
     confirm_recovery(gone, confirmed);
+    require_silence(session.client().cluster(), boxes);
     const rest::Response response =
         session.change({"POST", "/v1/recover", json::serialize(json::object{{"gone", json::value_from(gone)}})});
     for (const BoxAddress& box : boxes) forget_box(session, box);

@@ -103,6 +103,8 @@ struct Map {
     Modules modules;
     std::vector<Token> tokens;
     std::vector<std::uint64_t> changes_made;  // The ids of the latest operator's changes, so that none is made twice.
+    // Drawn at the very first founding. Founders that all lost their disks, and began again, have another.
+    std::uint64_t origin = 0;
 
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;

@@ -75,7 +75,7 @@ NewCluster found_cluster(const ClusterSpec& spec) {
     cluster.cluster_file = {.token = config.admin_token, .ca = cluster.authority.certificate};
     for (const BoxAddress& box : spec.boxes) {
         config.self = static_cast<BoxId>(cluster.configs.size());
-        config.keys = issue_keys(cluster.authority, box);
+        config.keys = issue_keys(cluster.authority, box, config.self);
         cluster.configs.push_back(config);
         cluster.cluster_file.endpoints.push_back(endpoint_of(box));
     }

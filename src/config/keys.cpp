@@ -74,16 +74,20 @@ public:
         require(key_ && certificate_);
         X509* certificate = certificate_.get();
         const auto serial = std::bit_cast<std::uint64_t>(random_bytes<sizeof(std::uint64_t)>());
-        const auto* common_name = reinterpret_cast<const unsigned char*>(name.c_str());
-        X509_NAME* subject = X509_get_subject_name(certificate);
         require(X509_set_version(certificate, X509_VERSION_3) == 1);
         require(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1);
         require(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), valid_from) == 1);
         require(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), valid_until) == 1);
-        require(X509_NAME_add_entry_by_NID(subject, NID_commonName, MBSTRING_UTF8, common_name, -1, -1, 0) == 1);
+        add_to_subject(NID_commonName, name);
         require(X509_set_issuer_name(certificate, X509_get_subject_name(issuer_)) == 1);
         require(X509_set_pubkey(certificate, key_.get()) == 1);
         extend(NID_subject_key_identifier, "hash");
+    }
+
+    void add_to_subject(int kind, const std::string& value) {
+        X509_NAME* subject = X509_get_subject_name(certificate_.get());
+        const auto* text = reinterpret_cast<const unsigned char*>(value.c_str());
+        require(X509_NAME_add_entry_by_NID(subject, kind, MBSTRING_UTF8, text, -1, -1, 0) == 1);
     }
 
     void extend(int kind, const std::string& value) {
@@ -127,12 +131,13 @@ Authority make_authority() {
     return {draft.signed_by(draft.key()), draft.key_pem()};
 }
 
-Keys issue_keys(const Authority& authority, const BoxAddress& box) {
+Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number) {
     check_boxes({box});
     const Certificate issuer = read_certificate(authority.certificate, "the authority's certificate is damaged");
     const Key signer = read_key(authority.private_key, "the authority's key is damaged");
     require(X509_check_private_key(issuer.get(), signer.get()) == 1, "the authority's key belongs to another cluster");
     Draft draft(box.name, issuer.get());
+    draft.add_to_subject(NID_serialNumber, std::to_string(number));
     draft.extend(NID_basic_constraints, "critical,CA:FALSE");
     draft.extend(NID_key_usage, "critical,digitalSignature");
     // etcd's JSON gateway calls its own seat with this certificate, so it must serve for both ends.

@@ -15,7 +15,8 @@ struct Authority {
 Authority make_authority();
 
 // The certificate's common name is the box's name. Its alternative names are that name and the box's address.
-Keys issue_keys(const Authority& authority, const BoxAddress& box);
+// Its subject's serialNumber is the box's number, which unlike a name is never used again.
+Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number);
 
 // Throws std::runtime_error unless the three parts belong together and to this box.
 void check_keys(const Keys& keys, const BoxAddress& box);

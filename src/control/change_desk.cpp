@@ -61,6 +61,11 @@ void ChangeDesk::tick(Instant now) {
     if (map && std::ranges::all_of(recovery_->gone, is_removed)) {
         recovery_->done({.map = map});
         recovery_.reset();
+    } else if (std::ranges::any_of(recovery_->gone, [&](BoxId box) { return agent_.hears_of(box, now); })) {
+        seats_.name_gone({}, now);
+        recovery_->done({.kind = ChangeResult::Kind::unknown,
+                         .detail = "a box that was named as gone has just answered: see `tandem status`"});
+        recovery_.reset();
     } else if (now >= recovery_->deadline) {
         recovery_->done({.kind = ChangeResult::Kind::unknown,
                          .detail = "recovery needs an answer from every box that is not named: see `tandem status`"});

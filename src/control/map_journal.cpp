@@ -57,13 +57,14 @@ MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& confi
     : cluster_id_(config.cluster_id),
       self_(config.self),
       files_{open_in(data, file_names[0]), open_in(data, file_names[1])} {
+    // A host that was killed may have left its last write unsynced, and the next goes over the only other copy.
+    for (const os::File& file : files_) file.sync();
     os::sync_folder(data);
     if (const auto record = newest_record(data)) {
         if (record->cluster_id != cluster_id_ || record->box != self_) {
             throw std::runtime_error(fmt::format("{} belongs to another {}: give this box its own --data folder",
                                                  data.string(), record->cluster_id == cluster_id_ ? "box" : "cluster"));
         }
-
         writes_ = record->number + 1;
         found_ = record->map;
     }

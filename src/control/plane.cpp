@@ -53,9 +53,12 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
              {.self = config.self,
               .incarnation = incarnation_,
               .first_map = *first_map_,
-              .had_map = journal_.damaged() || !journal_.found().empty()},
+              .had_map = journal_.damaged() || !journal_.found().empty() || config.boxes.size() > config.founders},
              agent_,
-             {.send = [this](BoxId to, ByteView frame) { links_.send(to, control_frame::ForSeats{frame}); },
+             {.send =
+                  [this](BoxId to, ByteView frame) {
+                      links_.send(to, control_frame::ForSeats{origin(), frame});
+                  },
               .post = [this](std::function<void()> work) { post(std::move(work)); }}),
       desk_(agent_, store_.seats()),
       departure_(config.self),
@@ -111,7 +114,7 @@ void Control::Plane::drain(Duration limit, std::function<void()> done) {
 }
 
 void Control::Plane::send(BoxId to, ByteView frame) {
-    links_.send(to, control_frame::ForAgent{frame});
+    links_.send(to, control_frame::ForAgent{origin(), frame});
 }
 
 void Control::Plane::try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) {
@@ -142,13 +145,41 @@ void Control::Plane::note(std::string_view line) {
 
 void Control::Plane::on_packet(Endpoint from, ByteView packet) {
     const Instant now = steady_now();
+    if (from.box >= config_.founders) store_.seats().on_added_box_heard();
     wire::for_each_frame<control_frame::Any>(
-        packet, wire::Overloaded{
-                    [&](const control_frame::ForAgent& inner) { agent_.on_frame(from.box, inner.frame, now); },
-                    [&](const control_frame::ForSeats& inner) { store_.seats().on_frame(from.box, inner.frame, now); },
-                    [&](const control_frame::Leaving& leaving) {
-                        departure_.on_neighbour_leaving(from.box, leaving.incarnation);
-                    }});
+        packet, wire::Overloaded{[&](const control_frame::ForAgent& inner) {
+                                     if (is_kin(from.box, inner.origin)) agent_.on_frame(from.box, inner.frame, now);
+                                 },
+                                 [&](const control_frame::ForSeats& inner) {
+                                     if (is_kin(from.box, inner.origin))
+                                         store_.seats().on_frame(from.box, inner.frame, now);
+                                 },
+                                 [&](const control_frame::Leaving& leaving) {
+                                     departure_.on_neighbour_leaving(from.box, leaving.incarnation);
+                                 }});
+}
+
+wire::Fixed64 Control::Plane::origin() const {
+    return wire::Fixed64{agent_.newest() ? agent_.newest()->origin : 0};
+}
+
+bool Control::Plane::is_kin(BoxId sender, wire::Fixed64 its_origin) {
+    const MapPtr& map = agent_.newest();
+    if (!map) return true;
+    const bool listed = sender < map->boxes.size();
+    if (its_origin == wire::Fixed64{} || its_origin == origin()) {
+        if (strangers_.erase(sender) > 0)
+            listener_.shut_out(sender, listed && map->boxes[sender].state == BoxState::removed);
+        return true;
+    }
+    if (!strangers_.insert(sender).second) return false;
+    listener_.shut_out(sender, true);
+    began_again_ = began_again_ || !listed;
+    spdlog::error(
+        "box number {} and this one hold different histories, because the founding boxes began again with empty disks. "
+        "To go on with what the added boxes hold, stop the founding boxes, empty their disks and start them",
+        sender);
+    return false;
 }
 
 void Control::Plane::on_link_fault(Endpoint peer, net::LinkFault fault) {
@@ -172,7 +203,7 @@ void Control::Plane::turn() {
     depart(now);
     const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
     clock_offset_ = agent_.clock_offset();
-    in_touch_until_ = agent_.may_serve(now) ? now + ClusterTuning().out_of_touch : Instant();
+    in_touch_until_ = agent_.may_serve(now) && !began_again_ ? now + ClusterTuning().out_of_touch : Instant();
     notice_newest_map();
     desk_.tick(now);
     links_.flush();
@@ -199,6 +230,8 @@ void Control::Plane::notice_newest_map() {
     if (map == noticed_) return;
     for (const BoxId box : box_ids(map->boxes.size())) {
         if (!noticed_ || box >= noticed_->boxes.size()) listener_.set_address(box, etcd::address_of(map->boxes[box]));
+        // A box that was named as gone may have run on, and opened epochs above ours.
+        if (map->boxes[box].state == BoxState::removed) listener_.shut_out(box, true);
     }
     noticed_ = map;
     errands_.on_newest_map(map, now());
@@ -235,8 +268,8 @@ ClusterView Control::Plane::view() {
                      .now = now(),
                      .map = agent_.newest() ? agent_.newest() : first_map_,
                      .founded = agent_.newest() != nullptr,
-
-                     .in_touch = agent_.in_touch(moment),
+                     .has_run_before = store_.seats().has_run_before(),
+                     .in_touch = agent_.in_touch(moment) && !began_again_,
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
                      .quorum = store_.seats().has_quorum(moment)};

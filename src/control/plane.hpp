@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "control/change_desk.hpp"
 #include "control/departure.hpp"
@@ -15,10 +16,13 @@ namespace tandem {
 
 namespace control_frame {
 
+// `origin` is that of the sender's map, or zero if it has none.
 struct ForAgent {
+    wire::Fixed64 origin{};
     ByteView frame;
 };
 struct ForSeats {
+    wire::Fixed64 origin{};
     ByteView frame;
 };
 struct Leaving {
@@ -63,6 +67,9 @@ private:
 
     // Runs `work` on the control thread, and then a turn.
     void post(std::function<void()> work);
+    [[nodiscard]] wire::Fixed64 origin() const;
+    // False if the sender's map descends from another first founding than ours.
+    bool is_kin(BoxId sender, wire::Fixed64 its_origin);
     void turn();
     void take_lane_reports(Instant now);
     void notice_newest_map();
@@ -89,6 +96,8 @@ private:
 
     std::function<void(MapPtr)> on_map_;  // Empty until the start.
     MapPtr noticed_;
+    std::set<BoxId> strangers_;
+    bool began_again_ = false;  // This box is among founders that started empty while another box had data.
     MapPtr awaiting_modules_;
     std::uint64_t adopted_version_ = 0;
     std::vector<std::function<void()>> on_drained_;

@@ -28,6 +28,7 @@ struct ClusterView {
     WallTime now;
     MapPtr map;  // Before there is one, the map that the cluster will start with.
     bool founded = false;
+    bool has_run_before = false;  // So if no box has a map, none will be made.
     bool in_touch = false;
     std::vector<bool> heard;  // By BoxId.
     std::optional<BoxId> coordinator;

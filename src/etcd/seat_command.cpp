@@ -75,6 +75,8 @@ os::Command prepare_seat(const BoxConfig& config, const SeatStart& start, const 
         "--strict-reconfig-check=false",
         // Bounds the log that etcd keeps in memory.
         "--snapshot-count=500",
+        // The default of 1.5 MiB is too near the largest map, and a map that is refused stops every failover.
+        "--max-request-bytes=5242880",
         "--max-wals=2",
         "--max-snapshots=2",
         "--enable-v2=false",

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration steward_patience = 2500ms;
 constexpr Duration leader_patience = 1s;  // Several elections.
 constexpr Duration founding_patience = 20s;
+constexpr Duration listening_time = 750ms;  // Long enough for a running box to dial again.
 constexpr Duration hello_gap = 200ms;
 constexpr Duration alarm_length = 1s;
 constexpr Duration idle_gap = 250ms;
@@ -186,7 +187,8 @@ Instant Seats::act_as_founder(Instant now) {
     const bool needed = !has_quorum(now) || now < alarmed_until_ || !gone_.empty() || founder_.is_fencing();
     const bool founding = is_seated() && seat_founding_ > roster_.founding && now < founding_until_;
     Founder::Survey survey{.map = age_of(newest()), .latest = roster_.founding, .ordered = !gone_.empty()};
-    if (needed && !founding) survey.boxes = electorate();
+    listening_until_ = std::min(listening_until_, now + listening_time);
+    if (needed && !founding && (newest() || now >= listening_until_)) survey.boxes = electorate();
     if (survey.boxes.empty() || survey.boxes.front() != config_.self) {
         founder_.give_up();
         return Instant::max();
@@ -197,6 +199,7 @@ Instant Seats::act_as_founder(Instant now) {
 
 void Seats::found(Founding founding, Instant now) {
     Map map = newest() ? *newest() : config_.first_map;
+    if (!newest()) map.origin = config_.incarnation;
     // Ballots that came to nothing leave gaps, and the map's version must follow its founding.
     map.founding = founding - 1;
     if (founding > 1) map = refounded(std::move(map));

@@ -16,8 +16,8 @@ namespace tandem::etcd {
 struct SeatsConfig {
     BoxId self = 0;
     std::uint64_t incarnation = 0;
-    Map first_map;  // What the cluster starts with if no box has a map.
-    bool had_map = false;
+    Map first_map;         // What the cluster starts with if no box has a map.
+    bool had_map = false;  // As in Standing.
 };
 
 class Seats {
@@ -30,11 +30,14 @@ public:
     void on_members(const std::optional<std::vector<ListedMember>>& members, Instant now);
     // Has a fresh etcd founded from a map without these boxes. Lapses unless it is repeated within a second.
     void name_gone(const std::vector<BoxId>& boxes, Instant now);
+    // A box that was added has been heard, so this cluster has run before and must not be founded from nothing.
+    void on_added_box_heard() { config_.had_map = true; }
     // Call after any of the above, and again no later than the time that it returns.
     Instant tick(Instant now);
 
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
+    [[nodiscard]] bool has_run_before() const { return config_.had_map; }
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
     // Zero unless this box has a seat that is alive.
     [[nodiscard]] MemberId live_member() const { return is_alive(seat_.state) ? seat_.member : 0; }
@@ -80,6 +83,7 @@ private:
     bool stopping_ = false;
     Instant led_until_;
     Instant founding_until_;
+    Instant listening_until_ = Instant::max();  // Before this, a box with no map founds nothing.
 
     std::set<BoxId> gone_;
     Instant gone_until_;

@@ -40,6 +40,7 @@ public:
     asio::awaitable<void> dial(asio::ip::address from, asio::ip::tcp::endpoint to, Duration connect_timeout);
     void answer(asio::ip::tcp::socket socket);
 
+    [[nodiscard]] bool peer_is(BoxId box) const { return connection_->peer_is(box); }
     void send(ByteView packet);
     asio::awaitable<std::string> receive();
     asio::awaitable<void> pause(Duration time);

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <system_error>
 
 #include "base/check.hpp"
@@ -62,6 +63,13 @@ bool Connection::secured() const {
     return SSL_is_init_finished(tls_.get()) == 1;
 }
 
+bool Connection::peer_is(BoxId box) const {
+    std::array<char, 8> number{};
+    X509_NAME* const subject = X509_get_subject_name(SSL_get0_peer_certificate(tls_.get()));
+    X509_NAME_get_text_by_NID(subject, NID_serialNumber, number.data(), number.size());
+    return number.data() == std::to_string(box);
+}
+
 void Connection::enqueue(ByteView packet) {
     // A record costs more than copying what fits in one, so the header shares the first.
     thread_local Buffer first_record;
@@ -74,6 +82,8 @@ void Connection::enqueue(ByteView packet) {
 }
 
 void Connection::encrypt(ByteView bytes) {
+    records_ += bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+    if (records_ >= records_per_key && SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) records_ = 0;
     if (SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())) > 0) return;
     ERR_clear_error();
     ::shutdown(fd(), SHUT_RDWR);

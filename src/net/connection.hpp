@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "base/ids.hpp"
 #include "net/packet.hpp"
 #include "os/fd.hpp"
 
@@ -16,6 +17,8 @@ namespace tandem::net {
 class Connection {
 public:
     enum class Side { dialling, answering };
+    // TLS 1.3 allows an AES-GCM key 24 million records, and OpenSSL does not count them.
+    static constexpr std::size_t records_per_key = std::size_t{1} << 16U;
 
     Connection(os::Fd socket, SSL_CTX* context, Side side);
     Connection(const Connection&) = delete;
@@ -24,6 +27,8 @@ public:
 
     [[nodiscard]] int fd() const { return socket_.get(); }
     [[nodiscard]] bool secured() const;
+    // Once secured: whether the peer's certificate was made for that box.
+    [[nodiscard]] bool peer_is(BoxId box) const;
 
     // Once secured. The packet leaves with the next `transmit`.
     void enqueue(ByteView packet);
@@ -43,6 +48,7 @@ private:
 
     os::Fd socket_;
     std::unique_ptr<SSL, void (*)(SSL*)> tls_;
+    std::size_t records_ = 0;  // Sent with the present key.
     Buffer unsent_;
     Shrinker shrinker_;
     ByteView undecrypted_;  // Only during `receive`.

@@ -139,6 +139,7 @@ private:
     }
 
     void deliver(const Peer& peer, ByteView packet, LinkHandler& handler) {
+        if (line_.service != Service::control && switchboard_.is_shut_out(peer.endpoint.box)) return;
         ++counters_.packets_received;
         counters_.bytes_received += packet.size();
         handler.on_packet(peer.endpoint, packet);

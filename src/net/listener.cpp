@@ -12,4 +12,8 @@ void Listener::set_address(BoxId box, const BoxAddress& address) {
     switchboard_->set_address(box, address);
 }
 
+void Listener::shut_out(BoxId box, bool out) {
+    switchboard_->shut_out(box, out);
+}
+
 }  // namespace tandem::net

@@ -28,6 +28,8 @@ public:
     // From any thread; serves every `Links`. `address.port` is the box's first port, as in the configuration.
     // A box with no known address can still call in, and be answered.
     void set_address(BoxId box, const BoxAddress& address);
+    // From any thread. Drops that box's packets for every service but `control`, through which it learns why.
+    void shut_out(BoxId box, bool out);
 
 private:
     friend class Links;

@@ -147,6 +147,7 @@ private:
         co_await call.pause(std::max(route.next_dial, steady_now()) - steady_now());
         const tcp::endpoint target = co_await locate(hello.to.box);
         co_await call.dial(acceptor_.local_endpoint().address(), target, connect_timeout_after(route.failures));
+        if (!call.peer_is(hello.to.box)) throw CallFailed("another box's certificate answers at its address");
         call.send(wire::encode(hello));
         route.awaiting_reply = true;
         const std::string packet = co_await call.receive();
@@ -190,7 +191,7 @@ private:
         const auto call = std::make_shared<Call>(io_.get_executor(), tls_.native_handle());
         call->answer(std::move(socket));
         const std::string packet = co_await call->receive();
-        if (const std::string reason = objection_to(packet); !reason.empty()) {
+        if (const std::string reason = objection_to(*call, packet); !reason.empty()) {
             co_return call->send(wire::encode(Reply{Verdict::rejected, reason}));
         }
         const auto hello = wire::Reader(packet).get<Hello>();
@@ -211,13 +212,14 @@ private:
     }
 
     // Worded for the caller's log. Empty if there is none.
-    [[nodiscard]] std::string objection_to(ByteView packet) const {
+    [[nodiscard]] std::string objection_to(const Call& call, ByteView packet) const {
         if (const auto format = wire::Reader(packet).get<std::uint32_t>(); format != link_format) {
             return fmt::format("it speaks link format {}, not {}; run one version of Tandem", link_format, format);
         }
         const auto hello = wire::decode<Hello>(packet);
         if (!hello || hello->from.lane >= hello->lanes) return "it found the greeting malformed";
         if (hello->cluster != cluster_) return "it belongs to another cluster";
+        if (!call.peer_is(hello->from.box)) return "it found that our certificate was made for another box";
         if (hello->to.box != self_) return fmt::format("its address is used by box number {}", self_);
         if (hello->lanes != lanes_) return fmt::format("it has {} lanes, not {}", lanes_, hello->lanes);
         const auto found = attachments_.find({hello->service, hello->to.lane});

@@ -1,6 +1,9 @@
 // The listener's thread, as `Links` sees it. Every call is safe from any thread.
 #pragma once
 
+#include <array>
+#include <atomic>
+#include <limits>
 #include <memory>
 #include <string>
 #include <variant>
@@ -35,6 +38,8 @@ public:
     [[nodiscard]] BoxId self() const;
     [[nodiscard]] LaneId lanes() const;
     void set_address(BoxId box, const BoxAddress& address);
+    void shut_out(BoxId box, bool out) { shut_out_[box] = out; }
+    [[nodiscard]] bool is_shut_out(BoxId box) const { return shut_out_[box]; }
 
     // Calls for the line are taken for as long as the inbox lives.
     void attach(Line line, const std::shared_ptr<Inbox>& inbox);
@@ -44,6 +49,7 @@ public:
 
 private:
     class Operator;
+    std::array<std::atomic<bool>, std::size_t{std::numeric_limits<BoxId>::max()} + 1> shut_out_{};
     std::unique_ptr<Operator> operator_;
 };
 

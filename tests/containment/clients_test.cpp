@@ -57,7 +57,7 @@ TEST_F(Clients, NoInnerPortTalksToAPeerWithoutTheClustersCertificate) {
     net::put_packet_header(packet, hello);
     packet.append(hello);
     const std::string_view request = "GET /version HTTP/1.0\r\n\r\n";
-    const Keys foreign = issue_keys(make_authority(), cluster.config(1).boxes[1]);
+    const Keys foreign = issue_keys(make_authority(), cluster.config(1).boxes[1], 1);
 
     for (const PortOffset offset : {link_port, etcd_client_port, etcd_peer_port}) {
         const auto port = static_cast<std::uint16_t>(cluster.port_for(0) + offset);

@@ -57,7 +57,7 @@ protected:
                 .self = box,
                 .boxes = {address_of(0), address_of(1), address_of(2)},
                 .lanes = 2,
-                .keys = issue_keys(authority, address_of(box))};
+                .keys = issue_keys(authority, address_of(box), box)};
     }
 
     Station& start(const BoxConfig& config, std::size_t limit = max_packet_bytes) {

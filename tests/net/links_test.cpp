@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "net/connection.hpp"
 #include "net/link_fixture.hpp"
 
 namespace tandem::net {
@@ -142,7 +143,7 @@ TEST_F(LinksTest, ABoxAddedLaterIsReachedOnceItsAddressIsKnown) {
 
 TEST_F(LinksTest, AnotherAuthorityIsTurnedAway) {
     BoxConfig stranger = config_of(1);
-    stranger.keys = issue_keys(make_authority(), address_of(1));
+    stranger.keys = issue_keys(make_authority(), address_of(1), 1);
     stranger.keys.ca = authority.certificate;
     expect_turned_away(stranger);
 }
@@ -165,6 +166,44 @@ TEST_F(LinksTest, ATakenPortOrBadKeysAreNamed) {
     BoxConfig config = config_of(1);
     config.keys.private_key = config_of(2).keys.private_key;
     EXPECT_THAT([&] { start(config); }, ThrowsMessage<std::runtime_error>(HasSubstr("keys")));
+}
+
+TEST_F(LinksTest, ABoxCannotPassForAnother) {
+    BoxConfig mistaken = config_of(1);
+    mistaken.keys = config_of(2).keys;
+    expect_turned_away(mistaken);
+}
+
+TEST_F(LinksTest, ABoxThatIsShutOutIsHeardOnlyByControl) {
+    Station& log = start(0);
+    Station& control = add_to_last_box(Service::control, 0);
+    Listener& listener = boxes.back().listener;
+    Station& gone_log = start(1);
+    Station& gone_control = add_to_last_box(Service::control, 0);
+    gone_log.send({0, 0}, "before");
+    ASSERT_TRUE(run_until([&] { return !log.packets.empty(); }));
+
+    listener.shut_out(1, true);
+    gone_log.send({0, 0}, "after");
+    gone_control.send({0, 0}, "hello");
+    ASSERT_TRUE(run_until([&] { return !control.packets.empty(); }));
+    turn();
+    EXPECT_THAT(log.packets, ElementsAre("before"));
+}
+
+TEST_F(LinksTest, NoPacketIsLostWhenTheKeyChanges) {
+    Station& one = start(0);
+    Station& other = start(1);
+    constexpr std::size_t count = 3 * Connection::records_per_key;
+    for (std::size_t sent = 0; sent < count;) {
+        for (int burst = 0; burst < 1024; ++burst, ++sent) {
+            one.send({1, 0}, "there");
+            other.send({0, 0}, "back");
+        }
+        ASSERT_TRUE(run_until([&] { return one.packets.size() == sent && other.packets.size() == sent; }));
+    }
+    EXPECT_THAT(one.faults, testing::IsEmpty());
+    EXPECT_THAT(other.faults, testing::IsEmpty());
 }
 
 }  // namespace

@@ -1,0 +1,148 @@
+// The ways in which one cluster could become two: founders that begin again, and boxes wrongly named as gone.
+#include <thread>
+
+#include "os/file.hpp"
+#include "support/eventually.hpp"
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// Null while the box does not listen.
+boost::json::value status_at(const TestCluster& cluster, BoxId box) {
+    try {
+        return cluster.call(box, {.target = "/v1/status"}).json();
+    } catch (const rest::Unreachable&) {
+        return nullptr;
+    }
+}
+
+bool comes_to_say(const TestCluster& cluster, BoxId box, std::string_view words) {
+    return eventually([&] { return serialize(status_at(cluster, box)).find(words) != std::string::npos; });
+}
+
+unsigned read_at(const TestCluster& cluster, BoxId box) {
+    return cluster.call(box, {.target = "/v1/processes/tally/a"}).status;
+}
+
+// Three founders and an added box. A token shows whether the map is the earlier one.
+class LostFounders : public testing::Test {
+protected:
+    static constexpr BoxId added = 3;
+
+    void SetUp() override {
+        for (BoxId box = 0; box < added; ++box) first_configs_.push_back(os::read_file(config_file(box)));
+        ASSERT_THAT(cluster.tandem({"box", "add", fmt::format("b3=127.0.0.1:{}", cluster.port_for(added))}), prints());
+        cluster.find_new_boxes();
+        cluster.start(added);
+        cluster.wait_healthy();
+        ASSERT_THAT(cluster.tandem({"token", "create", "made-earlier", "--role", "read"}), prints());
+        cluster.send("tally/a", "Add", R"({"amount":1})");
+        cluster.wait_healthy();
+    }
+
+    void wipe_founders() {
+        for (BoxId box = 0; box < added; ++box) cluster.freeze(box);
+        for (BoxId box = 0; box < added; ++box) cluster.wipe(box);
+    }
+    void start_founders() {
+        for (BoxId box = 0; box < added; ++box) cluster.start(box);
+    }
+    // As on machines whose operator never copied the newer ones.
+    void restore_first_configs() {
+        for (BoxId box = 0; box < added; ++box) os::replace_file(config_file(box), first_configs_[box]);
+    }
+    void expect_the_earlier_cluster() {
+        ASSERT_TRUE(comes_to_say(cluster, 0, R"("name":"b3")"));
+        EXPECT_THAT(serialize(cluster.client().get("/v1/tokens")), HasSubstr("made-earlier"));
+    }
+
+    TestCluster cluster{{.module = TALLY_MODULE, .boxes = added}};
+
+private:
+    std::filesystem::path config_file(BoxId box) { return cluster.folder().config(cluster.name(box)); }
+
+    std::vector<std::string> first_configs_;
+};
+
+TEST_F(LostFounders, WaitForAnAddedBoxThatIsDown) {
+    cluster.kill(added);
+    wipe_founders();
+    start_founders();
+    ASSERT_TRUE(comes_to_say(cluster, 0, "never starts empty"));
+    std::this_thread::sleep_for(2s);  // A new cluster would have formed by now.
+    EXPECT_EQ(status_at(cluster, 0).at("map_version"), 0);
+    EXPECT_EQ(read_at(cluster, 0), 503);
+
+    cluster.start(added);
+    expect_the_earlier_cluster();
+}
+
+TEST_F(LostFounders, HearAnAddedBoxThatTheirConfigurationsDoNotList) {
+    wipe_founders();
+    restore_first_configs();
+    start_founders();
+    expect_the_earlier_cluster();
+}
+
+TEST_F(LostFounders, ThatBeganAgainStopServingAndSpareTheAddedBoxsDisk) {
+    cluster.kill(added);
+    wipe_founders();
+    restore_first_configs();
+    start_founders();
+    for (BoxId box = 0; box < added; ++box) ASSERT_TRUE(comes_to_say(cluster, box, R"("healthy":true)"));
+
+    cluster.start(added);
+    for (BoxId box = 0; box < added; ++box) EXPECT_TRUE(eventually([&] { return read_at(cluster, box) == 503; }));
+    EXPECT_THAT(cluster.log_tail(0), HasSubstr("different histories"));
+
+    wipe_founders();
+    start_founders();
+    expect_the_earlier_cluster();
+}
+
+TEST(NamedAsGone, ABoxThatAnswersTheOperatorIsRefusedThoughNoOtherBoxHearsIt) {
+    TestCluster cluster({.module = TALLY_MODULE});
+    cluster.kill(4);
+    cluster.wait_healthy();
+    // With a lane too many, it runs but gets no link.
+    BoxConfig apart = cluster.config(4);
+    apart.nodes = ++apart.lanes;
+    save_box_config(apart, cluster.folder().config("b4"));
+    cluster.start(4);
+    ASSERT_TRUE(comes_to_say(cluster, 4, R"("in_touch":false)"));
+
+    EXPECT_THAT(cluster.tandem({"recover", "b4", "--yes"}), fails_with("Reconnect it to the others, or stop it"));
+    EXPECT_EQ(status_at(cluster, 0).at("boxes").at(4).at("state"), "down");
+}
+
+TEST(NamedAsGone, BoxesThatReturnWithAQuorumOfTheOldEtcdAreFenced) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 7});
+    const boost::json::value seats = cluster.status().at("etcd").at("seats");
+    std::vector<std::string> command{"recover", "--yes"};
+    std::vector<BoxId> gone;
+    for (std::size_t place = 0; place < 3; ++place) {
+        gone.push_back(cluster.box_named(command.emplace_back(seats.at(place).as_string())));
+    }
+    const BoxId survivor = cluster.box_named(seats.at(3).as_string());
+    for (const BoxId box : gone) cluster.freeze(box);
+    ASSERT_TRUE(comes_to_say(cluster, survivor, R"("quorum":false)"));
+    ASSERT_THAT(cluster.tandem(command), prints());
+    cluster.wait_healthy();
+    cluster.send("tally/a", "Add", R"({"amount":1})");
+
+    for (const BoxId box : gone) cluster.thaw(box);
+    for (const BoxId box : gone) {
+        EXPECT_TRUE(comes_to_say(cluster, box, R"("state":"removed")"));
+        EXPECT_EQ(read_at(cluster, box), 503);
+    }
+    EXPECT_EQ(cluster.send("tally/a", "Add", R"({"amount":1})").at("reply").at("total"), 2);
+    EXPECT_EQ(status_at(cluster, survivor).at("etcd").at("founding"), 2);
+}
+
+}  // namespace
+}  // namespace tandem::support
