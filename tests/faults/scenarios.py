@@ -136,6 +136,16 @@ def flapping(stage: Stage) -> None:
     faults.flap(stage, primary(stage), times=30)
 
 
+def probation(stage: Stage) -> None:
+    """Two boxes have failed often and are well again, but not yet readmitted, when a third dies."""
+    *suspects, victim = stage.chance.sample(stage.boxes, 3)
+    in_turn(stage, *[lambda: faults.isolate(stage, *suspects, seconds=1)] * 5)
+    faults.isolate(stage, *suspects, seconds=1)
+    time.sleep(3)
+    with dead(stage, victim):
+        time.sleep(LONG_ENOUGH)
+
+
 def sick_boxes(stage: Stage) -> None:
     """A box cannot hear; then one is starved while another loses packets. Healthy boxes stay in."""
     one, other = stage.chance.sample(stage.boxes, 2)
@@ -212,4 +222,4 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, sick_boxes, rolling_restart, slow_reader, overload, large_state, rebuild]}
+    flapping, probation, sick_boxes, rolling_restart, slow_reader, overload, large_state, rebuild]}
