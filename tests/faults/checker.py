@@ -4,7 +4,7 @@ from itertools import islice, zip_longest
 from typing import Callable, Iterator, NamedTuple
 
 from history import IDLE_DELAY_US, History, input_id, is_saved, next_digest
-from record import Seen
+from record import STALLING, Seen
 
 LONGEST_PAUSE = 5.0
 CUT_OFF_GRACE = 2.0  # A second to notice, and one for records that are already on their way to the client.
@@ -152,7 +152,12 @@ def minority_is_silent(history: History) -> Breaches:
 
 
 def waits(history: History) -> Iterator[Wait]:
-    """From an input's first try to its acknowledgement, and from each cause to the sight of its step."""
+    """From an input's first try to its acknowledgement, from each cause to the first sight of its step, and from
+    that to every other reader's."""
+    for (reader, name), sights in history.sights.items():
+        for number, at in [] if reader.startswith(STALLING) else sights:
+            if (began := max(sights[0][1], history.outputs[name][number].at)) < at:
+                yield Wait(history.wait(began, at), at, f"record {number} of {name} at reader {reader}")
     for key in history.sent.keys() & history.saved_at.keys():
         ended = history.saved_at[key]
         yield Wait(history.wait(history.sent[key].at, ended), ended, f"the acknowledgement of {key}")

@@ -231,6 +231,11 @@ class CheckerTest(unittest.TestCase):
         self.story.follow("message", cause)
         self.breaks("pauses_are_short")
 
+    def test_a_reader_that_is_left_behind(self) -> None:
+        second = self.story.latest["a"]
+        self.story.events += [self.first._replace(reader="other"), second._replace(reader="other", at=second.at + 5.1)]
+        self.breaks("pauses_are_short")
+
     def test_an_excuse_covers_only_its_own_time(self) -> None:
         self.story.events.append(Excuse(self.story.at + 1, self.story.at + 20))
         self.story.send("a", 3, delay=20)

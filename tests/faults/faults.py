@@ -15,6 +15,7 @@ from stage import Stage, together
 OUTAGES = [0.0, 0.1, 0.2, 0.3, 0.6, 1.2, 3.0, 7.0]  # Around the detection time, and beyond the longest allowed pause.
 PAUSES = [0.1, 0.15, 0.2, 0.3, 0.6, 1.5, 3.0, 7.0, 15.0]
 LONG_ENOUGH = 7.0  # For a fault that the cluster fails to hide to show as a pause of over 5 s.
+BoxFault = Callable[[Stage, Box], None]
 
 
 def names(*boxes: Box) -> str:
@@ -123,7 +124,8 @@ def step_clock(stage: Stage, box: Box) -> None:
     offset = stage.chance.choice([-86400, -3600, -5, 5, 3600, 86400])
     stage.note(f"step the clock of {box.name} by {offset} s")
     box.set_clock(offset)
-    stage.chance.choice([kill_box, pause_box, kill_child])(stage, box)
+    failures: list[BoxFault] = [kill_box, pause_box, kill_child]
+    stage.chance.choice(failures)(stage, box)
     time.sleep(2)
     box.set_clock(0)
 
@@ -164,7 +166,7 @@ def lose_packets(stage: Stage, box: Box, percent: int | None = None) -> None:
         time.sleep(LONG_ENOUGH)
 
 
-ONE_BOX: list[Callable[[Stage, Box], None]] = [
+ONE_BOX: list[BoxFault] = [
     kill_box, kill_box, kill_box, kill_host, kill_child, partial(kill_child, word="etcd"), pause_child,
     partial(pause_child, word="etcd"), pause_box, starve, restart_gently, fill_disk, isolate, flap, deafen, mute,
     lose_packets, step_clock]

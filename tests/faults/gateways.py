@@ -1,9 +1,10 @@
 """HTTP to a cluster's boxes, as docs/promises.md tells a client to use it: one box at a time, and on to the next."""
 import json
 import ssl
-from http.client import HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 FIRST_TIMEOUT = 1.0
 LONGEST_TIMEOUT = 8.0
@@ -17,9 +18,13 @@ class Access:
     def __init__(self, path: Path) -> None:
         cluster = json.loads(path.read_text())
         self.path = path
-        self.addresses: list[str] = [endpoint.removeprefix("https://") for endpoint in cluster["endpoints"]]
+        self.endpoints = [urlsplit(endpoint) for endpoint in cluster["endpoints"]]
         self.token: str = cluster["token"]
-        self.tls = ssl.create_default_context(cadata=cluster["ca"])
+        self._tls = ssl.create_default_context(cadata=cluster["ca"])
+
+    def connection_to(self, box: int) -> HTTPConnection:
+        scheme, place, *_ = self.endpoints[box]
+        return HTTPSConnection(place, context=self._tls) if scheme == "https" else HTTPConnection(place)
 
 
 class Gateways:
@@ -27,14 +32,14 @@ class Gateways:
 
     def __init__(self, access: Access, box: int) -> None:
         self._access = access
-        self.box = box % len(access.addresses)
+        self.box = box % len(access.endpoints)
         self._failures = 0
-        self._connection: HTTPSConnection | None = None
+        self._connection: HTTPConnection | None = None
 
     def start(self, method: str, path: str, body: str | None = None, headers: dict[str, str] | None = None) -> None:
         timeout = min(LONGEST_TIMEOUT, FIRST_TIMEOUT * (1 + self._failures // QUICK_TRIES))
         if self._connection is None:
-            self._connection = HTTPSConnection(self._access.addresses[self.box], context=self._access.tls)
+            self._connection = self._access.connection_to(self.box)
         self._connection.timeout = timeout
         self._connection.request(method, path, body and body.encode(),
                                  {"Authorization": f"Bearer {self._access.token}", **(headers or {})})
@@ -62,7 +67,7 @@ class Gateways:
 
     def move_on(self) -> None:
         self.close()
-        self.box = (self.box + 1) % len(self._access.addresses)
+        self.box = (self.box + 1) % len(self._access.endpoints)
 
     def close(self) -> None:
         if self._connection:

@@ -29,6 +29,7 @@ def is_saved(answer: Answered) -> bool:
 class History:
     def __init__(self, events: Iterable[Event]) -> None:
         self.outputs: dict[str, dict[int, Seen]] = defaultdict(dict)  # The earliest sight of each record.
+        self.sights: dict[tuple[str, str], list[tuple[int, float]]] = defaultdict(list)  # By reader and walker.
         self.contradictions: list[tuple[Seen, Seen]] = []
         self.jumps: list[tuple[Seen | Gap, int]] = []  # With the number that the reader should have had next.
         self.sent: dict[InputId, Sent] = {}
@@ -99,6 +100,7 @@ class History:
 
     def _add_sight(self, seen: Seen) -> None:
         self._move_reader(seen, seen.number, seen.number)
+        self.sights[seen.reader, seen.name].append((seen.number, seen.at))
         earlier = self.outputs[seen.name].setdefault(seen.number, seen)
         if earlier.step != seen.step:
             self.contradictions.append((earlier, seen))

@@ -1,22 +1,44 @@
 """A run's steady load: every kind of client, each on its own thread, and the orderly end that lets it be judged."""
 import itertools
+import multiprocessing
 import random
 import subprocess
 import threading
 import time
 import traceback
+from functools import partial
 from pathlib import Path
 from typing import Callable
 
 from gateways import Access, Gateways
 from producers import Producer
 from readers import Reader, read_state
-from record import Recorder, Trouble
+from record import STALLING, Recorder, Trouble
 
 WALKERS = [f"walker/{key}" for key in range(32)]
 BUSY_WALKERS = WALKERS[:3]
 BATCH_LINES = 12
+CROWD = 25
 PATIENCE = 90.0  # Decides only how long a failing run takes.
+
+
+def spawn(recorder: Recorder, work: Callable[[], object]) -> threading.Thread:
+    def guarded() -> None:
+        try:
+            work()
+        except Exception:
+            recorder.add(Trouble(time.monotonic(), traceback.format_exc()))
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
+def run_crowd(cluster_file: Path, record: Path, walker: str) -> None:
+    access, recorder, never = Access(cluster_file), Recorder(record), threading.Event()
+    for serial in range(CROWD):
+        reader = Reader(f"{record.stem}-{serial}", walker, Gateways(access, serial), recorder)
+        spawn(recorder, partial(reader.follow, never))
+    never.wait()
 
 
 class Load:
@@ -25,7 +47,7 @@ class Load:
     def __init__(self, access: Access, folder: Path, cpp_client: Path, seed: int, pace: float) -> None:
         self.access = access
         self.recorder = Recorder(folder / "http.record")
-        self._cpp_record = folder / "cpp.record"
+        self._folder = folder
         self._cpp_client = cpp_client
         self._chance = random.Random(seed)
         self._pace = pace
@@ -54,24 +76,33 @@ class Load:
         chance = random.Random(self._chance.getrandbits(64))
         return Producer(f"p{serial}", Gateways(self.access, serial), self.recorder, chance)
 
-    def follow(self, walker: str) -> Reader:
-        reader = Reader(f"r{len(self._readers)}", walker, self.gateways(), self.recorder)
+    def follow(self, walker: str, may_stall: bool = False) -> Reader:
+        name = f"{STALLING if may_stall else 'r'}{len(self._readers)}"
+        reader = Reader(name, walker, self.gateways(), self.recorder)
         self._readers.append(reader)
-        self._followers.append(self._spawn(lambda: reader.follow(self._done)))
+        self._followers.append(spawn(self.recorder, lambda: reader.follow(self._done)))
         return reader
+
+    def add_crowd(self, walker: str) -> None:
+        """More readers, in a process of their own: in this one they would keep the other clients from running."""
+        words = (self.access.path, self._folder / f"crowd{next(self._serials)}.record", walker)
+        multiprocessing.get_context("spawn").Process(target=run_crowd, args=words, daemon=True).start()
 
     def run_beside(self, work: Callable[[], object]) -> threading.Thread:
         """The run does not end before this work has."""
-        self._senders.append(self._spawn(work))
+        self._senders.append(spawn(self.recorder, work))
         return self._senders[-1]
 
     def finish(self) -> None:
         self._enough.set()
-        ending = self._spawn(self._drain)
+        ending = spawn(self.recorder, self._drain)
         ending.join(PATIENCE)
         if ending.is_alive():
             self.recorder.add(Trouble(time.monotonic(), f"the load had not come to rest after {PATIENCE} s"))
         self._done.set()
+        for crowd in multiprocessing.active_children():
+            crowd.terminate()
+            crowd.join()
         for follower in self._followers:
             follower.join(PATIENCE)
 
@@ -95,7 +126,7 @@ class Load:
     def _run_cpp_client(self) -> None:
         period_us = int(20_000 / self._pace)
         words = [self._cpp_client, self.access.path, self._chance.getrandbits(32), period_us]
-        with self._cpp_record.open("w") as record:
+        with (self._folder / "cpp.record").open("w") as record:
             client = subprocess.Popen([str(word) for word in words], stdout=record)
         self._enough.wait()
         client.terminate()
@@ -129,13 +160,3 @@ class Load:
             while not self._enough.wait(period / self._pace):
                 action()
         self.run_beside(loop)
-
-    def _spawn(self, work: Callable[[], object]) -> threading.Thread:
-        def guarded() -> None:
-            try:
-                work()
-            except Exception:
-                self.recorder.add(Trouble(time.monotonic(), traceback.format_exc()))
-        thread = threading.Thread(target=guarded, daemon=True)
-        thread.start()
-        return thread

@@ -7,6 +7,8 @@ import os
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple, get_args
 
+STALLING = "stalling"  # Begins the name of a reader that stops reading on purpose.
+
 
 class Sent(NamedTuple):
     """An input, written down before its first try."""

@@ -163,15 +163,18 @@ def rolling_restart(stage: Stage) -> None:
 
 
 def slow_reader(stage: Stage) -> None:
-    """One of 100 readers stops through a failover. Another stops until the clocks have passed what is kept."""
-    soon, late, *_ = [stage.load.follow("walker/0") for _ in range(100)]
+    """Beside 100 readers, one stops through a failover. Another stops until the clocks have passed what is kept."""
+    for _ in range(4):
+        stage.load.add_crowd("walker/0")
+    soon, late = (stage.load.follow("walker/0", may_stall=True) for _ in range(2))
     for reader in (soon, late):
         reader.reading.clear()
     in_turn(stage, lambda: faults.pause_box(stage, primary(stage), 3), soon.reading.set)
     stage.until("1,500 more records", lambda: soon.position > late.position + 1500)
     set_clocks(stage, 600)
     time.sleep(3)
-    # Its connection must end, or it would find its records waiting there.
+    stage.load.follow("walker/0")  # From the first record, which is long gone.
+    # The late reader's connection ends, so that it must ask again for what was not yet on its way.
     in_turn(stage, *(partial(faults.kill_host, stage, box) for box in stage.boxes), late.reading.set)
 
 

@@ -4,6 +4,7 @@ import os
 import threading
 import time
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 from typing import NamedTuple
@@ -50,6 +51,10 @@ class Usage:
         size = len(samples) // 3
         return [Sample(*(round(median(column), 1) for column in zip(*samples[third * size:(third + 1) * size])))
                 for third in range(3)]
+
+    def longest_delay(self) -> float:
+        """How late this thread has been: a starved driver makes the cluster look slow."""
+        return max(later.at - earlier.at for earlier, later in pairwise(self._samples)) - PERIOD
 
     def _sample(self, boxes: list[Box], path: Path) -> None:
         with path.open("w", buffering=1) as file:

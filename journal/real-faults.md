@@ -1,0 +1,56 @@
+# Real faults, judged from the clients' record
+
+The simulator runs the cores, but not the threads, sockets, disks, etcd or gateways around them, and it shares its
+authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
+
+## How a record can prove one execution
+
+| Option | Verdict |
+|---|---|
+| Compare final totals | Misses an output that was seen and then taken back, and a loss that a double hides (reasoned) |
+| Search for a linearization of opaque operations | Exponential on busy keys, and blind to messages and timers (reasoned) |
+| **Have every step emit its cause, its effect and a running digest** | Chosen. The order is given, so each rule is a pass over the record |
+
+A step's digest covers the time, the random draw and the digest of the step that caused it. If a failover loses a step
+that anyone has seen, whether a client or another process, its replacement draws differently, and the chain breaks.
+`checker_test.py` tells the checker some thirty lies, and demands that the right rule rejects each.
+
+The driver is Python with only the standard library, so it needs no build and shares no code with the gateway. It runs as
+process 1 of new user, network, mount and PID namespaces: it needs no root, and however it ends, nothing is left behind.
+
+## What it found
+
+No run has shown a lost, doubled, reordered or contradicted answer. The two faults found were in the 5 s.
+
+| Finding | Before | After the fix |
+|---|---|---|
+| When every clock stepped forward, open streams fell silent. Their leases ran on the logged clock | 3.8 to 5.1 s | No wait beyond a client's 1 s timeout for a paused box |
+| A flooded process held up strangers. Whoever sent one message to its shard was pressed: 19 of 32 walkers | 14.8 and 15.6 s | 0.73 s, with a kill in the same run |
+
+One weak spot is left, and is in [the promises](../docs/promises.md#where-it-ends). When most clocks step back, the
+logged clock stands still until they catch up, and no timer fires. The first version of the `clocks` scenario expected
+timers to go on, and failed. It now excuses that time, since more than two boxes are affected, and checks only the answers.
+
+## Runs
+
+All on one machine of 32 cores that was busy with other work (load 25 to 110), with five to seven boxes of two nodes.
+
+@RUNS@
+
+Not tried here: separate machines, and with them a true loss of power. Killing a box leaves its unsynced writes in the
+page cache, so **a missing sync would pass these tests**; cutting the ends off files only imitates it. Delay and a stuck
+disk are missing too: the kernel had no `netem`, and freezing a file system needs real root.
+
+## Wrong guesses
+
+- **libfaketime** for clock steps. A host started with an offset never dialled its peers. With `false_clock.cpp`, which
+  shifts only the time of day, it does. The likely cause is that libfaketime also shifts monotonic timers' deadlines.
+- **Filling a running box's disk** did nothing in 7 s, since its files are allocated ahead. The box now returns on a disk
+  that is too small, and stops with "No space left on device".
+- **Killing two of seven boxes and then their two successors** stopped the cluster, rightly: three is no majority of
+  seven. In `successors` the first two return before the next two die.
+- **Firewall rules in each box** took a call for each, too slow for a cut of 100 ms. One router now cuts all links at once.
+- **That the driver is never the bottleneck.** Two runs failed the 5 s, with 6.2 s in a soak and 10.5 s in `slow_reader`.
+  Meanwhile the C++ client, a process of its own, waited 0.40 and 0.57 s, and the driver's one-second sampler took 3.7 and
+  18.6 s. The hundred readers now have their own processes, and each run prints how long the driver was held up. The limit
+  is unchanged, so a starved machine can still fail a run.
