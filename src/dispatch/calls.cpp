@@ -162,7 +162,9 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     if (found == slot_of_.end()) return false;
     const Slot slot = found->second;
     Call& call = slots_[slot];
-    shards_[call.shard].timeouts = 0;
+    Queue& queue = shards_[call.shard];
+    queue.timeouts = 0;
+    if (slot == queue.oldest) queue.advanced_at = now_;
     const auto* gap = std::get_if<answer::Gap>(&answer);
     if ((gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap)) return true;
     const std::uint64_t tag = call.tag;
@@ -270,7 +272,9 @@ void Calls::resend_if_overdue(ShardId shard) {
     if (map_->shards[shard].complete_count() < copies_per_shard) {
         timeout = std::max(timeout, limits_.first_timeout * repair_timeout_factor);
     }
-    if (const Call& oldest = slots_[queue.oldest]; oldest.deferred || now_ - oldest.sent < timeout) return;
+    // A queue whose head is being answered is only slow, and sending it again would make it slower.
+    const Call& oldest = slots_[queue.oldest];
+    if (oldest.deferred || now_ - std::max(oldest.sent, queue.advanced_at) < timeout) return;
     TANDEM_RARE("dispatch: a request timed out");
     if (queue.timeouts <= most_doublings) ++queue.timeouts;
     resend_all(shard);

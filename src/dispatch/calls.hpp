@@ -114,6 +114,7 @@ private:
         // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
         bool turned_away = false;  // Since the last retry.
         std::uint32_t retry_window = 4096;
+        Instant advanced_at;  // When the oldest call was last answered.
         Instant retry_at;
     };
 

@@ -78,7 +78,7 @@ public:
     }
 
 private:
-    static constexpr std::size_t scratch_bytes = std::size_t{256} << 10U;
+    static constexpr std::size_t scratch_bytes = std::size_t{2} << 20U;
     using Scratch = std::array<char, scratch_bytes>;
 
     [[nodiscard]] std::size_t place_of(Endpoint endpoint) const {

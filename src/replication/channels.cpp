@@ -91,8 +91,14 @@ void Channels::probe_overdue() {
 }
 
 std::optional<event::Confirmed> Channels::take_confirmed() {
-    // Staying a round behind keeps sends that are merely in flight off the list of those that lag.
-    event::Confirmed confirmed{.through = std::exchange(last_number_a_round_ago_, last_number_)};
+    // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
+    // or wait out a failover, hold `through` back instead.
+    const SendNumber old = std::exchange(last_number_in_round_[round_++ % last_number_in_round_.size()], last_number_);
+    SendNumber through = last_number_;
+    for (const auto& [to, channel] : channels_) {
+        through = std::min(through, wire::Reader(channel.unconfirmed.view()).varint() - 1);
+    }
+    event::Confirmed confirmed{.through = std::max(through, old)};
     if (confirmed.through == all_confirmed_through_) return std::nullopt;
     for (const auto& [to, channel] : channels_) {
         const SendNumber first = wire::Reader(channel.unconfirmed.view()).varint();

@@ -3,6 +3,7 @@
 // pressing on the processes whose sends it sees lagging in event::Confirmed.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
@@ -46,7 +47,8 @@ private:
     ShardId shard_;
     boost::unordered_flat_map<ShardId, Channel> channels_;  // Only those with something unconfirmed.
     SendNumber last_number_ = 0;
-    SendNumber last_number_a_round_ago_ = 0;
+    std::array<SendNumber, 5> last_number_in_round_{};  // Of the latest calls of take_confirmed.
+    std::size_t round_ = 0;
     SendNumber all_confirmed_through_ = 0;
 };
 

@@ -108,6 +108,7 @@ struct Fetch {
     ShardId shard = 0;
     Epoch epoch{};
     std::uint64_t offset = 0;
+    std::uint64_t length = 0;
 };
 
 struct Chunk {

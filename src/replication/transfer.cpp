@@ -8,17 +8,20 @@ namespace tandem {
 void Download::fetch(Duration patience) {
     patience_ = std::min(patience, lane_.tuning.longest_retry);
     retry_at_ = lane_.now + patience_;
-    lane_.send(source_, peer::Fetch{shard_, epoch_, received_.size()}, Traffic::bulk);
+    lane_.send(source_, peer::Fetch{shard_, epoch_, received_.size(), length_}, Traffic::bulk);
 }
 
 void Download::retry_if_overdue() {
-    if (lane_.now >= retry_at_) fetch(2 * patience_);
+    if (lane_.now < retry_at_) return;
+    length_ = std::max(length_ / 2, lane_.tuning.chunk_bytes / 32 + 1);
+    fetch(2 * patience_);
 }
 
 std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) {
     if (from != source_ || chunk.epoch != epoch_) return std::nullopt;
     if (std::exchange(checksum_, chunk.checksum) != chunk.checksum) received_.clear();
     if (chunk.offset != received_.size()) return std::nullopt;
+    if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
     received_.append(chunk.bytes);
     lane_.figures.bytes_copied += chunk.bytes.size();
 
@@ -39,6 +42,7 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica* replica) {
     Upload& upload = uploads_[key];
     if (upload.epoch != fetch.epoch) upload = Upload{.epoch = fetch.epoch};
     upload.asked_at = lane_.now;
+    upload.length = std::min(fetch.length, lane_.tuning.chunk_bytes);
     if (upload.content.state) return send_chunk(key, upload, fetch.offset);
     if (replica != nullptr) return replica->request_snapshot(false);
     if (upload.read_ticket != 0) return;
@@ -75,7 +79,7 @@ void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
 void Uploads::send_chunk(Key key, const Upload& upload, std::uint64_t offset) {
     const ByteView whole = *upload.content.state;
     if (offset > whole.size()) offset = 0;
-    const ByteView bytes = whole.substr(offset, lane_.tuning.chunk_bytes);
+    const ByteView bytes = whole.substr(offset, upload.length);
     lane_.send(
         key.second,
         peer::Chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.checksum, offset, bytes},

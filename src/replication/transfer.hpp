@@ -11,7 +11,7 @@ namespace tandem {
 class Download {
 public:
     Download(LaneContext& lane, ShardId shard, Epoch epoch, BoxId source)
-        : lane_(lane), shard_(shard), epoch_(epoch), source_(source) {
+        : lane_(lane), shard_(shard), epoch_(epoch), source_(source), length_(lane.tuning.chunk_bytes) {
         fetch(lane.tuning.fetch_retry_after);
     }
 
@@ -27,6 +27,7 @@ private:
     ShardId shard_;
     Epoch epoch_;
     BoxId source_;
+    std::uint64_t length_;  // Shrinks on a slow link, so that a chunk comes before it is asked for again.
     std::string received_;
     wire::Fixed64 checksum_{};
     Duration patience_{};
@@ -50,6 +51,7 @@ private:
     struct Upload {
         Epoch epoch{};
         Instant asked_at;
+        std::uint64_t length = 0;
         std::uint64_t read_ticket = 0;
         ShardSnapshot content;  // Its state is null until it is ready.
         wire::Fixed64 checksum{};
