@@ -33,14 +33,13 @@ class Gateways:
     def __init__(self, access: Access, box: int) -> None:
         self._access = access
         self.box = box % len(access.endpoints)
-        self._failures = 0
+        self._timeouts = 0
         self._connection: HTTPConnection | None = None
 
     def start(self, method: str, path: str, body: str | None = None, headers: dict[str, str] | None = None) -> None:
-        timeout = min(LONGEST_TIMEOUT, FIRST_TIMEOUT * (1 + self._failures // QUICK_TRIES))
         if self._connection is None:
             self._connection = self._access.connection_to(self.box)
-        self._connection.timeout = timeout
+            self._connection.timeout = min(LONGEST_TIMEOUT, FIRST_TIMEOUT * (1 + self._timeouts // QUICK_TRIES))
         self._connection.request(method, path, body and body.encode(),
                                  {"Authorization": f"Bearer {self._access.token}", **(headers or {})})
 
@@ -55,15 +54,14 @@ class Gateways:
             self.start(method, path, body, headers)
             response = self.response()
             return response.status, [json.loads(line) for line in response.read().splitlines()]
-        except NETWORK_ERRORS:
+        except NETWORK_ERRORS as error:
+            self._timeouts += isinstance(error, TimeoutError)
             return 0, []
 
     def succeeded(self) -> None:
-        self._failures = 0
-
-    def failed(self) -> None:
-        self._failures += 1
-        self.move_on()
+        if self._timeouts >= QUICK_TRIES:
+            self.close()  # A socket keeps the timeout that it was opened with.
+        self._timeouts = 0
 
     def move_on(self) -> None:
         self.close()

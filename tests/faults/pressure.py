@@ -29,7 +29,7 @@ class Pressure:
 
         def attempt() -> list[Any]:
             status, lines = gateways.call("POST", path, json.dumps(body), headers)
-            gateways.failed()
+            gateways.move_on()
             return lines if status == 200 else []
         return self._stage.until(f"{process} to take {message}", attempt)[0].get("reply")
 
@@ -71,5 +71,5 @@ class Pressure:
                 self._inputs_saved[client] += len(pending) - len(unsaved)
                 if pending := unsaved:
                     self.pushbacks += len(pending)
-                    gateways.failed()
+                    gateways.move_on()
                     time.sleep(RETRY_PAUSE)

@@ -45,7 +45,7 @@ class Producer:
             self._gateways.move_on()
             self._deliver(sent)
         if self._try(sent._replace(seq=sent.seq + FAR_AHEAD)).status != "gap":
-            self._gateways.failed()
+            self._gateways.move_on()
 
     def send_batch(self, walkers: list[str]) -> None:
         pending = [self._next_input(walker) for walker in walkers]
@@ -68,7 +68,7 @@ class Producer:
         self._gateways.succeeded()
 
     def _retry_elsewhere(self) -> None:
-        self._gateways.failed()
+        self._gateways.move_on()
         time.sleep(RETRY_PAUSE)
 
     def _request(self, sent: Sent) -> tuple[str, str, dict[str, str]]:

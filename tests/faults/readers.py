@@ -74,7 +74,7 @@ def read_state(gateways: Gateways, recorder: Recorder, walker: str, final: bool 
         status, lines = gateways.call("GET", f"/v1/processes/{walker}")
         if status in (200, 404):
             break
-        gateways.failed()
+        gateways.move_on()
         time.sleep(RETRY_PAUSE)
     gateways.succeeded()
     not_running = {"number": 0, "digest": 0, "balance": 0, "awaits_idle": False}
