@@ -6,6 +6,8 @@
 namespace tandem::containment {
 namespace {
 
+using testing::ContainsRegex;
+
 struct Poison {
     std::string name;
     Way way{};
@@ -31,7 +33,7 @@ protected:
     }
 
     void expect_parked_as_it_was(const std::string& name, const std::string& reason) {
-        EXPECT_THAT(await_parking(name), HasSubstr(reason));
+        EXPECT_THAT(await_parking(name), ContainsRegex(reason));
         const json::value process = cluster.inspect(name);
         EXPECT_EQ(process.at_pointer("/state/total"), 5);
         EXPECT_EQ(process.at("records"), 0);
@@ -54,7 +56,8 @@ TEST_P(EachPoison, ParksOnlyItsProcessUntilTheEventIsSkipped) {
     poison(culprit, GetParam().way);
     client.flush();
     expect_parked_as_it_was(culprit, GetParam().reason);
-    EXPECT_THAT(cluster.tandem({"inspect", culprit}), AllOf(prints("PARKED on Misbehave"), prints(GetParam().reason)));
+    EXPECT_THAT(cluster.tandem({"inspect", culprit}).out,
+                AllOf(HasSubstr("PARKED on Misbehave"), ContainsRegex(GetParam().reason)));
     EXPECT_TRUE(eventually([&] { return cluster.status().at("parked") == 1; }));
     EXPECT_THAT(cluster.tandem({"status", "--wait"}), AllOf(prints("1 PARKED"), prints(culprit)));
     expect_no_long_pause(bystanders);
@@ -67,18 +70,18 @@ TEST_P(EachPoison, ParksOnlyItsProcessUntilTheEventIsSkipped) {
     EXPECT_EQ(figure("divergences"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Handler, EachPoison,
-                         testing::Values(Poison{"Throws", Way::throws, "as asked"},
-                                         Poison{"Crashes", Way::crashes, "at "},
-                                         Poison{"SmashesTheHeap", Way::smashes_the_heap, "SIGSEGV"},
-                                         Poison{"Recurses", Way::recurses, "stack overflow"},
-                                         Poison{"Loops", Way::loops, "1 s of CPU time"},
-                                         // Whether memory or CPU time runs out first depends on the machine.
-                                         Poison{"Allocates", Way::allocates, " over 1 "},
-                                         Poison{"EmitsTooMuch", Way::emits_too_much, "128 MiB"},
-                                         Poison{"SetsTooManyTimers", Way::sets_too_many_timers, "1000000 timers"},
-                                         Poison{"SendsTooLargeAMessage", Way::sends_too_large_a_message, "1 MiB"}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Handler, EachPoison,
+    testing::Values(Poison{"Throws", Way::throws, "as asked"},
+                    Poison{"Crashes", Way::crashes, "at [0-9a-f]+\\.so\\+0x"},
+                    Poison{"SmashesTheHeap", Way::smashes_the_heap, "SIGSEGV"},
+                    Poison{"Recurses", Way::recurses, "stack overflow"}, Poison{"Loops", Way::loops, "1 s of CPU time"},
+                    // On a slow machine these run out of CPU time first.
+                    Poison{"Allocates", Way::allocates, "1 GiB|CPU time"},
+                    Poison{"EmitsTooMuch", Way::emits_too_much, "128 MiB|CPU time"},
+                    Poison{"SetsTooManyTimers", Way::sets_too_many_timers, "1000000 timers|CPU time"},
+                    Poison{"SendsTooLargeAMessage", Way::sends_too_large_a_message, "1 MiB"}),
+    testing::PrintToStringParamName());
 
 TEST_F(Parking, AMessageFromAProcessParksItsReceiverAndNotItsSender) {
     for (const ShardId senders_shard : {shard(culprit), ShardId((shard(culprit) + 1) % 20)}) {

@@ -63,7 +63,8 @@ struct Account {
 
     void misbehave(tandem::Context& ctx, const Misbehave& order) {
         const volatile std::int64_t zero = 0;  // Hides each fault from the optimiser.
-        const auto address = reinterpret_cast<std::int64_t>(this);
+        // On the stack, because AddressSanitizer puts the heap at the same address on every box.
+        const auto address = reinterpret_cast<std::int64_t>(&zero);
         const auto crash = [&] { total = *reinterpret_cast<volatile std::int64_t*>(zero); };
         const Way way = order.way;
         if (way == Way::throws) throw std::runtime_error(order.words);

@@ -1,0 +1,42 @@
+# Containment, tried on real boxes
+
+The runtime's own tests step one shard by hand and count nothing in seconds. They showed that a bad handler parks the right
+process, but not what that costs its neighbours. So `tests/containment` keeps an account busy on each of 20 shards, on five
+boxes of two nodes, checks every reply, and records the longest wait while something else goes wrong. The figures are single
+runs on a shared 32-core machine at a load of 20 to 90.
+
+## What it found
+
+| Case | Longest wait | Cause | After the fix |
+|---|---|---|---|
+| A handler throws | 1,030 ms | Parking loads the shard again, which loses the answers to requests already logged. Gateways learnt that from timeouts of 1, 2 and 4 s | 50 to 100 ms: the primary tells them to resend |
+| 23 handlers fail at once | 7.2 s, on a stalling machine | The same | 1.5 to 1.8 s, of which one loop is 1 s |
+| 1,000 senders feed one slow process | 9 s on other shards, 14 s on its own | Pressure began only after a second, by when ten seconds of work were in the log | 0.3 to 1.2 s, by [pacing](back-pressure.md) the slow process |
+| `inspect` on a state of over 256 MiB | 38 s and 54 s, with 6 and 2 needless failovers | The answer shared a packet with the log. The link dropped it whole for its size, and the gateway asked again | 0.5 s: a state over 16 MiB is not sent |
+
+Sending a large state in pieces would lift that last limit. It was not built: the read would have to hold a copy of the state
+across entries, and `tandem replay` already shows a state offline.
+
+A wrong guess about the flood: that the node shared its time unfairly, because it counts steps and not their cost. Making slow
+shards rest for an eighth of the time changed nothing (9.2 s against 9.0 s), and was dropped. Pacing has a price: in the same
+flood the slow process was sent 32,000 to 48,000 messages, against 83,000 to 89,000 without it.
+
+## What held
+
+| Case | Longest wait |
+|---|---|
+| A crash, a smashed heap, endless recursion | 60 to 125 ms |
+| An endless loop, or endless allocation | 1.2 to 1.5 s; 1.9 s with a box's death in the middle |
+| A deploy over 20,000 small processes (target 100 ms) | 5, 7, 15, 18 and 39 ms, no more than just before it |
+| A primary dies while versions are mixed, with 100 MB to copy | 0.6 to 0.8 s alone; 3.4 s and 5.1 s when the machine was busier |
+| An address in every record of one process | 30 to 60 ms |
+
+A wait in the tests with hundreds of megabytes depends on the machine. Run four at once beside compilers, they stalled it for
+seconds, so that even SIGKILL took 2 to 6 s, and boxes were rightly taken for dead.
+
+## Fuzzing
+
+Nineteen targets, 20 s each and 40 s more for the six deepest, about nine million inputs, found nothing. The checks go beyond
+"does not crash": what the gateway accepts the handler must decode, JSON must survive a round trip and satisfy a second parser,
+and a primary and a backup must save the same bytes. The HTTP framing is Beast's and the configuration's syntax toml++'s, so
+neither has a target. A binary session's handling of whole frames needs a socket, and is mutated only by the gateway's tests.
