@@ -1,5 +1,7 @@
 #include "cluster/agent.hpp"
 
+#include <boost/container/flat_set.hpp>
+
 #include "cluster/cluster_clock.hpp"
 #include "cluster/coordinator.hpp"
 #include "cluster/detector.hpp"
@@ -103,30 +105,31 @@ private:
         // On whole multiples, so that the boxes of one machine wake together.
         const Duration gap = config_.tuning.heartbeat;
         next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
-        const std::string ages = roster_.ages(now);
-        for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, ages, true, now);
+        const agent_frame::News news = roster_.digest(now);
+        for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
         const auto answering =
             std::ranges::count_if(neighbours(), [&](BoxId box) { return detector_.answers(box, now); });
-        if (std::cmp_less_equal(2 * answering, neighbours().size())) scout(ages, now);
+        if (std::cmp_less_equal(2 * answering, neighbours().size())) scout(news, now);
     }
 
     // With most of its neighbours gone, a box looks for the rest of the cluster through any box that answers.
-    void scout(ByteView ages, Instant now) {
+    void scout(const agent_frame::News& news, Instant now) {
         const std::vector<BoxId>& boxes = roster_.boxes();
         if (boxes.empty()) return;
         const BoxId current = boxes[scout_ % boxes.size()];
-        if (!is_neighbour(current)) send_heartbeat(current, ages, true, now);
+        if (!is_neighbour(current)) send_heartbeat(current, news, true, now);
         if (is_neighbour(current) || !detector_.answers(current, now)) ++scout_;
     }
 
-    void send_heartbeat(BoxId to, ByteView ages, bool wants_answer, Instant now) {
+    void send_heartbeat(BoxId to, agent_frame::News news, bool wants_answer, Instant now) {
         if (to == config_.self) return;
+        if (asking_for_ages_.erase(to) > 0) news.ages = roster_.ages(now);
         post_.send(to, agent_frame::Heartbeat{.sent = now,
                                               .echo = detector_.echo_for(to, now),
                                               .wants_answer = wants_answer,
                                               .wall = WallTime(now.time_since_epoch() + wall_offset_),
                                               .map_version = maps_.version(),
-                                              .ages = ages});
+                                              .news = std::move(news)});
     }
 
     void report(Instant now) {
@@ -175,13 +178,15 @@ private:
     }
 
     void on(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
-        if (const auto written = detector_.on_heartbeat(from, heartbeat, now)) roster_.merge(heartbeat.ages, *written);
+        const std::optional<Instant> written = detector_.on_heartbeat(from, heartbeat, now);
+        if (written) roster_.merge(from, heartbeat.news, *written);
+        if (heartbeat.news.wants_ages) asking_for_ages_.insert(from);
         maps_.on_version_seen(from, heartbeat.map_version, now);
         if (is_neighbour(from)) {
             const bool credible = heartbeat.wall > WallTime{} && heartbeat.wall < WallTime(latest_credible_clock);
             if (credible) clock_.take_reading(from, heartbeat.wall, now);
         } else if (heartbeat.wants_answer) {
-            send_heartbeat(from, roster_.ages(now), false, now);
+            send_heartbeat(from, roster_.digest(now), false, now);
         }
     }
     void on(BoxId from, const agent_frame::Report& report, Instant now) { coordinator_.on_report(from, report, now); }
@@ -212,6 +217,7 @@ private:
     Requester requester_;
     Coordinator coordinator_;
     std::vector<BoxId> council_;
+    boost::container::flat_set<BoxId> asking_for_ages_;
     Duration wall_offset_{};
     Instant next_beat_;
     Instant wake_;  // When the shell was asked to call again. A much later call shows that this box was stalled.

@@ -1,5 +1,6 @@
 #include "cluster/coordinator.hpp"
 
+#include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/box_planner.hpp"
 #include "cluster/map_codec.hpp"
@@ -13,6 +14,11 @@ constexpr std::size_t council_size = 3;  // One more than the boxes that may fai
 constexpr std::size_t changes_per_swap = 8;
 constexpr std::size_t changes_remembered = 64;
 constexpr Duration plan_gap = std::chrono::milliseconds(2);
+
+bool has_returned(const Box& before, const Box& after) {
+    const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
+    return restarted || (after.serves() && !before.serves() && after.strikes > 0);
+}
 
 }  // namespace
 
@@ -60,8 +66,10 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
     if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
-    if (before == nullptr || before->boxes != map.boxes) {
-        jury_.start_afresh(now);
+    if (before == nullptr || before->boxes != map.boxes) jury_.start_afresh(now);
+    for (const BoxId box : box_ids(map.boxes.size())) {
+        const bool known = before != nullptr && box < before->boxes.size();
+        if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) jury_.welcome_back(box, now);
     }
     due_ = now;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -16,13 +17,26 @@ struct Echo {
     Duration held{};
 };
 
+// How long ago the sender heard of other boxes. An age is one byte.
+struct News {
+    struct Sighting {
+        BoxId box = 0;
+        std::uint8_t age = 0;
+    };
+    wire::Fixed64 graph{};         // Which boxes the sender takes to exist and to serve.
+    std::string ripples;           // For each number of hops, the greatest age among the serving boxes that near.
+    std::vector<Sighting> others;  // Running boxes that do not serve.
+    std::string ages;              // Of every box. Empty unless the receiver has asked.
+    bool wants_ages = false;
+};
+
 struct Heartbeat {
     Instant sent;
     std::optional<Echo> echo;
     bool wants_answer = false;
     WallTime wall;
     std::uint64_t map_version = 0;
-    ByteView ages;  // A byte for each box: how long ago the sender heard of it.
+    News news;
 };
 
 // From every box to the council: the first few boxes in line to be coordinator.

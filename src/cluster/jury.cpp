@@ -16,6 +16,15 @@ constexpr std::size_t few_slow = 2;
 constexpr int reports_missed = 3;
 constexpr std::chrono::seconds stalls_remembered{10};
 
+// A box's word on its own disk needs no partner to confirm it, and so counts sooner.
+Duration disk_limit(const ClusterTuning& tuning) {
+    return tuning.stall * 3 / 4;
+}
+
+bool is_stuck(const agent_frame::Report& report, const ClusterTuning& tuning) {
+    return report.disk_stall >= disk_limit(tuning) || report.lane_stall >= tuning.stall;
+}
+
 // Pairs of boxes of which one waits for the other. Either may be to blame.
 class StallGraph {
 public:
@@ -62,16 +71,21 @@ private:
 
 }  // namespace
 
+Jury::Witness& Jury::witness_of(BoxId box) {
+    if (box >= witnesses_.size()) witnesses_.resize(std::size_t{box} + 1);
+    return witnesses_[box];
+}
+
 bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
-    if (from >= witnesses_.size()) witnesses_.resize(std::size_t{from} + 1);
-    Witness& witness = witnesses_[from];
+    Witness& witness = witness_of(from);
     const agent_frame::Report& last = witness.report;
     if (report.incarnation == last.incarnation && report.sequence <= last.sequence) return false;
     if (report.incarnation != last.incarnation || now - witness.received > reports_missed * tuning_.report) {
         witness.well_since = far_ahead;
     }
     const bool news = report.accused != last.accused || report.petitions != last.petitions ||
-                      report.in_touch != last.in_touch || report.incarnation != report.recorded;
+                      report.in_touch != last.in_touch || report.incarnation != report.recorded ||
+                      is_stuck(report, tuning_) != is_stuck(last, tuning_);
     for (const Stall& stall : report.stalls) stalled_pairs_[std::minmax(from, stall.box)] = now;
     witness.report = std::move(report);
     witness.received = now;
@@ -103,7 +117,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         if (standing.fault != BoxFault::none) witness.at_fault = now;
         // A report from before the fault may be the last words of a host that has since been replaced.
         standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
-                        report->reaches_all && std::max(report->disk_stall, report->lane_stall) < tuning_.stall;
+                        report->reaches_all && !is_stuck(*report, tuning_);
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
         standing.well_for = now - witness.well_since;
     }
@@ -113,6 +127,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
 bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const {
     // This catches a box whose observers are gone with it.
     if (!roster_.hears_of(box, now) && now - calm_since_ > tuning_.out_of_touch) return true;
+    if (now - witnesses_[box].returned < tuning_.silence) return false;
     std::size_t observers = 0;
     std::size_t accusers = 0;
     for (const BoxId neighbour : roster_.neighbours(box)) {
@@ -127,14 +142,18 @@ bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant 
 // The fewest boxes, found greedily, that explain every stall beyond the limits.
 std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits) const {
     const auto at_work = [&](BoxId box) {
-        return box < standings.size() && map.boxes[box].serves() && standings[box].fault == BoxFault::none;
+        if (box >= standings.size() || !map.boxes[box].serves()) return false;
+        // A box that has restarted is about to be taken down, and explains every stall with it.
+        const agent_frame::Report* report = standings[box].report;
+        const bool restarted = report != nullptr && report->incarnation != map.boxes[box].incarnation;
+        return standings[box].fault == BoxFault::none && !restarted;
     };
     std::vector<Slow> slow;
     StallGraph graph;
     for (const BoxId box : box_ids(standings.size())) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || !at_work(box)) continue;
-        if (report->disk_stall >= limits.shared) {
+        if (report->disk_stall >= limits.disk) {
             slow.push_back({box, BoxFault::stuck_disk});
         } else if (report->lane_stall >= limits.shared) {
             slow.push_back({box, BoxFault::stuck_lane});
@@ -156,7 +175,8 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
 
 void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now) {
     std::erase_if(stalled_pairs_, [&](const auto& pair) { return now - pair.second > stalls_remembered; });
-    const std::size_t lagging = find_slow(map, standings, {tuning_.stall / 2, tuning_.stall / 2}).size();
+    const Duration lag = tuning_.stall / 2;
+    const std::size_t lagging = find_slow(map, standings, {lag, lag, lag}).size();
     if (lagging == 0) return;
     if (lagging > few_slow) {
         TANDEM_RARE("jury: many boxes are slow at once");
@@ -166,7 +186,8 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     const Duration clear_for = now - std::max(calm_since_, widely_slow_at_);
     const auto limit = [&](Duration usual) { return clear_for >= usual ? usual : tuning_.wide_stall; };
     if (now - calm_since_ < tuning_.stall) return;
-    const std::vector<Slow> slow = find_slow(map, standings, {limit(tuning_.stall), limit(tuning_.lone_stall)});
+    const std::vector<Slow> slow =
+        find_slow(map, standings, {limit(disk_limit(tuning_)), limit(tuning_.stall), limit(tuning_.lone_stall)});
     std::size_t serving = 0;
     for (const BoxId box : roster_.boxes()) {
         serving += map.boxes[box].serves() && standings[box].fault == BoxFault::none ? 1 : 0;

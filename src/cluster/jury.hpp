@@ -28,6 +28,8 @@ public:
     // Stalls and absences count only from now: they may stem from this box's own pause, or a box that just came or
     // went.
     void start_afresh(Instant now) { calm_since_ = now; }
+    // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
+    void welcome_back(BoxId box, Instant now) { witness_of(box).returned = now; }
 
     // By BoxId.
     std::vector<Standing> judge(const Map& map, Instant now);
@@ -40,16 +42,19 @@ private:
         Instant received = long_ago;
         Instant well_since = far_ahead;
         Instant at_fault = long_ago;
+        Instant returned = long_ago;
     };
     struct Slow {
         BoxId box = 0;
         BoxFault fault = BoxFault::none;
     };
     struct Limits {
-        Duration shared;  // For a box that is stuck itself, or stalls with several others.
+        Duration disk;
+        Duration shared;  // For a box whose lane is stuck, or that stalls with several others.
         Duration lone;
     };
 
+    Witness& witness_of(BoxId box);
     [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings,

@@ -12,7 +12,17 @@ namespace {
 constexpr std::size_t watch_rings = 3;
 constexpr std::size_t all_watch_all = 9;  // Among so few boxes, rings would often give the same neighbour twice.
 constexpr Duration age_unit = std::chrono::milliseconds(8);
-constexpr std::int64_t unheard = 255;
+constexpr std::uint8_t unheard = 255;
+constexpr std::size_t out_of_reach = Ripples::most_hops + 1;
+
+// Rounded up, or news that goes round in a circle would never grow old.
+std::uint8_t age_of(Instant heard, Instant now) {
+    return static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - heard) / age_unit + 1, 1, unheard));
+}
+
+Instant time_of(std::uint8_t age, Instant written) {
+    return age == unheard ? long_ago : written - age * age_unit;
+}
 
 }  // namespace
 
@@ -42,6 +52,28 @@ void Roster::find_neighbours(std::size_t size) {
     link_in_rings(boxes_);
     // The same rings again, closed over their gaps, so that no box is left with only dead observers.
     link_in_rings(serving_);
+    count_hops();
+}
+
+void Roster::count_hops() {
+    std::uint64_t graph = boxes_.size();
+    for (const auto* list : {&boxes_, &serving_}) graph = std::accumulate(list->begin(), list->end(), graph, mix);
+    graph_ = wire::Fixed64{graph};
+
+    const auto serves = [&](BoxId box) { return std::ranges::binary_search(serving_, box); };
+    hops_.assign(size(), out_of_reach);
+    hops_[self_] = 0;
+    std::vector<BoxId> found{self_};
+    for (std::size_t next = 0; next < found.size(); ++next) {
+        const BoxId box = found[next];
+        for (const BoxId neighbour : neighbours_[box]) {
+            if (!serves(neighbour) || hops_[neighbour] <= hops_[box] + 1) continue;
+            hops_[neighbour] = hops_[box] + 1;
+            found.push_back(neighbour);
+        }
+    }
+    std::erase_if(found, [&](BoxId box) { return hops_[box] != 1; });
+    ripples_.reset(found);
 }
 
 void Roster::link_in_rings(const std::vector<BoxId>& boxes) {
@@ -60,20 +92,42 @@ void Roster::link_in_rings(const std::vector<BoxId>& boxes) {
     }
 }
 
-std::string Roster::ages(Instant now) const {
-    std::string ages(size(), '\0');
-    for (std::size_t box = 0; box < size(); ++box) {
-        // Rounded up, or news that goes round in a circle would never grow old.
-        if (box != self_)
-            ages[box] = static_cast<char>(std::clamp<std::int64_t>((now - heard_[box]) / age_unit + 1, 1, unheard));
+agent_frame::News Roster::digest(Instant now) {
+    agent_frame::News news{.graph = graph_, .wants_ages = serving_.empty()};
+    const Ripples::Times all_heard = ripples_.all_heard(now);
+    for (const Instant heard : all_heard) news.ripples += static_cast<char>(age_of(heard, now));
+    heard_[self_] = now;
+    auto next_serving = serving_.begin();
+    for (const BoxId box : boxes_) {
+        if (next_serving == serving_.end() || *next_serving != box) {
+            if (hears_of(box, now)) news.others.push_back({box, age_of(heard_[box], now)});
+            continue;
+        }
+        ++next_serving;
+        if (hops_[box] != out_of_reach) heard_[box] = std::max(heard_[box], all_heard[hops_[box]]);
+        // One quiet box ages all that are as far away. There must be time to tell them apart before any counts as gone.
+        news.wants_ages = news.wants_ages || now - heard_[box] > out_of_touch_ * 2 / 5;
     }
+    return news;
+}
+
+std::string Roster::ages(Instant now) const {
+    std::string ages;
+    for (const Instant heard : heard_) ages += static_cast<char>(age_of(heard, now));
     return ages;
 }
 
-void Roster::merge(ByteView ages, Instant written) {
-    for (std::size_t box = 0; box < std::min(size(), ages.size()); ++box) {
-        const auto age = static_cast<std::uint8_t>(ages[box]);
-        if (age != unheard) heard_[box] = std::max(heard_[box], written - age * age_unit);
+void Roster::merge(BoxId from, const agent_frame::News& news, Instant written) {
+    const auto note = [&](std::size_t box, Instant heard) {
+        if (box < size()) heard_[box] = std::max(heard_[box], heard);
+    };
+    note(from, written);
+    for (const auto& [box, age] : news.others) note(box, time_of(age, written));
+    for (std::size_t box = 0; box < news.ages.size(); ++box) {
+        note(box, time_of(static_cast<std::uint8_t>(news.ages[box]), written));
+    }
+    for (std::size_t hops = 0; news.graph == graph_ && hops < news.ripples.size(); ++hops) {
+        ripples_.take(from, hops, time_of(static_cast<std::uint8_t>(news.ripples[hops]), written));
     }
 }
 

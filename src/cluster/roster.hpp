@@ -1,12 +1,14 @@
 // Which boxes there are, who watches whom, and when each was last heard of.
 // News of a box travels in heartbeats from neighbour to neighbour, and only over links that work both ways.
+// While all is well its size does not depend on the number of boxes.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "base/buffer.hpp"
+#include "cluster/frames.hpp"
 #include "cluster/map.hpp"
+#include "cluster/ripples.hpp"
 
 namespace tandem {
 
@@ -25,9 +27,11 @@ public:
     // Neighbours watch each other. A box has about six that serve, however large the cluster or its losses.
     [[nodiscard]] const std::vector<BoxId>& neighbours(BoxId box) const { return neighbours_[box]; }
 
+    // Draws the conclusions from all that has been merged. The result has no `ages`.
+    agent_frame::News digest(Instant now);
     [[nodiscard]] std::string ages(Instant now) const;
-    // Takes another box's `ages`, which it wrote no earlier than `written` by this box's clock.
-    void merge(ByteView ages, Instant written);
+    // Takes another box's news, which it wrote no earlier than `written` by this box's clock.
+    void merge(BoxId from, const agent_frame::News& news, Instant written);
 
     [[nodiscard]] bool hears_of(BoxId box, Instant now) const;
     [[nodiscard]] bool in_touch(Instant now) const;
@@ -35,6 +39,7 @@ public:
 private:
     void find_neighbours(std::size_t size);
     void link_in_rings(const std::vector<BoxId>& boxes);
+    void count_hops();
 
     BoxId self_;
     Duration out_of_touch_;
@@ -42,6 +47,9 @@ private:
     std::vector<BoxId> serving_;
     std::vector<std::vector<BoxId>> neighbours_;
     std::vector<Instant> heard_;
+    std::vector<std::size_t> hops_;  // From this box, through serving ones. Beyond the ripples' reach for the rest.
+    wire::Fixed64 graph_{};
+    Ripples ripples_;
 };
 
 }  // namespace tandem

@@ -53,6 +53,37 @@ TEST(Detection, ACrashAndAQuickRestartAreOneFailover) {
     }
 }
 
+TEST(Detection, LateAccusationsOfADeadHostSpareItsSuccessor) {
+    for (std::uint64_t seed = 0; seed < 40; ++seed) {
+        Options options = with_boxes(5, seed);
+        options.wake_delay = 20ms;
+        options.network_delay = 8ms;
+        Story story(options);
+        story.cluster.run_for(300ms);
+        story.cluster.crash(3);
+        story.cluster.run_for(static_cast<int>(seed) * 8ms);
+        story.cluster.start(3);
+        story.cluster.run_for(1s);
+        EXPECT_EQ(story.cluster.map().failovers, 1) << "seed " << seed;
+    }
+}
+
+TEST(Detection, ABoxThatRestartsWhileTheMapStoreIsDownCostsNoPartnerItsPlace) {
+    for (BoxId box = 0; box < 5; ++box) {
+        Options options = with_boxes(5);
+        options.shards = 1;
+        Story story(options);
+        story.workload.start();
+        story.cluster.map_store().set_down(true);
+        story.cluster.crash(box);
+        story.cluster.start(box);
+        story.cluster.run_for(4s);
+        story.cluster.map_store().set_down(false);
+        story.cluster.run_for(1s);
+        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(box));
+    }
+}
+
 TEST(Detection, StaysAsQuickWhileNearlyHalfTheBoxesDieInTurn) {
     Story story(with_boxes(45));
     for (BoxId box = 44; box > 23; --box) {

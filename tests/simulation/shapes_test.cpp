@@ -22,11 +22,11 @@ std::uint64_t ride_out_a_death(Shape shape) {
 }
 
 TEST(Shapes, AThousandNodes) {
-    EXPECT_LT(ride_out_a_death(Shape::thousand_nodes), 15'000);
+    EXPECT_LT(ride_out_a_death(Shape::thousand_nodes), 10'000);
 }
 
 TEST(Shapes, FourHundredBoxes) {
-    EXPECT_LT(ride_out_a_death(Shape::four_hundred), 80'000);
+    EXPECT_LT(ride_out_a_death(Shape::four_hundred), 10'000);
 }
 
 }  // namespace
