@@ -25,6 +25,6 @@ The price is a logged request for each join, and that a reader slower than the r
 - The headers of a stream that starts now wait for its position. Otherwise a client that opens a stream and then sends an
   input could miss the record.
 - `alive` does not ask the primary. Each question is a synced log entry: 12,000 a second for 12,000 idle consoles.
-  It is sent while the box hears a majority and the shard has let no request time out. Leases are renewed every 5 s for
+  It is sent while the box hears a majority and the shard has let no request time out. Leases are renewed every 3 s for
   each shard, which also finds a lost last record. So a primary that is cut off from this gateway alone, with nothing
   else asked of it, can go unnoticed for about 6 s.

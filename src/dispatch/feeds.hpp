@@ -36,7 +36,8 @@ private:
 
 class Feeds {
 public:
-    static constexpr Duration renewal_interval = subscription_lease / 6;
+    // Only a renewal shows that the latest record was lost, so it must come well within the promised pause.
+    static constexpr Duration renewal_interval = subscription_lease / 10;
 
     explicit Feeds(Calls& calls);
     ~Feeds();

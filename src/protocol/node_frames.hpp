@@ -86,6 +86,7 @@ struct Leading {
     Generation generation = 0;
     std::vector<Taken> taken;
     ByteView outputs;  // Every send not known to be confirmed, in order, and a reminder for each subscriber.
+    WallTime time;     // The shard's, which a snapshot may hold though no entry after it does.
 };
 
 // Only while leading: log a Tick once the clock reaches `at`. It replaces the last Wake and is spent by any Tick, so

@@ -64,14 +64,17 @@ void Backup::sweep() {
 
 void Backup::report_standing(std::optional<Instant> missed) {
     const auto& fault = replica_.fault();
+    // A former primary has run entries that may yet be replaced, and what came of those says nothing of this log.
+    const LogIndex committed = replica_.log().committed();
+    const bool fault_stands = fault && fault->step.index <= committed;
     lane_.send(primary_, peer::Standing{.shard = replica_.shard(),
                                         .epoch = epoch_,
                                         .held = held(),
                                         .matched = matched_,
-                                        .committed = replica_.log().committed(),
-                                        .executed = replica_.executed(),
+                                        .committed = committed,
+                                        .executed = std::min(replica_.executed(), committed),
                                         .behind = behind() && !fault,
-                                        .fault = fault ? std::optional(fault->step) : std::nullopt,
+                                        .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
                                         .missed = missed});
 }
 

@@ -21,7 +21,6 @@ public:
     [[nodiscard]] LogIndex last() const { return base_.index + slots_.size(); }
     [[nodiscard]] LogIndex committed() const { return committed_; }
     [[nodiscard]] LogIndex durable() const { return durable_; }
-    [[nodiscard]] WallTime latest_time() const { return latest_time_; }
     [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
     [[nodiscard]] Epoch epoch_at(LogIndex index) const {
         return index == base_.index ? base_.epoch : slot(index).epoch;
@@ -36,7 +35,6 @@ public:
         TANDEM_CHECK(entry.position.index == last() + 1);
         bytes_.append(bytes);
         slots_.push_back({forgotten_bytes_ + bytes_.size(), write, entry.position.epoch});
-        latest_time_ = std::max(latest_time_, entry.time);
     }
 
     void cut_after(LogIndex index) {
@@ -82,7 +80,6 @@ private:
     Position base_;
     LogIndex committed_{};
     LogIndex durable_{};
-    WallTime latest_time_;
     std::uint64_t forgotten_bytes_ = 0;
     Buffer bytes_;
     Fifo<Slot> slots_;

@@ -14,7 +14,7 @@ public:
     // Asked as a packet is begun: whether it should carry a Ping. An idle link is never pinged.
     bool wants_ping(Endpoint to, LaneId lanes, Instant now) {
         Peer& peer = find(to, lanes);
-        if (now - peer.pinged_at < ping_interval) return false;
+        if (!is_due(peer, now)) return false;
         peer.pinged_at = now;
         if (!std::exchange(peer.owes, true)) peer.owes_since = now;
         return true;
@@ -27,7 +27,7 @@ public:
     void sweep(const Map& map, Instant now, Resend&& resend) {
         for (Peer& peer : peers_) {
             peer.owes = peer.owes && map.boxes[peer.endpoint.box].serves();
-            if (peer.owes && now - peer.pinged_at >= ping_interval) resend(peer.endpoint);
+            if (peer.owes && is_due(peer, now)) resend(peer.endpoint);
         }
     }
 
@@ -40,6 +40,7 @@ public:
 
 private:
     static constexpr Duration ping_interval{400'000};
+    static constexpr Duration retry_interval{100'000};
 
     struct Peer {
         Endpoint endpoint;
@@ -47,6 +48,12 @@ private:
         Instant owes_since;
         bool owes = false;
     };
+
+    // An overdue Ping is repeated quickly, so that a few lost ones do not pass for a cut.
+    static bool is_due(const Peer& peer, Instant now) {
+        const bool overdue = peer.owes && now - peer.owes_since >= ping_interval;
+        return now - peer.pinged_at >= (overdue ? retry_interval : ping_interval);
+    }
 
     Peer& find(Endpoint endpoint, LaneId lanes) {
         const std::size_t place = std::size_t{endpoint.box} * lanes + endpoint.lane;

@@ -54,7 +54,7 @@ void Primary::seal() {
     const Entry entry{.shard = replica_.shard(),
                       .position = {replicator_->epoch(), log.last() + 1},
                       .previous_epoch = log.epoch_at(log.last()),
-                      .time = std::max(lane_.wall, log.latest_time()),
+                      .time = replica_.time(),
                       .events = events_.view()};
     lane_.scratch.clear();
     wire::put(lane_.scratch, entry);
@@ -88,6 +88,7 @@ void Primary::defer(Endpoint from, const Frame& frame) {
 
 void Primary::on(const from_node::Leading& leading) {
     if (leading.generation != lead_generation_) return;
+    replica_.advance_clock_to(leading.time);
     Service& service = service_.emplace(Service{Channels(lane_, replica_.shard())});
     for (const auto& [from, highest] : leading.taken) service.highest_taken[from] = highest;
     // The previous primary may or may not have let these out. Receivers drop the repeats.
@@ -178,7 +179,12 @@ void Primary::on(const from_node::Propose& propose) {
 void Primary::on(const from_node::Wake& wake) {
     if (wake.generation != lead_generation_) return;
     wake_at_ = wake.at;
-    set_alarm(wake.at);
+    aim_alarm();
+}
+
+// Alarms go by the cluster's time, which the shard's may be ahead of. One that rings early is aimed again.
+void Primary::aim_alarm() {
+    if (wake_at_ != WallTime::max()) set_alarm(wake_at_ - (replica_.time() - lane_.wall));
 }
 
 void Primary::set_alarm(WallTime at) {
@@ -192,7 +198,7 @@ void Primary::on_alarm() {
     alarm_at_ = WallTime::max();
     const Service* serving = service();
     if (serving == nullptr) return;
-    if (wake_at_ > lane_.wall) return set_alarm(wake_at_);
+    if (wake_at_ > replica_.time()) return aim_alarm();
     if (overloaded(*serving)) return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
     wake_at_ = WallTime::max();
     log(event::Tick{});
@@ -216,6 +222,9 @@ void Primary::release() {
 
 void Primary::sweep() {
     replicator_->probe_overdue();
+    // Keeps an idle shard's clock and alarm from going back with the cluster's time.
+    replica_.advance_clock_to(lane_.wall);
+    if (replica_.time() > lane_.wall) aim_alarm();
     const auto& fault = replica_.fault();
     if (fault && park_logged_ != fault->step && judge_faults(lane_.self.box, replica_, *replicator_, plan()).park) {
         TANDEM_RARE("process parked");

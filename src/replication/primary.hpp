@@ -60,6 +60,7 @@ private:
     Service* service();
     void ask_gateways_to_resend();
     void confirm_highest(Service& service, ShardId sender);
+    void aim_alarm();
     void set_alarm(WallTime at);
     [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica_.shard()]; }
     [[nodiscard]] bool overloaded(const Service& service) const;

@@ -9,15 +9,12 @@
 
 namespace tandem {
 
-bool Replica::has_verdict_on(Step step) const {
-    return latest_verdict_ == step || std::ranges::find(verdicts_, step, &event::Park::step) != verdicts_.end();
-}
-
 void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
     if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
     lane_.figures.journal_bytes += bytes.size();
     log_.append(entry, bytes, write);
+    advance_clock_to(entry.time);
     if (auto park = park_in(entry)) uncommitted_parks_.emplace_back(entry.position.index, std::move(*park));
     if (ahead_) feed();
 }
@@ -36,7 +33,7 @@ void Replica::commit_through(LogIndex index) {
     log_.commit_through(index);
     bool new_verdict = false;
     while (!uncommitted_parks_.empty() && uncommitted_parks_.front().first <= index) {
-        latest_verdict_ = uncommitted_parks_.front().second.step;
+        latest_verdict_ = uncommitted_parks_.front().first;
         verdicts_.push_back(std::move(uncommitted_parks_.front().second));
         uncommitted_parks_.erase(uncommitted_parks_.begin());
         new_verdict = true;

@@ -7,6 +7,7 @@
 
 #include "replication/context.hpp"
 #include "replication/log.hpp"
+#include "replication/shard_clock.hpp"
 
 namespace tandem {
 
@@ -34,9 +35,14 @@ public:
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
     [[nodiscard]] const std::optional<event::Park>& fault() const { return fault_; }
-    [[nodiscard]] bool has_verdict_on(Step step) const;
+    // The last committed entry that parks a process, as far as this copy has seen.
+    [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }
     // About how long ago the node was given the oldest entry that it has not run.
     [[nodiscard]] Duration lag() const { return executed_ < awaited_ ? lane_.now - awaited_since_ : Duration{}; }
+
+    // What an entry logged now would show.
+    [[nodiscard]] WallTime time() const { return clock_.read(lane_.wall, lane_.now); }
+    void advance_clock_to(WallTime time) { clock_.advance_to(time, lane_.now); }
 
     // The log.
     void start_log_after(Position base) { log_.start_after(base); }
@@ -79,6 +85,7 @@ private:
     bool snapshot_to_save_ = false;
     Generation load_generation_ = 0;
     Log log_;
+    ShardClock clock_;
     WriteNumber last_write_ = 0;
     LogIndex fed_{};
     LogIndex executed_{};
@@ -90,8 +97,7 @@ private:
     std::optional<Position> installing_;
     std::uint64_t read_ticket_ = 0;
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
-    // Outlasts the snapshot, because a backup's report of that fault may be older than the verdict.
-    std::optional<Step> latest_verdict_;
+    LogIndex latest_verdict_{};
     std::optional<event::Park> fault_;
 };
 

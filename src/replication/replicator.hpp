@@ -28,6 +28,7 @@ public:
 
     [[nodiscard]] Epoch epoch() const { return epoch_; }
     [[nodiscard]] const auto& followers() const { return followers_; }
+    [[nodiscard]] LogIndex first_of_epoch() const { return first_of_epoch_; }
     [[nodiscard]] bool epoch_has_committed() const { return replica_.log().committed() >= first_of_epoch_; }
     [[nodiscard]] bool a_backup_is_behind() const { return lane_.now < behind_until_; }
 

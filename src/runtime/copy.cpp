@@ -93,7 +93,7 @@ void Copy::lead(Generation generation, Buffer& out) {
     Buffer outputs;
     state_.outbox.append_unconfirmed(outputs);
     state_.subscriptions.append_reminders(outputs);
-    reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view()});
+    reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view(), state_.now});
     state_.digests.propose_again();
     wake_ = proposal_due_ = never;
     census_due_ = state_.now;
