@@ -22,7 +22,7 @@ NodeOptions node_options(const Options& options) {
     const auto source = [&options](ModuleHash hash) {
         return hash == Options::first_module ? options.module : options.modules_to_deploy.at(hash);
     };
-    return {options.shards, options.module ? Options::first_module : ModuleHash{}, source};
+    return {options.shards, options.module ? Options::first_module : ModuleHash{}, source, options.handler_clock};
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ struct Options {
     std::shared_ptr<const Module> module;                                   // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
     Trace trace = Trace::off;
+    Instant (*handler_clock)() = nullptr;  // Without one, no handler ever seems slow.
 
     // Each of these takes a random time up to the one given.
     Duration wake_delay{100};

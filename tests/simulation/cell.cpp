@@ -4,10 +4,32 @@
 #include "cluster/ring.hpp"
 
 namespace tandem::sim {
+namespace next {
+
+struct Hop {
+    std::string added = "added";
+    std::uint64_t note = 0;
+    std::uint64_t chain = 0;
+    Route route;
+};
+TANDEM_FIELDS(Hop, added, note, chain, route)
+
+using Cell = BasicCell<Hop>;
+TANDEM_FIELDS(Cell, mark, ballast)
+
+}  // namespace next
+
 namespace {
 
+template <class Message>
 void define(Types& types) {
-    types.process<Cell, Start, Hop, Alarm, Poison>("cell");
+    types.process<BasicCell<Message>, Start, Message, Alarm, Poison>("cell");
+}
+
+template <class Message>
+std::shared_ptr<const Module> module_for() {
+    static const std::shared_ptr<const Module> module = Module::linked(&module_entry<&define<Message>>);
+    return module;
 }
 
 }  // namespace
@@ -18,27 +40,32 @@ std::uint64_t Note::extend(std::uint64_t previous) const {
     return hash64(encode_message(rest));
 }
 
-void Cell::on(Context& ctx, const Start& start) {
+template <class Message>
+void BasicCell<Message>::on(Context& ctx, const Start& start) {
     if (!start.ballast.empty()) ballast = start.ballast;
     step(ctx, {.cause = Cause::input, .from = start.client, .number = start.number}, start.route);
     ctx.reply(mark);
 }
 
-void Cell::on(Context& ctx, const Hop& hop) {
+template <class Message>
+void BasicCell<Message>::on(Context& ctx, const Message& hop) {
     step(ctx, {Cause::message, std::string(ctx.sender()), hop.note, hop.chain}, hop.route);
 }
 
-void Cell::on(Context& ctx, const Alarm& alarm) {
-    step(ctx, {Cause::timer, std::string(ctx.self()), alarm.hop.note, alarm.hop.chain}, alarm.hop.route);
+template <class Message>
+void BasicCell<Message>::on(Context& ctx, const Alarm& alarm) {
+    step(ctx, {Cause::timer, std::string(ctx.self()), alarm.note, alarm.chain}, alarm.route);
 }
 
-void Cell::on(Context& /*ctx*/, const Poison& /*poison*/) {
+template <class Message>
+void BasicCell<Message>::on(Context& /*ctx*/, const Poison& /*poison*/) {
     // What a failed handler has changed must not last.
     mark = {};
     throw std::runtime_error("poison");
 }
 
-void Cell::step(Context& ctx, Note note, Route route) {
+template <class Message>
+void BasicCell<Message>::step(Context& ctx, Note note, Route route) {
     note.time = ctx.now();
     note.draw = ctx.random();
     const std::chrono::milliseconds delay(mix(note.draw, 0) % 300);
@@ -51,9 +78,9 @@ void Cell::step(Context& ctx, Note note, Route route) {
     }
     note.chain = note.extend(mark.chain);
     mark = {mark.notes + 1, note.chain};
-    const Hop hop{mark.notes, mark.chain, route};
+    const Message hop{.note = mark.notes, .chain = mark.chain, .route = route};
     for (const std::string& receiver : note.sent_to) ctx.send(receiver, hop);
-    if (note.alarm) ctx.after(delay, Alarm{hop});
+    if (note.alarm) ctx.after(delay, Alarm{mark.notes, mark.chain, route});
     ctx.emit(note);
 }
 
@@ -62,8 +89,11 @@ std::string cell_name(std::size_t number) {
 }
 
 std::shared_ptr<const Module> cell_module() {
-    static const std::shared_ptr<const Module> module = Module::linked(&module_entry<&define>);
-    return module;
+    return module_for<Hop>();
+}
+
+std::shared_ptr<const Module> next_cell_module() {
+    return module_for<next::Hop>();
 }
 
 }  // namespace tandem::sim

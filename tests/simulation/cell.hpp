@@ -34,9 +34,11 @@ struct Hop {
 TANDEM_FIELDS(Hop, note, chain, route)
 
 struct Alarm {
-    Hop hop;
+    std::uint64_t note = 0;
+    std::uint64_t chain = 0;
+    Route route;
 };
-TANDEM_FIELDS(Alarm, hop)
+TANDEM_FIELDS(Alarm, note, chain, route)
 
 // Its handler throws.
 struct Poison {};
@@ -67,19 +69,24 @@ struct Mark {
 };
 TANDEM_FIELDS(Mark, notes, chain)
 
-struct Cell {
+// `Message` is the version of Hop that it sends and takes.
+template <class Message>
+struct BasicCell {
     Mark mark;
     std::string ballast;
 
     void on(Context& ctx, const Start& start);
-    void on(Context& ctx, const Hop& hop);
+    void on(Context& ctx, const Message& hop);
     void on(Context& ctx, const Alarm& alarm);
     void on(Context& ctx, const Poison& poison);
     void step(Context& ctx, Note note, Route route);
 };
+using Cell = BasicCell<Hop>;
 TANDEM_FIELDS(Cell, mark, ballast)
 
 std::string cell_name(std::size_t number);
 std::shared_ptr<const Module> cell_module();
+// The same behaviour with another layout of Hop, so that messages must be converted while a deploy is under way.
+std::shared_ptr<const Module> next_cell_module();
 
 }  // namespace tandem::sim

@@ -143,11 +143,16 @@ void History::check_messages() {
 
 Duration History::check_waits() {
     Wait worst;
+    const auto weigh = [&](const Wait& wait) {
+        if (wait.end - wait.start > worst.end - worst.start) worst = wait;
+    };
+    std::ranges::sort(excused_);
     for (Wait wait : waits_) {
         for (const auto& [start, end] : excused_) {
+            weigh({wait.start, std::min(start, wait.end), wait.what, wait.cell});
             if (start <= wait.end) wait.start = std::max(wait.start, std::min(end, wait.end));
         }
-        if (wait.end - wait.start > worst.end - worst.start) worst = wait;
+        weigh(wait);
     }
     const Duration length = worst.end - worst.start;
     if (length > longest_pause) {

@@ -23,7 +23,7 @@ public:
     [[nodiscard]] std::uint64_t known_notes(const std::string& cell) { return cells_[cell].known; }
     [[nodiscard]] std::uint64_t notes_seen(const std::string& cell) const;
 
-    // Time until `end` counts towards no wait, because more has failed than the pause is promised for.
+    // No pause is promised in this time. What a wait has before it, and what it has after, still count, each alone.
     void excuse(Instant start, Instant end) { excused_.emplace_back(start, end); }
     // A parked cell waits for its operator.
     void exempt(const std::string& cell) { cells_[cell].exempt = true; }

@@ -1,8 +1,14 @@
 #include "simulation/nemesis.hpp"
 
+#include "base/rare.hpp"
+
 namespace tandem::sim {
 
 using namespace std::chrono_literals;
+
+std::uint64_t Nemesis::unreproduced_faults() {
+    return rare_paths_taken()["fault not reproduced"];
+}
 
 void Nemesis::play_round() {
     favourite_ = cluster_.shard_of(cell_name(0));
@@ -43,13 +49,9 @@ void Nemesis::await_repair() {
         if (cluster_.change(change::Recover{}) && is_stuck()) break;
     }
     if (!cluster_.healthy()) world_.fail("the cluster never became healthy again");
-    if (beyond_promise_since_) {
-        // A frame that vanished without a broken link is found only by the next renewal of a subscription.
-        workload_.history().excuse(*beyond_promise_since_, world_.now() + (scrambled_ ? 8s : 0s));
-    }
+    if (beyond_promise_since_) excuse_outage(*beyond_promise_since_, world_.now());
     world_.trace("healthy");
     beyond_promise_since_.reset();
-    scrambled_ = false;
     affected_.clear();
 }
 
@@ -60,6 +62,7 @@ void Nemesis::check_bystanders() {
     }
     const std::vector<std::string> alerts = cluster_.alerts();
     if (spoilt_.empty() && !alerts.empty()) world_.fail("with every disk sound, {}", alerts.front());
+    if (unreproduced_faults() > unreproduced_before_) world_.fail("a copy was given up over a fault that all share");
 }
 
 BoxId Nemesis::pick_victim() {
@@ -108,6 +111,10 @@ void Nemesis::go_beyond_promise() {
     world_.trace("from here on, no pause is promised");
     beyond_promise_since_ = world_.now();
     went_beyond_promise_ = true;
+}
+
+void Nemesis::excuse_outage(Instant start, Instant end) {
+    workload_.history().excuse(start, workload_.load().is_heavy ? end + (end - start) : end);
 }
 
 void Nemesis::undo_after(Duration length, Job undo) {
@@ -188,10 +195,10 @@ void Nemesis::bad_weather(BoxId victim, Duration length) {
         {{.loss = 0.05}, {.delay = random_.between(5ms, 100ms)}, {.scramble = 0.1}, {.garble = 0.3}});
     world_.trace("b{}'s links: loss {}, delay {:.3f} s, scramble {}, garble {}", victim, weather.loss,
                  seconds(weather.delay), weather.scramble, weather.garble);
-    if (weather.scramble > 0) {
-        scrambled_ = true;
-        go_beyond_promise();
-    }
+    // No real link scrambles, and any number of retries in a row may be lost, so no bound can hold while that lasts.
+    // A window of a few messages for each slow round trip is less than a heavy load offers.
+    const bool overloads = workload_.load().is_heavy && (weather.loss > 0 || weather.delay > Duration{});
+    if (weather.scramble > 0 || overloads) excuse_outage(world_.now(), world_.now() + 2 * length);
     cluster_.network().set_weather(victim, weather);
     undo_after(2 * length, [=, this] { cluster_.network().set_weather(victim, {}); });
 }
@@ -249,10 +256,12 @@ void Nemesis::split() {
 }
 
 void Nemesis::stop_map_store() {
-    go_beyond_promise();
+    const Duration length = pick_length();
+    // No failover can be made meanwhile. The pause is owed again from the moment that the store is back.
+    excuse_outage(world_.now(), world_.now() + length);
     world_.trace("the map store is down");
     cluster_.map_store().set_down(true);
-    undo_after(pick_length(), [this] { cluster_.map_store().set_down(false); });
+    undo_after(length, [this] { cluster_.map_store().set_down(false); });
 }
 
 // The moves that these begin are still under way when the round's faults strike.

@@ -30,8 +30,10 @@ private:
     void strike(BoxId victim, Duration delay);
     void affect(BoxId box);
     void go_beyond_promise();
+    void excuse_outage(Instant start, Instant end);
     void undo_after(Duration length, Job undo);
     [[nodiscard]] std::size_t tolerance() const;
+    static std::uint64_t unreproduced_faults();
 
     // Faults of one box.
     void kill(BoxId victim, Duration length);
@@ -63,7 +65,7 @@ private:
     std::map<BoxId, Disk> old_disks_;
     std::size_t pending_ = 0;
     ShardId favourite_ = 0;
-    bool scrambled_ = false;
+    std::uint64_t unreproduced_before_ = unreproduced_faults();
     bool went_beyond_promise_ = false;
 };
 

@@ -9,6 +9,12 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t tight_window = 750;
 
+// Every handler that is timed seems to take a millisecond, so busy cells are paced.
+Instant hasty_clock() {
+    thread_local Instant time;
+    return time += 1ms;
+}
+
 void vary_shape(Options& options, Random& random) {
     options.boxes = random.one_of<BoxId>({3, 4, 5, 5, 5, 5, 5, 5, 5, 6, 6, 7, 12});
     options.lanes = random.one_of<LaneId>({1, 1, 1, 2});
@@ -19,6 +25,7 @@ void vary_shape(Options& options, Random& random) {
     options.sync_delay = random.one_of<Duration>({1ms, 8ms, 30ms});
     options.swap_delay = random.one_of<Duration>({4ms, 15ms, 50ms});
     options.entries_per_snapshot = random.one_of({3, 20, 200});
+    if (options.seed % 4 == 0) options.handler_clock = hasty_clock;
 }
 
 // Small bounds bring the paths of a heavy load within reach of a light one.
@@ -62,7 +69,7 @@ Load load_for(Shape shape, Random& random) {
 
 Options options_for(Shape shape, std::uint64_t seed) {
     Options options{
-        .seed = seed, .module = cell_module(), .modules_to_deploy = {{Workload::next_module, cell_module()}}};
+        .seed = seed, .module = cell_module(), .modules_to_deploy = {{Workload::next_module, next_cell_module()}}};
     if (shape == Shape::thousand_nodes)
         std::tie(options.boxes, options.nodes_per_lane, options.shards) = std::tuple(25, 40, 4000);
     if (shape == Shape::four_hundred)
@@ -84,10 +91,9 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     world.trace("up to {} s for a packet, {} s for a sync; windows of {} bytes; inputs slow at {} bytes",
                 seconds(options.network_delay), seconds(options.sync_delay), options.lane_tuning.window_bytes,
                 options.lane_tuning.tail_that_slows);
-    const Load load = load_for(shape, random);
+    Load load = load_for(shape, random);
+    load.is_heavy = options.lane_tuning.window_bytes == tight_window && load.gap < 100ms;
     Workload workload(cluster, load);
-    // This is more than such windows can carry. Clients are then pushed back, so all is promised but the short pause.
-    if (options.lane_tuning.window_bytes == tight_window && load.gap < 100ms) workload.history().excuse({}, never);
     Nemesis nemesis(cluster, workload);
     workload.start();
     if (random.chance(0.1)) {

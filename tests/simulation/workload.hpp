@@ -12,6 +12,8 @@ struct Load {
     Duration gap{60'000};     // Between inputs, on average.
     std::uint32_t steps = 3;
     std::size_t ballast = 0;
+    // Up to half of what the cluster can carry, so what piles up in an outage may take as long again to work off.
+    bool is_heavy = false;
 };
 
 class Workload {
@@ -34,6 +36,7 @@ public:
     // Runs until all that was begun has ended, then checks every promise. Returns the longest wait.
     Duration finish();
 
+    [[nodiscard]] const Load& load() const { return load_; }
     History& history() { return history_; }
     Client& client(std::size_t number) { return *clients_[number % clients_.size()]; }
     // How many inputs of that client have been acknowledged.

@@ -1,0 +1,200 @@
+// Code and clocks that misbehave in ways that a cell's history could not be checked under.
+#include <gmock/gmock.h>
+
+#include <tandem/tandem.hpp>
+
+#include "base/rare.hpp"
+#include "module/module.hpp"
+#include "sim/cluster.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Counts down over all copies. The run that takes it to zero goes wrong.
+int runs_until_mishap = 0;
+
+enum class Deed : std::uint8_t { count, throw_by_mishap, differ_by_mishap, throw_always, set_timer, flood };
+
+struct Do {
+    Deed deed = Deed::count;
+    std::string load;
+};
+TANDEM_FIELDS(Do, deed, load)
+
+struct Count {
+    std::uint64_t events = 0;
+};
+TANDEM_FIELDS(Count, events)
+
+struct Doer {
+    std::uint64_t events = 0;
+
+    void on(Context& ctx, const Do& order) {
+        const bool mishap = --runs_until_mishap == 0;
+        if (order.deed == Deed::throw_always || (mishap && order.deed == Deed::throw_by_mishap)) {
+            throw std::runtime_error("mishap");
+        }
+        events += mishap && order.deed == Deed::differ_by_mishap ? 2 : 1;
+        if (order.deed == Deed::set_timer) ctx.after(9s, Do{});
+        if (order.deed == Deed::flood) ctx.send("doer/sink", Do{.load = std::string(std::size_t{1} << 20U, 'x')});
+        if (order.deed == Deed::flood && events < 70) ctx.send(ctx.self(), order);
+        ctx.emit(Count{events});
+    }
+};
+TANDEM_FIELDS(Doer, events)
+
+struct Novice {
+    std::string tally;
+
+    void upgrade(const Doer& doer) {
+        if (doer.events > 1) throw std::domain_error("too many events");
+        tally = std::to_string(doer.events);
+    }
+    void on(Context& /*ctx*/, const Do& /*order*/) {}
+};
+TANDEM_FIELDS(Novice, tally)
+
+void define_doer(Types& types) {
+    types.process<Doer, Do>("doer");
+}
+
+void define_novice(Types& types) {
+    types.process<Novice, Do>("doer").upgrade_from<Doer>();
+}
+
+class OneProcess : public testing::Test {
+protected:
+    static constexpr ModuleHash novice_module{2};
+
+    void SetUp() override {
+        runs_until_mishap = 0;
+        client.follow(name, [&](RecordNumber /*number*/, ByteView message) {
+            counts.push_back(decode_message<Count>(message).value_or(Count{}).events);
+        });
+        order(Deed::count);
+    }
+    void TearDown() override {
+        EXPECT_TRUE(cluster.run_until([&] { return cluster.healthy(); }));
+        EXPECT_THAT(cluster.problems(), IsEmpty());
+    }
+
+    void order(Deed deed) {
+        client.send(name, encode_message(Do{deed}));
+        cluster.run_for(2s);
+    }
+    void call(
+        const std::string& process, const request::Any& request, Client::OnAnswer on_answer = [](auto&&) {}) {
+        client.call(cluster.shard_of(process), request, std::move(on_answer));
+        cluster.run_for(1s);
+    }
+    std::string why_parked() {
+        std::string reason = "no answer";
+        call(name, request::Read{name}, [&](const answer::Any& answer) {
+            reason = std::get<answer::State>(answer).process.parked.value_or(Parking{}).reason;
+        });
+        return reason;
+    }
+    void step_clocks(Duration step) {
+        for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).clock_error += step;
+    }
+    // The timer of 9 s may be a tenth late, and later by `delay`.
+    void expect_timer(Instant set_at, Duration delay) {
+        cluster.world().run_until(set_at + 9s);
+        EXPECT_THAT(counts, ElementsAre(1, 2));
+        cluster.run_for(1100ms + delay);
+        EXPECT_THAT(counts, ElementsAre(1, 2, 3));
+    }
+
+    const std::string name = "doer/1";
+    Cluster cluster{{.module = Module::linked(&module_entry<&define_doer>),
+                     .modules_to_deploy = {{novice_module, Module::linked(&module_entry<&define_novice>)}}}};
+    Client& client = cluster.add_client("client");
+    std::vector<std::uint64_t> counts;
+};
+
+TEST_F(OneProcess, AFaultOnAnyOneCopyCostsThatCopyAndParksNothing) {
+    for (int copy = 1; copy <= 3; ++copy) {
+        const Epoch before = cluster.plan_of(name).epoch;
+        const std::uint64_t evictions = rare_paths_taken()["fault not reproduced"];
+        runs_until_mishap = copy;
+        order(Deed::throw_by_mishap);
+        EXPECT_GT(rare_paths_taken()["fault not reproduced"], evictions);
+        EXPECT_GT(cluster.plan_of(name).epoch, before);
+        EXPECT_EQ(why_parked(), "");
+    }
+    EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(OneProcess, ABackupThatDiffersJoinsAgainAndThenLeadsWithoutContradiction) {
+    runs_until_mishap = 2;
+    order(Deed::differ_by_mishap);
+    EXPECT_THAT(cluster.alerts(), ElementsAre(HasSubstr(name)));
+    for (int failover = 0; failover < 2; ++failover) {
+        cluster.power_off(cluster.plan_of(name).primary());
+        order(Deed::count);
+    }
+    EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4));
+    EXPECT_EQ(cluster.divergences(), 1);
+}
+
+TEST_F(OneProcess, ParkedByADeployItStaysSoThroughAFailoverAndGoesOnAfterARollback) {
+    call(name, request::Prepare{novice_module, 1});
+    order(Deed::count);
+    call(name, request::Switch{novice_module, 1});
+    cluster.power_off(cluster.plan_of(name).primary());
+    order(Deed::count);
+    EXPECT_THAT(why_parked(), HasSubstr("too many events"));
+
+    call(name, request::Prepare{Options::first_module, 2});
+    call(name, request::Switch{Options::first_module, 2});
+    call(name, request::Resume{name, false, ProducerId{1}});
+    EXPECT_THAT(counts, ElementsAre(1, 2, 3));
+}
+
+TEST_F(OneProcess, FloodingAParkedProcessParksTheSenderUntilTheMailIsWorkedOff) {
+    const std::string sink = "doer/sink";
+    client.send(sink, encode_message(Do{Deed::throw_always}));
+    order(Deed::flood);
+    cluster.run_for(5s);
+    EXPECT_THAT(why_parked(), HasSubstr("doer/sink has over 64 MiB of mail waiting"));
+
+    call(sink, request::Resume{sink, true, ProducerId{1}});
+    EXPECT_EQ(why_parked(), "");
+    call(sink, request::Read{sink, false},
+         [](const answer::Any& answer) { EXPECT_GE(std::get<answer::State>(answer).process.events, 69); });
+    EXPECT_EQ(client.unanswered(), 0);
+}
+
+TEST_F(OneProcess, ATimerIsATenthLateAtMostWhenEveryClockStepsBack) {
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    step_clocks(-1h);
+    expect_timer(set_at, {});
+}
+
+TEST_F(OneProcess, ATimerRunsOnThroughAFailoverWhileTheClocksAreBehind) {
+    step_clocks(-1h);
+    cluster.run_for(1s);
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    cluster.run_for(4s);
+    cluster.power_off(cluster.plan_of(name).primary());
+    expect_timer(set_at, {});
+}
+
+TEST_F(OneProcess, ATimerRunsOnWhenEveryBoxRestartsWithItsClockBehind) {
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.power_off(box);
+    step_clocks(-1h);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.start(box);
+    expect_timer(set_at, 3s);  // Nothing tells of the time between the last entry and the recovery.
+}
+
+}  // namespace
+}  // namespace tandem::sim
