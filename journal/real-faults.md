@@ -35,7 +35,16 @@ timers to go on, and failed. It now excuses that time, since more than two boxes
 
 All on one machine of 32 cores that was busy with other work (load 25 to 110), with five to seven boxes of two nodes.
 
-@RUNS@
+| Run | Result |
+|---|---|
+| The short set at 22373ea, two at a time | Passed in 156 s |
+| The short set under ASan and UBSan, at a291140 | No report from either. Only `clocks` failed, for the leases above |
+| The other ten scenarios, at f22aa49 or 22373ea | Each passed, with longest waits of 0.7 to 4.0 s. `overload` passed twice and failed once, and `slow_reader` failed once, as below |
+| Seeds 2, 3, 5 and 8 of `soak`, 4 to 6 minutes each | Passed: 169,000 inputs, 699,000 steps, longest wait 3.06 s |
+| Seeds 4 and 6 | Failed the 5 s through faults of the driver, as below. Seed 6 passed on a later commit, with the client mended |
+
+**Open:** `overload --seed 8` had one wait of 5.10 s. The machine slowed for some seconds, in which the driver was held up
+by 1.5 s and the C++ client waited 2.4 s. The input's first two tries timed out. The cause was not traced further.
 
 Not tried here: separate machines, and with them a true loss of power. Killing a box leaves its unsynced writes in the
 page cache, so **a missing sync would pass these tests**; cutting the ends off files only imitates it. Delay and a stuck
@@ -54,3 +63,6 @@ disk are missing too: the kernel had no `netem`, and freezing a file system need
   Meanwhile the C++ client, a process of its own, waited 0.40 and 0.57 s, and the driver's one-second sampler took 3.7 and
   18.6 s. The hundred readers now have their own processes, and each run prints how long the driver was held up. The limit
   is unchanged, so a starved machine can still fail a run.
+- **That a client's timeout needs no test.** The HTTP clients grew more patient with each refused connection in a blackout,
+  and a socket then kept its 8 s. At the next silent death it waited that long, while the C++ client waited 2.1 s. Now only
+  timeouts make them patient, and only until the next answer.
