@@ -103,8 +103,8 @@ struct Outcome {
     enum class Status : std::uint8_t {
         saved,    // Applied once, and on three disks.
         refused,  // Not applied. Later inputs carry on.
-        // This client can no longer number inputs to that process safely, and turns down all later ones. `detail` says
-        // why, and whether this input may have been applied. A new Client starts afresh.
+        // The cluster was told to forget this client's numbers, so this input may or may not have been applied. All
+        // later ones to that process are turned down. A new Client starts afresh.
         abandoned,
     };
     Status status = Status::saved;

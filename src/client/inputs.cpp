@@ -12,8 +12,6 @@ constexpr std::size_t largest_kept_buffer = 256;
 
 constexpr const char* numbers_lost =
     "the cluster no longer knows this client's earlier inputs to the process, so this one may or may not be applied";
-constexpr const char* hole_in_failover =
-    "not applied, because an earlier input to the process was refused while the ones behind it were lost in a failure";
 
 }  // namespace
 
@@ -33,7 +31,7 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
     call.seq = ++to.numbered;
     call.next = nullptr;
     call.status.reset();
-    call.adrift = false;
+    call.is_blank = false;
     call.bytes = message;
     call.done = std::move(done);
     bytes_ += message.size();
@@ -41,20 +39,18 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
     (to.first == nullptr ? to.first : to.last->next) = &call;
     to.last = &call;
     if (to.unsent == nullptr) to.unsent = &call;
-    if (to.abandoned != nullptr) return retry_soon(to);
+    if (to.abandoned) return retry_soon(to);
     if (to.burst == 0) transmit(to, everything);
 }
 
 void Inputs::transmit(Process& process, std::size_t most) {
-    if (outbox_ == nullptr || process.abandoned != nullptr) return;
+    if (outbox_ == nullptr || process.abandoned) return;
     for (; process.unsent != nullptr && most > 0; process.unsent = process.unsent->next, --most) {
         Call& call = *process.unsent;
-        if (call.is_hole) return;
         if (call.status) continue;
-        outbox_->put(from_client::Input{call.id, process.name, call.seq, call.bytes});
+        outbox_->put(from_client::Input{call.id, process.name, call.seq, call.is_blank ? ByteView{} : call.bytes});
         call.sent_first = &call == process.first;
         ++call.copies;
-        ++process.copies;
     }
 }
 
@@ -69,10 +65,9 @@ void Inputs::detach() {
     if (std::exchange(outbox_, nullptr) == nullptr) return;
     for (Call& call : calls_) {
         if (call.to == nullptr) continue;
-        if (std::exchange(call.copies, 0) != 0) call.adrift = true;
+        call.copies = 0;
         Process& process = *call.to;
         if (process.first != &call) continue;
-        process.copies = 0;
         process.unsent = &call;
         if (call.status) retry_soon(process);  // No answer will come to settle it.
     }
@@ -82,14 +77,17 @@ Inputs::Call* Inputs::take_answered(CallId id) {
     if (id >= calls_.size() || calls_[id].copies == 0) return nullptr;
     Call& call = calls_[id];
     --call.copies;
-    --call.to->copies;
     return &call;
 }
 
 void Inputs::on_saved(CallId id, ByteView reply) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
-    if (!call->status || (call->status == Status::saved && !reply.empty())) conclude(*call, Status::saved, reply);
+    if (call->is_blank) {
+        call->status = Status::refused;
+    } else if (!call->status || (call->status == Status::saved && !reply.empty())) {
+        conclude(*call, Status::saved, reply);
+    }
     settle(*call->to);
 }
 
@@ -100,7 +98,7 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
     Process& process = *call->to;
     const bool is_news = process.unsent == nullptr || call->seq < process.unsent->seq;
     if (call->copies == 0 && !call->status && is_news) {
-        if (call->sent_first) process.abandoned = numbers_lost;
+        if (call->sent_first) process.abandoned = true;
         Call* from = process.first;
         while (from != call && from->seq < expected) from = from->next;
         go_back(*from);
@@ -111,11 +109,16 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
 void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
-    if (fault == to_client::Fault::unknown) call->adrift = true;
     if (call->copies == 0 && !call->status) {
-        call->is_hole = fault != to_client::Fault::busy && fault != to_client::Fault::unknown;
-        if (call->is_hole) conclude(*call, Status::refused, detail);
-        go_back(*call);
+        if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
+            go_back(*call);
+        } else if (!std::exchange(call->is_blank, true)) {
+            keep(*call, detail);
+            go_back(*call);
+        } else {
+            call->status =
+                Status::refused;  // The name or the token is at fault, so no input will ever need the number.
+        }
     }
     settle(*call->to);
 }
@@ -146,31 +149,20 @@ void Inputs::retry() {
     }
 }
 
-void Inputs::conclude(Call& call, Status status, ByteView bytes) {
-    call.status = status;
+void Inputs::keep(Call& call, ByteView bytes) {
     bytes_ = bytes_ - call.bytes.size() + bytes.size();
     call.bytes = bytes;
 }
 
-void Inputs::close_holes(Process& process) {
-    process.numbered = process.saved;
-    process.unsent = process.first;
-    for (Call* call = process.first; call != nullptr; call = call->next) {
-        call->is_hole = false;
-        call->seq = process.numbered + 1;
-        if (call->status == Status::refused) continue;
-        ++process.numbered;
-        if (call->adrift) process.abandoned = hole_in_failover;
-    }
-    retry_soon(process);
+void Inputs::conclude(Call& call, Status status, ByteView bytes) {
+    call.status = status;
+    keep(call, bytes);
 }
 
 void Inputs::settle(Process& process) {
     while (process.first != nullptr && process.first->copies == 0) {
         Call& call = *process.first;
-        if (call.is_hole && process.copies != 0) return;
-        if (call.is_hole) close_holes(process);
-        if (!call.status && process.abandoned != nullptr) conclude(call, Status::abandoned, process.abandoned);
+        if (!call.status && process.abandoned) conclude(call, Status::abandoned, numbers_lost);
         if (!call.status) return;
         report_first(process);
     }
@@ -182,7 +174,6 @@ void Inputs::report_first(Process& process) {
     process.first = call.next;
     if (process.unsent == &call) process.unsent = call.next;
     const Status status = call.status.value_or(Status::abandoned);
-    if (status == Status::saved) process.saved = call.seq;
     const Client::OnOutcome done = std::exchange(call.done, nullptr);
     reported_ = call.bytes;
     bytes_ -= call.bytes.size();

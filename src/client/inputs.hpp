@@ -1,8 +1,8 @@
 // Numbers the inputs to each process and sends each until it has an outcome. Does no I/O.
 //
 // The cluster applies a number once, so sending again is always safe. Changing an input's number is not: an old copy
-// that turned up later would be applied a second time. Yet a refused input uses up no number, so those behind it must
-// move down. They do so only once all before it are saved and every copy of theirs has been answered.
+// that turned up later would be applied a second time. Yet a refused input uses up no number, and those behind it need
+// that. So a blank input takes its place, and no input is ever renumbered.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -47,10 +47,9 @@ private:
         Process* to = nullptr;  // Null while the call is free.
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
-        bool adrift = false;      // A copy was never answered for certain, so it may still arrive.
-        bool is_hole = false;     // Refused, and those behind it have not moved down yet.
+        bool is_blank = false;    // It was refused, and is now sent with no message.
         bool sent_first = false;  // All before it were saved when its latest copy was sent.
-        std::string bytes;        // The message; once there is a status, the reply or the detail.
+        std::string bytes;        // The message; once it is blank or has a status, the reply or the detail.
         Client::OnOutcome done;
     };
 
@@ -58,13 +57,10 @@ private:
         std::string name;
         Call* first = nullptr;
         Call* last = nullptr;
-        Call* unsent = nullptr;   // This call and those after it wait to be sent, or sent again.
-        std::uint64_t saved = 0;  // The number of the last call that left the list as saved.
+        Call* unsent = nullptr;  // This call and those after it wait to be sent, or sent again.
         std::uint64_t numbered = 0;
-        std::uint32_t copies = 0;
         std::uint32_t burst = 0;  // How many the next retry sends. Zero unless the process is in `retrying_`.
-
-        const char* abandoned = nullptr;  // Why.
+        bool abandoned = false;
     };
 
     Process& process_named(std::string_view name);
@@ -72,8 +68,8 @@ private:
     void transmit(Process& process, std::size_t most);
     void go_back(Call& call);
     void retry_soon(Process& process);
+    void keep(Call& call, ByteView bytes);
     void conclude(Call& call, Outcome::Status status, ByteView bytes);
-    void close_holes(Process& process);
     void settle(Process& process);
     void report_first(Process& process);
 

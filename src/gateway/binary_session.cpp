@@ -196,12 +196,20 @@ private:
         require_reach(*token_, input.to);
         if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
         if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
-        const auto described = clients_types_.find(schema::fingerprint_in(input.message));
-        const Schema* senders = described == clients_types_.end() ? nullptr : described->second;
-        const ByteView message = services_.catalog.input_from_binary(input.to, input.message, senders);
+        const ByteView message = message_to_log(input);
         if (!services_.calls().send_input({input.to, *producer_, input.seq, message}, shared_from_this(), input.id)) {
             on_failure(input.id, Failure::busy);
         }
+    }
+
+    ByteView message_to_log(const from_client::Input& input) {
+        if (input.message.empty()) {
+            checked_type_of(input.to);
+            return {};
+        }
+        const auto described = clients_types_.find(schema::fingerprint_in(input.message));
+        const Schema* senders = described == clients_types_.end() ? nullptr : described->second;
+        return services_.catalog.input_from_binary(input.to, input.message, senders);
     }
 
     void on_frame(const from_client::Subscribe& subscribe) {

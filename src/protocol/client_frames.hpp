@@ -85,7 +85,7 @@ struct Input {
     CallId id = 0;
     ByteView to;
     std::uint64_t seq = 0;  // From 1, for each producer and process.
-    ByteView message;
+    ByteView message;       // If empty, the number is used up and nothing is applied.
 };
 
 // Answered by Subscribed and then by Records and Missed, or ended by Failed.

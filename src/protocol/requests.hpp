@@ -35,7 +35,7 @@ struct Input {
     ByteView process;
     ProducerId producer{};
     std::uint64_t seq = 0;  // From 1. Zero means that `producer` is an idempotency key, which is kept for 24 hours.
-    ByteView message;
+    ByteView message;       // If empty, the number is used up and nothing is applied.
 };
 
 // Answered by State or NotFound; by Refused if the state is too large to send; by Busy among many large answers.
@@ -76,6 +76,7 @@ struct List {
 
 // As if the process had called exit(). A parked process loses its kept mail. Answered by Done or NotFound.
 // A repeat would also end a later process of that name, so a repeat must carry the same `once`, a random number.
+// It then does nothing and gets the first answer, whatever that was.
 struct Kill {
     ByteView process;
     ProducerId once{};

@@ -51,12 +51,20 @@ bool is_ready_for(const Process* process, ByteView message) {
            message.size() <= limits::message_bytes && process->instance.type().find_accepted(message) != nullptr;
 }
 
+void use_up_number(Turn& turn, Subscriber client, const request::Input& blank) {
+    if (const schema::Problem problem = check_name(turn, blank.process))
+        return turn.answer(client, answer::Refused{*problem});
+    turn.shard.processes.find_or_add(blank.process).producers.record(blank.producer, blank.seq, {});
+    turn.answer(client, answer::Saved{});
+}
+
 }  // namespace
 
 void take_input(Turn& turn, Subscriber client, const request::Input& input) {
     ShardState& shard = turn.shard;
     Process* process = shard.processes.find(input.process);
     if (!is_next(turn, client, input, process)) return;
+    if (input.message.empty() && input.seq != 0) return use_up_number(turn, client, input);
     if ((process != nullptr && process->pressed) || must_await_switch(shard, input)) {
         return turn.answer(client, answer::Busy{});
     }

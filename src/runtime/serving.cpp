@@ -63,28 +63,28 @@ public:
     }
 
     void operator()(const request::Kill& kill) {
-        Process* const process = find_for_command(kill.process, kill.once);
-        if (process == nullptr) return;
-        end_process(turn_, *process);
-        if (process->ties) {
-            while (!process->ties->mail.empty()) take_mail(*process);
-            unpark(turn_, *process);
-        }
-        finish_command(*process, kill.once);
+        command(kill.process, kill.once, [&](Process& process) -> schema::Problem {
+            end_process(turn_, process);
+            if (process.ties) {
+                while (!process.ties->mail.empty()) take_mail(process);
+                unpark(turn_, process);
+            }
+            return std::nullopt;
+        });
     }
 
     void operator()(const request::Resume& resume) {
-        Process* const process = find_for_command(resume.process, resume.once);
-        if (process == nullptr) return;
-        const std::optional<Parked> parked = process->ties ? process->ties->parked : std::nullopt;
-        if (!parked) return refuse("the process is not parked");
-        if (parked->why == Parked::Why::quota) return refuse(parked->reason);
-        if (process->instance) {
-            if (const schema::Problem problem = upgrade(turn_, *process)) return refuse(*problem);
-        }
-        if (resume.skip && parked->why == Parked::Why::event) take_mail(*process);
-        unpark(turn_, *process);
-        finish_command(*process, resume.once);
+        command(resume.process, resume.once, [&](Process& process) -> schema::Problem {
+            const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
+            if (!parked) return "the process is not parked";
+            if (parked->why == Parked::Why::quota) return parked->reason;
+            if (process.instance) {
+                if (schema::Problem problem = upgrade(turn_, process)) return problem;
+            }
+            if (resume.skip && parked->why == Parked::Why::event) take_mail(process);
+            unpark(turn_, process);
+            return std::nullopt;
+        });
     }
 
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
@@ -96,7 +96,7 @@ public:
 private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
 
-    // These two return null once they have answered.
+    // Returns null once it has answered.
     Process* find_alive(std::string_view name) {
         Process* const process = shard_.processes.find(name);
         if (process != nullptr && process->is_alive()) return process;
@@ -104,16 +104,23 @@ private:
         return nullptr;
     }
 
-    Process* find_for_command(std::string_view name, ProducerId once) {
-        if (shard_.keys.find(name, once) == nullptr) return find_alive(name);
-        answer(answer::Done{});
-        return nullptr;
-    }
-
-    void finish_command(Process& process, ProducerId once) {
-        shard_.keys.add(process.name, once, {}, shard_.now);
-        shard_.processes.tidy(process);
-        answer(answer::Done{});
+    // A refusal is kept as a success is, or a late copy of a command that the operator saw fail could still take
+    // effect.
+    void command(std::string_view name, ProducerId once, const auto& act) {
+        const ProducerId key{hash64("command", static_cast<std::uint64_t>(once))};  // Apart from the inputs' keys.
+        if (shard_.keys.find(name, key) == nullptr) {
+            Buffer outcome;
+            if (Process* const process = shard_.processes.find(name); process == nullptr || !process->is_alive()) {
+                wire::put_frame<answer::Any>(outcome, answer::NotFound{});
+            } else if (const schema::Problem problem = act(*process)) {
+                wire::put_frame<answer::Any>(outcome, answer::Refused{*problem});
+            } else {
+                shard_.processes.tidy(*process);
+                wire::put_frame<answer::Any>(outcome, answer::Done{});
+            }
+            shard_.keys.add(name, key, outcome.view(), shard_.now);
+        }
+        wire::for_each_frame<answer::Any>(*shard_.keys.find(name, key), [&](const auto& outcome) { answer(outcome); });
     }
 
     void answer_deploy(const schema::Problem& problem) {

@@ -9,7 +9,6 @@ namespace {
 
 using Status = Outcome::Status;
 using testing::ElementsAre;
-using testing::IsEmpty;
 using testing::Pair;
 using to_client::Fault;
 
@@ -20,7 +19,7 @@ struct Copy {
     std::string message;
 };
 
-// The inputs of one client, and a cluster that refuses every message that starts with "bad".
+// The inputs of one client, and a cluster that refuses every message or name that starts with "bad".
 struct Story {
     Story() { inputs.attach(outbox); }
 
@@ -44,16 +43,18 @@ struct Story {
         return copies;
     }
 
+    static bool is_bad(const Copy& copy) { return copy.message.starts_with("bad") || copy.to.starts_with("bad"); }
+
     void arrive_unanswered(const Copy& copy) {
-        if (!copy.message.starts_with("bad") && copy.seq == applied[copy.to].size() + 1) {
-            applied[copy.to].push_back(copy.message);
-        }
+        if (is_bad(copy) || copy.seq != used[copy.to] + 1) return;
+        ++used[copy.to];
+        if (!copy.message.empty()) applied[copy.to].push_back(copy.message);
     }
 
     void arrive(const Copy& copy) {
         arrive_unanswered(copy);
-        if (copy.message.starts_with("bad")) return inputs.on_failed(copy.id, Fault::refused, "no");
-        if (copy.seq > applied[copy.to].size()) return inputs.on_gap(copy.id, applied[copy.to].size() + 1);
+        if (is_bad(copy)) return inputs.on_failed(copy.id, Fault::refused, "no");
+        if (copy.seq > used[copy.to]) return inputs.on_gap(copy.id, used[copy.to] + 1);
         inputs.on_saved(copy.id, {});
     }
 
@@ -74,11 +75,12 @@ struct Story {
     Buffer batches;
     Outbox outbox{batches};
     Inputs inputs{catalogue};
+    std::map<std::string, std::uint64_t> used;
     std::map<std::string, std::vector<std::string>> applied;
     std::map<std::string, std::vector<std::pair<std::string, Status>>> outcomes;
 };
 
-TEST(Inputs, RefusedInputUsesUpNoNumber) {
+TEST(Inputs, ThoseBehindARefusedInputCarryOn) {
     Story story;
     for (const char* message : {"a", "bad", "b", "bad too", "c"}) story.send("p/1", message);
     story.run_until_quiet();
@@ -99,22 +101,29 @@ TEST(Inputs, LostAcknowledgementDoesNotDoubleAnInput) {
     EXPECT_EQ(story.inputs.bytes(), 0);
 }
 
-TEST(Inputs, NeverRenumbersAnInputWhoseOldCopyMayStillArrive) {
+TEST(Inputs, ARefusalDuringAGatewaysFailureCostsNoOtherInput) {
     Story story;
     story.send("p/1", "bad");
     story.send("p/1", "a");
     const std::deque<Copy> adrift = story.change_gateway();
     story.run_until_quiet();
     for (const Copy& copy : adrift) story.arrive_unanswered(copy);
-    EXPECT_THAT(story.applied["p/1"], IsEmpty());
-    EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("bad", Status::refused), Pair("a", Status::abandoned)));
+    EXPECT_THAT(story.applied["p/1"], ElementsAre("a"));
+    EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("bad", Status::refused), Pair("a", Status::saved)));
+}
+
+TEST(Inputs, EveryInputToABadNameIsRefused) {
+    Story story;
+    for (const char* message : {"a", "b"}) story.send("bad name", message);
+    story.run_until_quiet();
+    EXPECT_THAT(story.outcomes["bad name"], ElementsAre(Pair("a", Status::refused), Pair("b", Status::refused)));
 }
 
 TEST(Inputs, SaysSoWhenTheClusterHasForgottenItsNumbers) {
     Story story;
     story.send("p/1", "a");
     story.run_until_quiet();
-    story.applied.clear();
+    story.used.clear();
     story.send("p/1", "b");
     story.run_until_quiet();
     EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("a", Status::saved), Pair("b", Status::abandoned)));
@@ -168,7 +177,7 @@ TEST(Inputs, ExactlyThoseReportedSavedAreAppliedWhateverGoesWrong) {
         for (const auto& [process, outcomes] : story.outcomes) {
             std::vector<std::string> saved;
             for (const auto& [message, status] : outcomes) {
-                ASSERT_TRUE(status == Status::saved || bad_percent != 0);
+                ASSERT_EQ(status, message.starts_with("bad") ? Status::refused : Status::saved);
                 if (status == Status::saved) saved.push_back(message);
             }
             ASSERT_EQ(story.applied[process], saved);

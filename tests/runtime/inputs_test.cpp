@@ -85,5 +85,15 @@ TEST(NoModule, InputsAreRefusedUntilADeploy) {
     EXPECT_TRUE(is<answer::Saved>(rig.run(name_on(0), {})));
 }
 
+TEST_F(Inputs, ABlankUsesUpItsNumberAndStartsNoProcess) {
+    const request::Input blank{a, producer_id("p"), 1, {}};
+    EXPECT_TRUE(is<answer::Saved>(rig.ask(blank)));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{a})));
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Duplicate>(rig.ask(blank)));
+    EXPECT_TRUE(is<answer::Saved>(rig.ask(request::Input{a, blank.producer, 2, encode_message(Script{{{add, 1}}})})));
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
 }  // namespace
 }  // namespace tandem::rig

@@ -86,5 +86,26 @@ TEST_F(Parks, AStateThatKeepsGrowingStopsNearTheLimit) {
     rig.ask(request::Kill{a, rig.fresh_key()});
 }
 
+TEST_F(Parks, ALateCopyOfACommandThatWasTurnedDownDoesNothing) {
+    const request::Kill kill{a, rig.fresh_key()};
+    const request::Resume skip{a, true, rig.fresh_key()};
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(kill)));
+    rig.run(a, {{add, 1}});
+    EXPECT_THAT(refusal(rig.ask(skip)), HasSubstr("not parked"));
+
+    restart_from_snapshots();
+    rig.run(a, {{fail}});
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(kill)));
+    EXPECT_THAT(refusal(rig.ask(skip)), HasSubstr("not parked"));
+    EXPECT_EQ(rig.summary(a).parked.value().kept, 1);
+}
+
+TEST_F(Parks, ACommandIsNotTakenForAnInputWithTheSameKey) {
+    const ProducerId key = rig.fresh_key();
+    rig.ask(request::Input{a, key, 0, encode_message(Script{{{add, 1}}})});
+    EXPECT_TRUE(is<answer::Done>(rig.ask(request::Kill{a, key})));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{a})));
+}
+
 }  // namespace
 }  // namespace tandem::rig
