@@ -38,6 +38,10 @@ bool Calls::in_touch(ShardId shard) const {
     return has_primary(shard) && shards_[shard].timeouts == 0;
 }
 
+std::optional<BoxId> Calls::primary(ShardId shard) const {
+    return has_primary(shard) ? std::optional(map_->shards[shard].primary()) : std::nullopt;
+}
+
 bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag) {
     const ShardId shard = shard_of(input.process);
     const Queue& queue = shards_[shard];
@@ -164,6 +168,7 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     Call& call = slots_[slot];
     Queue& queue = shards_[call.shard];
     queue.timeouts = 0;
+    queue.answered = now_;
     if (slot == queue.oldest) queue.advanced_at = now_;
     const auto* gap = std::get_if<answer::Gap>(&answer);
     if ((gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap)) return true;

@@ -51,6 +51,8 @@ public:
     [[nodiscard]] Instant now() const { return now_; }
     // The shard has a primary, and has not let a request time out since it last answered.
     [[nodiscard]] bool in_touch(ShardId shard) const;
+    [[nodiscard]] std::optional<BoxId> primary(ShardId shard) const;
+    [[nodiscard]] Instant last_answer(ShardId shard) const { return shards_[shard].answered; }
 
     // False, with nothing sent, if the limits are reached.
     [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag);
@@ -109,6 +111,7 @@ private:
         std::uint32_t calls = 0;
         std::uint32_t deferred = 0;
         std::size_t bytes = 0;
+        Instant answered;
         std::uint8_t timeouts = 0;  // Since the shard last answered.
         bool listed = false;        // In `waiting_shards_`.
         // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.

@@ -1,6 +1,7 @@
 #include "dispatch/feeds.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/rare.hpp"
 
@@ -79,7 +80,12 @@ void Feeds::remove(FeedReader& reader) {
 }
 
 bool Feeds::in_touch(const FeedReader& reader) const {
-    return reader.started_ && calls_.in_touch(calls_.shard_of(reader.process_));
+    const ShardId shard = calls_.shard_of(reader.process_);
+    const std::optional<BoxId> primary = calls_.primary(shard);
+    if (!reader.started_ || !primary || !calls_.in_touch(shard)) return false;
+    const auto box = box_answered_.find(*primary);
+    const Instant answered = std::max(calls_.last_answer(shard), box == box_answered_.end() ? Instant() : box->second);
+    return calls_.now() - answered < longest_quiet;
 }
 
 // Even a reader that could share a feed starts with its own, because "now" must come through the shard's gate.
@@ -213,10 +219,31 @@ void Feeds::tick() {
     if (calls_.now() < next_renewal_check_) return;
     next_renewal_check_ = calls_.now() + renewal_check_interval;
     for (auto& [id, shard] : shards_) {
-        if (shard.renewing || calls_.now() < shard.renew_at) continue;
-        shard.renewing = true;
-        shard.renew_at = calls_.now() + renewal_interval;
-        calls_.call(id, request::Renew{}, renew_caller_, id);
+        if (!shard.renewing && calls_.now() >= shard.renew_at) renew(id, shard);
+    }
+    probe_quiet_boxes();
+}
+
+void Feeds::renew(ShardId id, Shard& shard) {
+    shard.renewing = true;
+    shard.renew_at = calls_.now() + renewal_interval;
+    calls_.call(id, request::Renew{}, renew_caller_, id);
+}
+
+// A probe is a log entry, so there is one for each box and not for each shard. One that stays unanswered is followed by
+// another shard's, in case only the first shard has stopped.
+void Feeds::probe_quiet_boxes() {
+    for (const auto& [id, shard] : shards_) {
+        if (const auto box = calls_.primary(id))
+            box_answered_[*box] = std::max(box_answered_[*box], calls_.last_answer(id));
+    }
+    std::set<BoxId> probed;
+    for (auto& [id, shard] : shards_) {
+        const auto box = calls_.primary(id);
+        if (!box || shard.renewing || calls_.now() - box_answered_[*box] < quiet_before_probe) continue;
+        // Otherwise a Subscribe is on its way, which asks as much.
+        const bool subscribed = feeds_.at(shard.feeds.begin()->second).live;
+        if (subscribed && probed.insert(*box).second) renew(id, shard);
     }
 }
 

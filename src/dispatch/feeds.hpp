@@ -38,6 +38,9 @@ class Feeds {
 public:
     // Only a renewal shows that the latest record was lost, so it must come well within the promised pause.
     static constexpr Duration renewal_interval = subscription_lease / 10;
+    // A box with subscriptions that has answered nothing for this long is asked to, and after that is out of touch.
+    static constexpr Duration quiet_before_probe = std::chrono::milliseconds(750);
+    static constexpr Duration longest_quiet = std::chrono::milliseconds(1500);
 
     explicit Feeds(Calls& calls);
     ~Feeds();
@@ -57,7 +60,7 @@ public:
     void on_answer(RequestId id, const answer::Any& answer);
     // Records of the shard may have been lost.
     void resubscribe_all(ShardId shard);
-    // Renews leases. Call it at least once a second while there are subscriptions.
+    // Renews leases. Call it four times a second while there are subscriptions.
     void tick();
 
 private:
@@ -90,6 +93,8 @@ private:
     void unsubscribe(Feed& feed);
     void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);
     void on_records(Feed& feed, RecordNumber first, ByteView records);
+    void renew(ShardId id, Shard& shard);
+    void probe_quiet_boxes();
     void on_renewed(ShardId shard, const answer::Renewed& renewed);
     static void pass_on(Feed& feed, RecordNumber first, ByteView records);
     [[nodiscard]] bool pause_full_readers(Feed& feed);
@@ -101,6 +106,7 @@ private:
     std::map<FeedKey, Feed> feeds_;
     boost::unordered_flat_map<RequestId, Feed*> live_;
     std::map<ShardId, Shard> shards_;
+    std::map<BoxId, Instant> box_answered_;  // For any shard that has feeds. As of the last check.
     Instant next_renewal_check_;
     std::shared_ptr<Caller> subscribe_caller_;
     std::shared_ptr<Caller> renew_caller_;

@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -37,6 +38,7 @@ public:
                     Dispatcher(config.shards, random_first_id()),
                     gateway::Access(config.admin_token),
                     [this](std::function<void()> work) { post(std::move(work)); },
+                    [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
                     gateway::register_figures()},
           port_(io_, services_) {
         if (lane == 0) deploy_finisher_.emplace(services_);
@@ -188,6 +190,7 @@ private:
     Inbox taken_;
     asio::steady_timer ticker_{io_};
     std::optional<Instant> next_tick_;
+    asio::thread_pool helper_{1};
     std::thread thread_;
 };
 

@@ -1,5 +1,6 @@
 #include "gateway/http_session.hpp"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/beast/http/parser.hpp>
@@ -13,6 +14,15 @@ namespace tandem::gateway {
 namespace {
 
 namespace http = boost::beast::http;
+
+const std::string& http_date() {
+    thread_local std::time_t formatted = 0;
+    thread_local std::string text;
+    if (const std::time_t now = std::time(nullptr); std::exchange(formatted, now) != now) {
+        text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
+    }
+    return text;
+}
 
 class HttpSession final : public Session, public Responder, public std::enable_shared_from_this<HttpSession> {
 public:
@@ -45,7 +55,8 @@ public:
     void respond(const Response& response) override {
         if (!attached()) return;
         // Whatever is left of a refused request could not be told from the start of the next.
-        const bool keep_alive = parser_->is_done() && parser_->keep_alive() && !connection().is_over_limit();
+        const bool keep_alive =
+            parser_->is_done() && parser_->keep_alive() && !unframed_ && !connection().is_over_limit();
         Buffer& out = connection().output();
         out.append(head(response.status));
         if (response.status != Status::no_content) {
@@ -99,6 +110,7 @@ private:
 
     void on_headers() {
         const auto& request = parser_->get();
+        check_framing();
         if (request.method() == http::verb::options) {
             return respond({.status = Status::no_content, .headers = preflight_headers});
         }
@@ -117,6 +129,16 @@ private:
         if (boost::beast::iequals(request[http::field::expect], "100-continue") && !is_http_1_0()) {
             connection().output().append("HTTP/1.1 100 Continue\r\n\r\n");
         }
+    }
+
+    // Beast takes any other coding for "no body", and would then read the body as the next request.
+    void check_framing() {
+        const auto& request = parser_->get();
+        const std::size_t codings = request.count(http::field::transfer_encoding);
+        if (codings == 0 || (codings == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked")))
+            return;
+        unframed_ = true;
+        throw Refusal("the only Transfer-Encoding allowed is chunked");
     }
 
     [[nodiscard]] std::string_view secret() const {
@@ -175,9 +197,10 @@ private:
     }
 
     [[nodiscard]] std::string head(Status status) const {
-        return fmt::format("HTTP/1.1 {} {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}",
-                           static_cast<int>(status), std::string_view(http::obsolete_reason(status)),
-                           cross_origin_headers(parser_->get()[http::field::origin], services_.dispatcher.map().get()));
+        return fmt::format(
+            "HTTP/1.1 {} {}\r\nDate: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}",
+            static_cast<int>(status), std::string_view(http::obsolete_reason(status)), http_date(),
+            cross_origin_headers(parser_->get()[http::field::origin], services_.dispatcher.map().get()));
     }
 
     [[nodiscard]] bool is_http_1_0() const { return parser_->get().version() == 10; }
@@ -190,6 +213,7 @@ private:
     Target target_;
     const Route* route_ = nullptr;
     Token token_;
+    bool unframed_ = false;
     std::size_t body_bytes_ = 0;  // This request's share of Services::arriving_body_bytes.
 };
 

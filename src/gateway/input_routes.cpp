@@ -145,6 +145,46 @@ struct BatchLine {
     }
 };
 
+// Sends a batch's lines on in order, a turn's worth at a time.
+class Intake : public std::enable_shared_from_this<Intake> {
+public:
+    explicit Intake(Exchange& exchange)
+        : services_(exchange.services),
+          token_(exchange.token),
+          body_(std::move(exchange.body)),
+          lines_(lines_of(body_)),
+          batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size())) {
+        batch_->reply_if_complete();
+    }
+
+    void take_some() {
+        for (std::size_t bytes = 0; next_ < lines_.size() && bytes < limits::turn_bytes; ++next_) {
+            bytes += lines_[next_].size();
+            take(next_);
+        }
+        if (next_ < lines_.size()) services_.post([self = shared_from_this()] { self->take_some(); });
+    }
+
+private:
+    void take(std::size_t place) {
+        try {
+            const request::Input input = line_.read(lines_[place], token_, services_.catalog);
+            if (!services_.calls().send_input(input, batch_, place)) batch_->on_failure(place, Failure::busy);
+        } catch (const Refusal& refusal) {
+            ++services_.figures->refusals;
+            batch_->refuse(place, refusal.what());
+        }
+    }
+
+    Services& services_;
+    Token token_;
+    std::string body_;
+    std::vector<std::string_view> lines_;
+    std::shared_ptr<Batch> batch_;
+    BatchLine line_;
+    std::size_t next_ = 0;
+};
+
 }  // namespace
 
 void post_input(Exchange& exchange) {
@@ -160,20 +200,7 @@ void post_input(Exchange& exchange) {
 }
 
 void post_inputs(Exchange& exchange) {
-    Services& services = exchange.services;
-    const std::vector<std::string_view> lines = lines_of(exchange.body);
-    const auto batch = std::make_shared<Batch>(services.catalog, exchange.reply, lines.size());
-    batch->reply_if_complete();
-    BatchLine line;
-    for (std::size_t place = 0; place < lines.size(); ++place) {
-        try {
-            const request::Input input = line.read(lines[place], exchange.token, services.catalog);
-            if (!services.calls().send_input(input, batch, place)) batch->on_failure(place, Failure::busy);
-        } catch (const Refusal& refusal) {
-            ++services.figures->refusals;
-            batch->refuse(place, refusal.what());
-        }
-    }
+    std::make_shared<Intake>(exchange)->take_some();
 }
 
 }  // namespace tandem::gateway

@@ -21,6 +21,9 @@ constexpr std::size_t connections = 50'000;
 constexpr std::size_t listings = 32;  // At once. Each asks every shard.
 constexpr std::size_t arriving_body_bytes = std::size_t{512} << 20U;
 
+// A gateway converts about this much to or from JSON before it turns to its other clients.
+constexpr std::size_t turn_bytes = std::size_t{128} << 10U;
+
 // For each connection.
 constexpr std::size_t unsent_bytes = std::size_t{256} << 10U;       // Beyond this its requests and records wait.
 constexpr std::size_t most_unsent_bytes = std::size_t{512} << 20U;  // Answers already asked for cannot wait.

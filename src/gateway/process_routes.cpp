@@ -24,24 +24,49 @@ void reply_not_running(const Reply& reply, std::string_view process) {
     reply.problem(Status::not_found, fmt::format("{} is not running", process));
 }
 
-schema::Problem append_state(const Catalog& catalog, const answer::State& state, Buffer& out) {
-    const schema::Schema* schema = catalog.find(state.module);
-    const std::string_view name = state.process.name;
-    const schema::Process* type = schema == nullptr ? nullptr : schema->find_process(name.substr(0, name.find('/')));
-    if (type == nullptr) return "this box has not yet heard of the process's module: try again";
-    out.append(R"(,"state":)");
-    return schema::value_to_json(*schema, type->state, state.state, out);
-}
-
-void reply_with_state(const Services& services, const Reply& reply, const answer::State& state, bool with_state) {
+// A process's JSON while it is being made. `add_state` may run on any thread.
+struct Inspection {
     Buffer body;
-    body.append("{");
-    append_process_members(services, state.process, body);
-    if (const auto problem = with_state ? append_state(services.catalog, state, body) : std::nullopt) {
-        return reply.problem(Status::service_unavailable, *problem);
+    const schema::Schema* schema = nullptr;
+    const schema::Process* type = nullptr;
+    std::string state;
+    schema::Problem problem;
+
+    void add_state() {
+        body.append(R"(,"state":)");
+        problem = schema::value_to_json(*schema, type->state, state, body);
     }
-    body.append("}\n");
-    reply.send({.body = body.view()});
+
+    void send(const Reply& reply) {
+        if (problem) return reply.problem(Status::service_unavailable, *problem);
+        body.append("}\n");
+        reply.send({.body = body.view()});
+    }
+};
+
+void reply_with_state(Services& services, const Reply& reply, const answer::State& state, bool with_state) {
+    const auto inspection = std::make_shared<Inspection>();
+    inspection->body.append("{");
+    append_process_members(services, state.process, inspection->body);
+    if (!with_state) return inspection->send(reply);
+
+    const std::string_view name = state.process.name;
+    inspection->schema = services.catalog.find(state.module);
+    if (inspection->schema != nullptr)
+        inspection->type = inspection->schema->find_process(name.substr(0, name.find('/')));
+    if (inspection->type == nullptr) {
+        return reply.problem(Status::service_unavailable,
+                             "this box has not yet heard of the process's module: try again");
+    }
+    inspection->state = state.state;
+    if (state.state.size() <= limits::turn_bytes) {
+        inspection->add_state();
+        return inspection->send(reply);
+    }
+    services.offload([&services, inspection, reply] {
+        inspection->add_state();
+        services.post([inspection, reply] { inspection->send(reply); });
+    });
 }
 
 void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {

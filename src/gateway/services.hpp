@@ -27,6 +27,8 @@ struct Services {
     Access access;
     // From any thread: runs the function on the gateway's.
     std::function<void(std::function<void()>)> post;
+    // Runs the function on a helper thread, for work that would make this one late with its heartbeats.
+    std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
     std::size_t arriving_body_bytes = 0;

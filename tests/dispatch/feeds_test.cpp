@@ -88,5 +88,18 @@ TEST_F(FeedsTest, ARenewalFindsLostRecordsAndEndsStraySubscriptions) {
     EXPECT_EQ(sent.at(2).as<request::Unsubscribe>().subscription, 77);
 }
 
+TEST_F(FeedsTest, APrimaryThatFallsSilentIsSoonOutOfTouch) {
+    const RequestId id = start(reader, 4);
+    for (int step = 0; step < 100; ++step) {
+        rig.pass(100ms);
+        for (const SentRequest& probe : rig.sent()) rig.answer(probe.id, answer::Renewed{{{id, 4}}});
+        ASSERT_TRUE(feeds.in_touch(reader));
+    }
+    rig.pass(Feeds::longest_quiet);
+    EXPECT_FALSE(feeds.in_touch(reader));
+    rig.answer(rig.sent().at(0).id, answer::Renewed{{{id, 4}}});
+    EXPECT_TRUE(feeds.in_touch(reader));
+}
+
 }  // namespace
 }  // namespace tandem

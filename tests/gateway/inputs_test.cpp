@@ -121,5 +121,23 @@ TEST_F(Inputs, OversizedAndBrokenRequestsAreRefusedBeforeTheirBodies) {
     EXPECT_THAT(answer_to(post), StartsWith("HTTP/1.1 408"));
 }
 
+TEST_F(Inputs, ABatchThatTakesManyTurnsKeepsItsOrderAndALargeStateIsReadWhole) {
+    const std::string note(300'000, 'x');
+    std::string batch;
+    for (std::uint64_t seq = 1; seq < 9000; ++seq) batch += line("a", seq) + "\n";
+    batch += line("a", 9000, fmt::format(R"({{"amount":1,"note":"{}"}})", note));
+    EXPECT_EQ(statuses(call("POST", "/v1/inputs", batch)), std::vector<std::string>(9000, "saved"));
+    EXPECT_EQ(cluster.state("tally/a"), boost::json::value({{"total", 9000}, {"note", note}}));
+}
+
+TEST_F(Inputs, ABodyInAnUnknownCodingIsNeitherTakenForEmptyNorReadAsARequest) {
+    Socket socket = connect();
+    socket.send("POST /v1/inputs HTTP/1.1\r\nTransfer-Encoding: gzip\r\n" + authorization() + "\r\n" + line("a", 1));
+    const std::string answer = socket.to_the_end();
+    EXPECT_THAT(answer, StartsWith("HTTP/1.1 400"));
+    EXPECT_THAT(answer, EndsWith("chunked\"}\n"));
+    EXPECT_THAT(answer, testing::ContainsRegex("Date: [A-Z][a-z]{2}, [0-9]{2} [A-Z][a-z]{2} [0-9]{4} [0-9:]{8} GMT"));
+}
+
 }  // namespace
 }  // namespace tandem
