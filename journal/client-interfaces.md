@@ -32,4 +32,4 @@ A small single input is mostly the kernel's time, for one read, one write and tw
   all for a whole page would move every one of 300,000 names (reasoned). With 300,000 processes in 4,000 shards on five
   boxes, a page of 100 took 16 to 20 ms and one of 10,000 took 52 to 59 ms.
 
-A known cost: a large state or batch is converted in one turn, during which that gateway sends no heartbeats.
+At first a large state or batch was converted in one turn, which held up heartbeats: see [assumptions.md](assumptions.md).

@@ -12,13 +12,13 @@ B is applied twice.
 | Option | Verdict |
 |---|---|
 | Renumber at once | Reasoned. Doubles an input in the case above |
-| Fill the hole with an input that does nothing | Reasoned. Always safe, but a new kind of request in the gateway and the runtime for a rare case |
+| **Fill the hole with an input that does nothing** | Chosen in the end. Always safe. We had feared a new kind of request; an empty message does, and the client became shorter. A refusal costs one more round trip |
 | Take a new producer name | Reasoned. The name belongs to the connection, so every process would have to drain first |
-| **Renumber only when every copy has been answered; otherwise say so and stop sending to that process** | Chosen. It needs a refusal and a failure together to give up, and even then the answer, "not applied", is certain |
+| Renumber only when every copy has been answered; otherwise say so and stop sending to that process | Built first. A refusal and a failure together cost the client that process for good |
 
 The first version renumbered as soon as a process had no copy in flight. The seeded test of lost answers, stale copies and
-refusals failed at its 136th seed: an input *ahead* of the refused one was reported as not applied, and had been. Now the
-hole is closed only once all before it are saved.
+refusals failed at its 136th seed: an input *ahead* of the refused one was reported as not applied, and had been. With blanks,
+the same test demands that every valid input is saved, over 2,000 seeds.
 
 A producer name of the user's choice was left out for the same reason. A restarted program would number from 1 again, and a
 refusal in its first life would shift the two lives against each other.

@@ -26,5 +26,6 @@ The price is a logged request for each join, and that a reader slower than the r
   input could miss the record.
 - `alive` does not ask the primary. Each question is a synced log entry: 12,000 a second for 12,000 idle consoles.
   It is sent while the box hears a majority and the shard has let no request time out. Leases are renewed every 3 s for
-  each shard, which also finds a lost last record. So a primary that is cut off from this gateway alone, with nothing
-  else asked of it, can go unnoticed for about 6 s.
+  each shard, which also finds a lost last record. At first that was all, so a primary cut off from this gateway alone went
+  unnoticed for seconds. Now the primary's *box* must have answered within 1.5 s, and one that has been quiet for half
+  of that gets an early renewal: about one entry a second for each pair of boxes, and none where there is other traffic.

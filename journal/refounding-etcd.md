@@ -47,6 +47,7 @@ now has a test that steps it by hand, and removing it fails that test.
 
 - One box that stays away holds up a founding until an operator names it. A cluster that was running keeps running
   meanwhile, but cannot fail over.
-- If the operator names boxes that are only cut off, and they hold a quorum, there are two clusters.
-- If every founding box comes back empty, and no box that was added later reaches them first, they found a new cluster.
+- If the operator names boxes that are only cut off, and they hold a quorum, there are two clusters until they meet.
+- Founders that all come back empty must learn from elsewhere that the cluster is not new: see
+  [assumptions.md](assumptions.md).
 - A box that promised a founder which then died ignores the old etcd's maps until that founder returns or is named.

@@ -1,0 +1,83 @@
+# What Tandem assumes of others
+
+Tests cannot show that a sync is missing or that a key is used too long, so the code that calls etcd, OpenSSL and Linux,
+and that speaks HTTP, was read against what those promise. The last column says how each point is known. "Recalled"
+means from knowledge of the standard, which was not opened again.
+
+## Mismatches, now mended
+
+| We assumed | In fact | Change | Known from |
+|---|---|---|---|
+| TLS looks after its keys | TLS 1.3 allows an AES-GCM key about 24 million full records, and OpenSSL does not count. A link at 10 MB/s gets there in 11 hours | A link changes its key every 65,536 records | Reports in OpenSSL's tracker |
+| A map that can be read after a restart is on the disk | A host killed between `write` and `fdatasync` leaves it in the cache. The next write went over the only synced copy, so a power cut then could cost both | Both files are synced when opened. No test: it needs a kill and a power cut within milliseconds | Reasoned |
+| etcd takes any map | It refuses a request over 1.5 MiB, and then nothing could fail over. The limits on tokens alone allow a third of that | The limit is 5 MiB. No test builds such a map | `etcd --help`, its page on limits |
+| Beast refuses a body that it cannot frame | With `Transfer-Encoding: gzip` it sees no body. A batch would be answered as an empty one, and its lines read as the next request | 400, and the connection closes | Beast's `basic_parser.ipp` |
+| `Date` is optional | A server with a clock must send it | Sent | Recalled (RFC 9110) |
+| A certificate from our CA says who is calling | It only says that some box is | It carries the box's number, which both ends check. A name would not do: names are used again, and a box with an old map does not know the new ones | Tested |
+
+## Assumptions that held
+
+| Assumption | Known from |
+|---|---|
+| Comparing the value of a missing key fails, so a late swap cannot seed a fresh etcd | etcd's `applyCompare` |
+| etcd 3.4 lists members from local memory. The steward asks the leader's seat, and rosters are ordered by term | etcd's `MemberList` |
+| An `O_DIRECT` and `O_DSYNC` write through `io_submit` completes only after its sync, in freshly allocated space too | Linux's `iomap_dio_complete` |
+| Each rename follows a sync of the file and precedes one of the folder, and a failed sync is never retried | Our code; `fsync(2)` |
+| A futex in a `MAP_SHARED` file works across processes, and flag-then-look on both sides loses no wake-up | Our code; `futex(2)` |
+| A socket stays in an epoll set while a child that is being started has a copy, so links remove it first. The hosts' poller does not, but checks each event | Our code; `epoll(7)` |
+| An `id` with no data moves a browser's position, and the position outlives a reconnection | Chromium's `EventSourceParser` |
+
+## Mismatches that remain
+
+- Read literally (recalled), the Server-Sent Events standard clears the position at the first event without an `id` after a
+  reconnection, such as `alive`. Browsers keep it. A reader written to the letter must keep the last `id` itself.
+- The client port does not change its TLS key, so a connection that carries 390 GB passes the limit above.
+- A request without `Host` is served, and `HEAD` is refused. A host name is tried at its first address only.
+- On a file system that refuses `O_DIRECT`, `io_submit` blocks the lane for each write. That is slow, and safe.
+
+## Holes that were known, and what closed them
+
+### Founders that all lose their disks
+
+They founded a new, empty cluster, even while added boxes held data. Five empty disks cannot tell a first start from a
+second, so the knowledge must come from elsewhere.
+
+| Option | Verdict |
+|---|---|
+| A marker beside the configuration | Reasoned. That folder may be read-only, and is lost with the machine |
+| A separate command for the first start | Reasoned. Sound, but every cluster would pay with a step for a case that needs three or more disks lost |
+| `box add` lists the new box in every configuration, and a founder that knows of one never starts empty | Chosen. Certain, if the operator copies the files |
+| Listen for 0.75 s first, and take any added box that calls as proof | Chosen, for when they did not. It delays a new cluster's first start by as much |
+| Draw an origin at the first founding, and ignore boxes with another | Chosen, for when the added boxes were down too. Their disks are spared, and founders that meet one stop serving |
+
+In the last case the founders serve an empty cluster until an added box returns. So does a cluster that never had an
+added box and loses every disk.
+
+### Boxes named as gone that are only cut off
+
+No message can prove a box dead, so this stays the operator's word. But the operator's machine may reach what the
+cluster cannot, so `tandem recover` now calls each named box first and refuses if one answers. The cluster gives up a
+recovery when one is heard meanwhile. A box that returns learns from the map that it was removed, and its lanes' packets
+are dropped: it may have opened epochs above ours, so the check on epochs alone would not fence it.
+
+### A late copy of a refused command
+
+A `resume` that found nothing parked left no trace, so a copy that the gateway had sent twice could skip a later event.
+A `kill` of a process that was not running could end its successor. The shard now keeps the answer, whatever it was.
+Commands also shared their keys with inputs, so a kill with an input's `Idempotency-Key` said "killed" and did nothing.
+
+### Long turns in the gateway
+
+A batch is now taken 128 KiB at a time, and a larger state is turned into JSON on a helper thread. The longest gap between
+one stream's `alive` events, asked for every 20 ms, in three tries on three boxes with a load average of 16 on 32 cores:
+
+| Meanwhile | Before | After |
+|---|---|---|
+| A batch of 16 MB with 5 million small objects | 362, 353, 347 ms | 23, 25, 24 ms |
+| A read of a 15 MB string | 65, 20, 20 ms | 58, 21, 21 ms |
+
+The C++ client leaves a gateway after 150 ms, so one such batch sent all of them away. The string showed no gain: it is
+all copying, which stays on the gateway's thread. A state of many numbers was not measured.
+
+The refusal that met a gateway's failure is in [client-numbering.md](client-numbering.md), and `alive` from a gateway that
+is cut off from one primary is in [output-streams.md](output-streams.md).
