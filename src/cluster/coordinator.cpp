@@ -66,7 +66,7 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
     if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
-    if (before == nullptr || before->boxes != map.boxes) jury_.start_afresh(now);
+    if (before == nullptr || before->boxes != map.boxes) jury_.on_boxes_changed(now);
     for (const BoxId box : box_ids(map.boxes.size())) {
         const bool known = before != nullptr && box < before->boxes.size();
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) jury_.welcome_back(box, now);

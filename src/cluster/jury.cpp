@@ -16,13 +16,13 @@ constexpr std::size_t few_slow = 2;
 constexpr int reports_missed = 3;
 constexpr std::chrono::seconds stalls_remembered{10};
 
-// A box's word on its own disk needs no partner to confirm it, and so counts sooner.
-Duration disk_limit(const ClusterTuning& tuning) {
+// A box's word on itself needs no partner to confirm it, and so counts sooner. A frozen disk can show as either stall.
+Duration own_limit(const ClusterTuning& tuning) {
     return tuning.stall * 3 / 4;
 }
 
 bool is_stuck(const agent_frame::Report& report, const ClusterTuning& tuning) {
-    return report.disk_stall >= disk_limit(tuning) || report.lane_stall >= tuning.stall;
+    return std::max(report.disk_stall, report.lane_stall) >= own_limit(tuning);
 }
 
 // Pairs of boxes of which one waits for the other. Either may be to blame.
@@ -126,7 +126,8 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
 
 bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const {
     // This catches a box whose observers are gone with it.
-    if (!roster_.hears_of(box, now) && now - calm_since_ > tuning_.out_of_touch) return true;
+    const Duration calm_for = now - std::max(calm_since_, boxes_changed_at_);
+    if (!roster_.hears_of(box, now) && calm_for > tuning_.out_of_touch) return true;
     if (now - witnesses_[box].returned < tuning_.silence) return false;
     std::size_t observers = 0;
     std::size_t accusers = 0;
@@ -153,9 +154,9 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
     for (const BoxId box : box_ids(standings.size())) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || !at_work(box)) continue;
-        if (report->disk_stall >= limits.disk) {
+        if (report->disk_stall >= limits.own) {
             slow.push_back({box, BoxFault::stuck_disk});
-        } else if (report->lane_stall >= limits.shared) {
+        } else if (report->lane_stall >= limits.own) {
             slow.push_back({box, BoxFault::stuck_lane});
         }
         for (const Stall& stall : report->stalls) {
@@ -173,6 +174,21 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
     return slow;
 }
 
+// A stall that began while many were slow, or before the last upset, proves nothing until it has outlasted that.
+Jury::Limits Jury::limits_at(Instant now) const {
+    const Duration clear_for = now - std::max(calm_since_, widely_slow_at_);
+    const Duration settled_for = now - boxes_changed_at_;
+    const Duration own = clear_for >= own_limit(tuning_) ? own_limit(tuning_) : tuning_.wide_stall;
+    // A failover keeps everyone busy. Meanwhile only a box that was stuck well before it is at fault.
+    if (settled_for < tuning_.stall) {
+        return {std::max(own, settled_for + tuning_.stall / 4), Duration::max(), Duration::max()};
+    }
+    const auto limit = [&](Duration usual) {
+        return std::min(clear_for, settled_for) >= usual ? usual : tuning_.wide_stall;
+    };
+    return {own, limit(tuning_.stall), limit(tuning_.lone_stall)};
+}
+
 void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now) {
     std::erase_if(stalled_pairs_, [&](const auto& pair) { return now - pair.second > stalls_remembered; });
     const Duration lag = tuning_.stall / 2;
@@ -182,12 +198,8 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
         TANDEM_RARE("jury: many boxes are slow at once");
         widely_slow_at_ = now;
     }
-    // A stall that began while many were slow, or before the last upset, proves nothing until it has outlasted that.
-    const Duration clear_for = now - std::max(calm_since_, widely_slow_at_);
-    const auto limit = [&](Duration usual) { return clear_for >= usual ? usual : tuning_.wide_stall; };
     if (now - calm_since_ < tuning_.stall) return;
-    const std::vector<Slow> slow =
-        find_slow(map, standings, {limit(disk_limit(tuning_)), limit(tuning_.stall), limit(tuning_.lone_stall)});
+    const std::vector<Slow> slow = find_slow(map, standings, limits_at(now));
     std::size_t serving = 0;
     for (const BoxId box : roster_.boxes()) {
         serving += map.boxes[box].serves() && standings[box].fault == BoxFault::none ? 1 : 0;

@@ -25,9 +25,10 @@ public:
 
     // True if the report has anything in it that may call for a new map soon.
     bool take(BoxId from, agent_frame::Report report, Instant now);
-    // Stalls and absences count only from now: they may stem from this box's own pause, or a box that just came or
-    // went.
+    // Stalls and absences count only from now: they may stem from this box's own pause,
     void start_afresh(Instant now) { calm_since_ = now; }
+    // or from a box that just came or went.
+    void on_boxes_changed(Instant now) { boxes_changed_at_ = now; }
     // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
     void welcome_back(BoxId box, Instant now) { witness_of(box).returned = now; }
 
@@ -49,13 +50,14 @@ private:
         BoxFault fault = BoxFault::none;
     };
     struct Limits {
-        Duration disk;
-        Duration shared;  // For a box whose lane is stuck, or that stalls with several others.
+        Duration own;     // For a box that is stuck itself.
+        Duration shared;  // For one that stalls with several others.
         Duration lone;
     };
 
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
+    [[nodiscard]] Limits limits_at(Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings,
                                               Limits limits) const;
@@ -65,6 +67,7 @@ private:
     std::vector<Witness> witnesses_;
     std::map<std::pair<BoxId, BoxId>, Instant> stalled_pairs_;  // When each was last reported, however briefly.
     Instant calm_since_ = long_ago;
+    Instant boxes_changed_at_ = long_ago;
     Instant widely_slow_at_ = long_ago;
 };
 

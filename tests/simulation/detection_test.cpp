@@ -148,6 +148,21 @@ TEST(Detection, EachFaultOfOneBoxIsHiddenInASecond) {
     }
 }
 
+TEST(Detection, TwoDisksThatStickTogetherCostNoThirdBox) {
+    for (std::uint64_t seed = 0; seed < 40; ++seed) {
+        Options options = with_boxes(5, seed);
+        options.shards = 2;
+        options.network_delay = 8ms;
+        Story story(options, busy);
+        story.workload.start();
+        story.cluster.run_for(story.cluster.world().random().between(600ms, 700ms));
+        const std::array stuck{story.member(1), story.member(2)};
+        for (const BoxId box : stuck) story.cluster.set_disk_stuck(box, true);
+        story.cluster.run_for(1s);
+        EXPECT_THAT(story.boxes_ever_down(), testing::UnorderedElementsAreArray(stuck)) << "seed " << seed;
+    }
+}
+
 TEST(Detection, ACutBetweenTwoBoxesTakesOneDownForAsLongAsItLasts) {
     Story story(with_boxes(25), {.cells = 200, .gap = 5ms});
     const BoxId one = story.member(0);
