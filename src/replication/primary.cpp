@@ -233,9 +233,13 @@ void Primary::sweep() {
         log(*fault);
         seal();
     }
-    Service* serving = service();
-    if (serving == nullptr || lane_.now < trim_at_) return;
+    if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
+    // A read may rightly take long, so only a write can show that the disk which it waits for is stuck.
+    const bool all_written = replica_.log().durable() == replica_.log().last();
+    if (replica_.state() == Replica::State::reading && all_written) log(event::Tick{});
+    Service* serving = service();
+    if (serving == nullptr) return;
     serving->channels.probe_overdue();
     if (replica_.log().bytes() > lane_.tuning.tail_that_stops) return;
     if (const auto confirmed = serving->channels.take_confirmed()) log(*confirmed);

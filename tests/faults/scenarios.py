@@ -95,10 +95,9 @@ def clocks(stage: Stage) -> None:
         in_turn(stage, lambda: faults.pause_box(stage, box, 1))
     set_clocks(stage, 60)
     time.sleep(LONG_ENOUGH)
-    with stage.excused():  # More than two boxes are affected: timers wait for the clocks to be where they were.
-        set_clocks(stage, -60)
-        time.sleep(2)
-        set_clocks(stage, 60)
+    set_clocks(stage, -60)
+    time.sleep(LONG_ENOUGH)
+    set_clocks(stage, 60)
 
 
 def first_message(stage: Stage) -> None:

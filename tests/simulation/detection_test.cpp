@@ -163,6 +163,21 @@ TEST(Detection, TwoDisksThatStickTogetherCostNoThirdBox) {
     }
 }
 
+TEST(Detection, ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsFound) {
+    Options options = with_boxes(5);
+    options.shards = 1;
+    options.nodes_per_lane = 1;
+    Story story(options);
+    story.cluster.run_for(1s);
+    const BoxId box = story.member(0);
+    story.cluster.host(box)->lane(0).kill_node(0);
+    story.cluster.set_disk_stuck(box, true);
+    story.cluster.run_for(40ms);
+    story.workload.send(story.client_at(story.outsider()), story.cell);
+    EXPECT_LT(story.finish(), 1s);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(box));
+}
+
 TEST(Detection, ACutBetweenTwoBoxesTakesOneDownForAsLongAsItLasts) {
     Story story(with_boxes(25), {.cells = 200, .gap = 5ms});
     const BoxId one = story.member(0);
