@@ -43,3 +43,11 @@ From freezing the leader's box to a healthy status, with five live voters, took 
   member that it runs.
 - The first version took the seat from any box that the map marked down. Among five boxes there is no other to take
   it, so that only made the quorum weaker. A seat that works now stays until it has a successor.
+- **Replacing a seat as soon as it hung turned a stall into a loss.** One test run in eight, under ASan on a stalling
+  machine, got no answer for 60 s. Its log shows the steward removing the seats of two boxes that were up, which left
+  three voters. The test then killed two of those. With no quorum there is no failover, and a founding needs the dead boxes.
+  Stopping two seats with SIGSTOP until the first is removed, and then killing two other boxes, gave the same 60 s.
+  A hung seat on a host that answers now gets ten seconds, where it had about two, and that test passes. A seat that
+  ended, or whose host is silent, still goes at once. The price is that a seat which never wakes is replaced later.
+  Why those two seats stalled is not known; the shared disk is the likely cause. Founding without the dead boxes was
+  rejected, since two silent voters of three may be a working etcd beyond a cut.

@@ -16,6 +16,8 @@ constexpr Duration round_length = 250ms;
 constexpr Duration retry_gap = 30ms;
 constexpr unsigned rounds_between_broadcasts = 4;  // Boxes without a seat are told less often.
 constexpr unsigned rounds_of_silence = 3;
+// A seat that is removed is lost for good, whereas one that only stalls, as on a busy disk, will vote again.
+constexpr unsigned rounds_to_recover = 40;
 constexpr unsigned rounds_to_catch_up = 40;
 constexpr unsigned rounds_of_rest = 8;
 constexpr std::size_t fewest_voters_by_choice = 3;
@@ -59,7 +61,10 @@ Instant Steward::tick(Instant now) {
         next_round_ = now + round_length;
         if (++round_ % rounds_between_broadcasts == 0) listed_ = false;
         const bool to_all = !listed_ || roster_.seats.size() < most_seats;
-        for (auto& [box, known] : peers_) known.unanswered += to_all || is_seated(box) ? 1 : 0;
+        for (auto& [box, known] : peers_) {
+            known.unanswered += to_all || is_seated(box) ? 1 : 0;
+            known.hung_for = known.standing && known.standing->seat == SeatState::hung ? known.hung_for + 1 : 0;
+        }
         announce(to_all);
     }
     if (stepping_) return next_round_;
@@ -158,7 +163,7 @@ bool Steward::is_dead(const Seat& seat) const {
     if (!host.standing) return false;
     const Standing& standing = *host.standing;
     if (standing.member != seat.member) return standing.incarnation != seat.invited;
-    return !is_alive(standing.seat);
+    return standing.seat == SeatState::none || host.hung_for > rounds_to_recover;
 }
 
 bool Steward::is_wanted(BoxId box) const {

@@ -28,6 +28,7 @@ private:
     struct Peer {
         std::optional<Standing> standing;
         unsigned unanswered = 0;
+        unsigned hung_for = 0;
         std::uint64_t rests_until = 0;  // The round until which it is not invited again.
     };
 

@@ -2,6 +2,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "os/file.hpp"
 #include "support/outcomes.hpp"
@@ -159,6 +160,28 @@ TEST_F(FiveBoxes, AKilledOrFrozenSeatIsReplacedWithoutAFailover) {
     }
     EXPECT_EQ(cluster.status().at("failovers"), failovers);
     EXPECT_EQ(founding(), 1);
+}
+
+// Had the two been removed, the deaths would have taken two of three voters, and only an operator could have helped.
+TEST_F(FiveBoxes, TwoSeatsThatStalledStillVoteWhenTwoOtherBoxesDie) {
+    std::vector<BoxId> others = seats();
+    std::erase(others, leader());
+    ASSERT_THAT(others, SizeIs(4));
+    const std::array stalled{etcd_of(others[0]), etcd_of(others[1])};
+    ASSERT_THAT(stalled, Not(Contains(0)));
+    for (const pid_t seat : stalled) ::kill(seat, SIGSTOP);
+    // Twice the time after which a host calls its seat hung, or until the worst moment if that comes sooner.
+    const Instant end = steady_now() + std::chrono::seconds(4);
+    while (steady_now() < end && etcd_of(others[0]) == stalled[0]) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
+
+    cluster.freeze(others[2]);
+    cluster.freeze(others[3]);
+    for (const pid_t seat : stalled) ::kill(seat, SIGCONT);
+    cluster.kill(others[2]);
+    cluster.kill(others[3]);
+    add_one_to_each();
 }
 
 TEST_F(FiveBoxes, LosingEverySeatCostsNoFailover) {

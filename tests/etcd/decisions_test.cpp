@@ -140,5 +140,27 @@ TEST_F(Decisions, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
     EXPECT_TRUE(removes_with_answers_from(3));
 }
 
+TEST_F(Decisions, ASeatThatHangsIsGivenTimeToRecoverAndOneThatEndedIsNot) {
+    Steward steward({}, *this);
+    std::vector<ListedMember> members;
+    for (const Box& box : map->boxes) members.push_back({members.size() + 1, url_of(address_of(box), etcd_peer_port)});
+    const auto removes_within = [&](Duration length, SeatState last_seat) {
+        steps.clear();
+        for (const Instant end = now + length; now < end;) {
+            steward.on_members(members, now);
+            for (BoxId box = 0; box < 5; ++box)
+                steward.on_present(box, {.member = box + 1U, .seat = box < 4 ? SeatState::serving : last_seat});
+            steward.tick(now += 125ms);
+        }
+        return std::ranges::count(steps, Step::Kind::remove, &Step::kind) > 0;
+    };
+    EXPECT_FALSE(removes_within(8s, SeatState::hung));
+    EXPECT_FALSE(removes_within(1s, SeatState::serving));
+    EXPECT_FALSE(removes_within(8s, SeatState::hung));
+    EXPECT_TRUE(removes_within(4s, SeatState::hung));
+    EXPECT_FALSE(removes_within(1s, SeatState::serving));
+    EXPECT_TRUE(removes_within(1s, SeatState::none));
+}
+
 }  // namespace
 }  // namespace tandem::etcd
