@@ -75,14 +75,15 @@ void LaneThread::cycle_freely() {
 }
 
 // All busy lanes of the cluster take these steps together, so that a commit needs one cycle, and each node, journal
-// and most links are touched once in it. Whatever comes late just leaves with the next step.
+// and link is touched once in it, and a link to a partner in replication three times. Lateness costs only a cycle.
 void LaneThread::cycle_on_the_beat() {
     constexpr unsigned gateway = 1U << from_doorbell;
     const Instant start = Pace::next_beat(steady_now(), control_.now());
 
     std::this_thread::sleep_until(start);
     turn(ready_sources(Duration{}) & ~gateway);  // Messages become entries.
-    flush_links();
+    log_links_.flush(partners_);
+    flush_gateway();
     flush_nodes();
 
     std::this_thread::sleep_until(start + Pace::journal_step);
@@ -90,7 +91,8 @@ void LaneThread::cycle_on_the_beat() {
     store_.flush();
     if (store_.unsynced_bytes() != 0) await_readable(store_.fd(), start + Pace::release_step);
     turn(1U << from_store);  // They are on disk.
-    flush_links();
+    log_links_.flush(partners_);
+    bulk_links_.flush();
 
     std::this_thread::sleep_until(start + Pace::release_step);
     turn(ready_sources(Duration{}));  // They are committed, and their outputs leave.
@@ -99,9 +101,13 @@ void LaneThread::cycle_on_the_beat() {
 
 void LaneThread::flush_links() {
     log_links_.flush();
+    flush_gateway();
+    bulk_links_.flush();
+}
+
+void LaneThread::flush_gateway() {
     if (!to_gateway_.empty()) gateway_.deliver(to_gateway_.view());
     to_gateway_.clear();
-    bulk_links_.flush();
 }
 
 void LaneThread::flush_nodes() {
@@ -171,6 +177,7 @@ void LaneThread::adopt_maps() {
                       {{doorbell_.fd(), lane_doorbell_fd}}});
     }
     lane_.on_map(map);
+    partners_ = lane_.partners();
     // Only now, or the gateway's resends could be routed by the old map.
     gateway_.set_map(map);
 }

@@ -43,6 +43,7 @@ private:
     void take_input(Source source);
     void adopt_maps();
     void flush_links();
+    void flush_gateway();
     void flush_nodes();
     void report();
     [[nodiscard]] std::uint64_t wakeups() const { return node_wakeups_ + log_links_.counters().packets_sent; }
@@ -73,6 +74,7 @@ private:
     Instant now_;
     bool orders_wait_ = false;
     Pace pace_;
+    std::vector<Endpoint> partners_;
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;
     Instant figures_at_;

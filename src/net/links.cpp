@@ -59,11 +59,13 @@ public:
     void flush(std::vector<Buffer*>& open_outboxes) {
         for (Peer* const peer : opened_) {
             open_outboxes[place_of(peer->endpoint)] = nullptr;
-            if (peer->outbox.empty()) continue;
-            send(*peer, peer->outbox.view());
-            peer->shrinker.consume(peer->outbox, peer->outbox.size());
+            send_outbox(*peer);
         }
         opened_.clear();
+    }
+
+    void flush(std::span<const Endpoint> only) {
+        for (const Endpoint to : only) send_outbox(peer_at(to));
     }
 
     void poll(LinkHandler& handler) {
@@ -95,6 +97,12 @@ private:
     void watch(int operation, int descriptor, std::uint32_t events, Peer* peer) const {
         epoll_event event{.events = events, .data = {.ptr = peer}};
         os::checked(::epoll_ctl(fd(), operation, descriptor, &event), "cannot poll a link");
+    }
+
+    void send_outbox(Peer& peer) {
+        if (peer.outbox.empty()) return;
+        send(peer, peer.outbox.view());
+        peer.shrinker.consume(peer.outbox, peer.outbox.size());
     }
 
     void send(Peer& peer, ByteView packet) {
@@ -214,6 +222,10 @@ Buffer& Links::open_outbox(Endpoint to) {
 
 void Links::flush() {
     peers_->flush(open_outboxes_);
+}
+
+void Links::flush(std::span<const Endpoint> only) {
+    peers_->flush(only);
 }
 
 std::size_t Links::backlog(Endpoint to) const {

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/buffer.hpp"
@@ -59,6 +60,8 @@ public:
     }
     // Sends each outbox that is not empty as one packet. What cannot leave yet is sent by later calls of `poll`.
     void flush();
+    // The same for some peers only. The others' outboxes go on filling.
+    void flush(std::span<const Endpoint> only);
     // Bytes that were flushed but that the kernel has not taken yet. Pace large transfers by this.
     [[nodiscard]] std::size_t backlog(Endpoint to) const;
 

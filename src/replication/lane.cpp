@@ -1,5 +1,7 @@
 #include "replication/lane.hpp"
 
+#include <set>
+
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/membership.hpp"
@@ -303,6 +305,15 @@ LaneFigures Lane::take_figures() {
         }
     }
     return figures;
+}
+
+std::vector<Endpoint> Lane::partners() const {
+    std::set<Endpoint> partners;
+    for (const Membership* membership : memberships_) {
+        for (const Member& member : membership->plan().members) partners.insert({member.box, lane_.self.lane});
+    }
+    partners.erase(lane_.self);
+    return {partners.begin(), partners.end()};
 }
 
 std::vector<Duration> Lane::node_lags() const {
