@@ -11,7 +11,7 @@ namespace tandem {
 
 class Pace {
 public:
-    static constexpr Duration beat{7000};
+    static constexpr Duration beat{9000};
     static constexpr Duration journal_step = beat * 20 / 100;
     static constexpr Duration release_step = beat * 75 / 100;
 

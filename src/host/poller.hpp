@@ -1,4 +1,4 @@
-// Waits for any of several descriptors to become readable. Closing one stops the watch on it.
+// Waits for any of several descriptors to become readable. A watch ends when the last copy of its descriptor closes.
 #pragma once
 
 #include <sys/epoll.h>

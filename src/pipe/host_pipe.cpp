@@ -1,9 +1,14 @@
 #include "pipe/host_pipe.hpp"
 
+#include <fcntl.h>
+
 namespace tandem {
 
-HostPipe::HostPipe() : fd_(os::checked(::memfd_create("tandem-pipe", MFD_CLOEXEC), "cannot create a node's pipe")) {
+HostPipe::HostPipe()
+    : fd_(os::checked(::memfd_create("tandem-pipe", MFD_CLOEXEC | MFD_ALLOW_SEALING), "cannot create a node's pipe")) {
     os::checked(::ftruncate(fd_.get(), sizeof(PipeMemory)), "cannot size a node's pipe");
+    // A node that shrank it would crash the host.
+    os::checked(::fcntl(fd_.get(), F_ADD_SEALS, F_SEAL_SHRINK), "cannot seal a node's pipe");
     memory_ = map_pipe(fd_.get());
 }
 
