@@ -16,6 +16,12 @@ void await_readable(int descriptor, Instant deadline) {
     ::ppoll(&wanted, 1, &limit, nullptr);
 }
 
+Duration thread_cpu_time() {
+    timespec used{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+    return std::chrono::seconds(used.tv_sec) + Duration{used.tv_nsec / 1000};
+}
+
 NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
     return static_cast<NodeId>((config.nodes + config.lanes - 1 - lane) / config.lanes);
 }
@@ -56,7 +62,8 @@ void LaneThread::run(const std::stop_token& stop) {
             } else {
                 cycle_freely();
             }
-            pace_.note_cycle(wakeups() - wakeups_before);
+            const Duration cpu_time = thread_cpu_time();
+            pace_.note_cycle(wakeups() - wakeups_before, cpu_time - std::exchange(cpu_time_, cpu_time));
             report();
         }
     } catch (const std::exception& error) {
@@ -78,23 +85,23 @@ void LaneThread::cycle_freely() {
 // and link is touched once in it, and a link to a partner in replication three times. Lateness costs only a cycle.
 void LaneThread::cycle_on_the_beat() {
     constexpr unsigned gateway = 1U << from_doorbell;
-    const Instant start = Pace::next_beat(steady_now(), control_.now());
+    const Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
 
-    std::this_thread::sleep_until(start);
+    std::this_thread::sleep_until(beat.start);
     turn(ready_sources(Duration{}) & ~gateway);  // Messages become entries.
     log_links_.flush(partners_);
     flush_gateway();
     flush_nodes();
 
-    std::this_thread::sleep_until(start + Pace::journal_step);
+    std::this_thread::sleep_until(beat.journal_step);
     turn(ready_sources(Duration{}) & ~gateway);  // Backups take them.
     store_.flush();
-    if (store_.unsynced_bytes() != 0) await_readable(store_.fd(), start + Pace::release_step);
+    if (store_.unsynced_bytes() != 0) await_readable(store_.fd(), beat.release_step);
     turn(1U << from_store);  // They are on disk.
     log_links_.flush(partners_);
     bulk_links_.flush();
 
-    std::this_thread::sleep_until(start + Pace::release_step);
+    std::this_thread::sleep_until(beat.release_step);
     turn(ready_sources(Duration{}));  // They are committed, and their outputs leave.
     flush_links();
 }

@@ -74,6 +74,7 @@ private:
     Instant now_;
     bool orders_wait_ = false;
     Pace pace_;
+    Duration cpu_time_{};
     std::vector<Endpoint> partners_;
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;

@@ -1,5 +1,6 @@
 // Batching by load. Waking a node or sending a packet costs tens of microseconds however little it carries, so a lane
-// rests after each cycle in proportion to how many of those it caused: not at all when idle, longer when busy.
+// rests after each cycle in proportion to how many of those it caused: not at all when idle, longer when busy. Beyond
+// that it keeps a beat with the other lanes, and every second beat if even that is too much.
 #pragma once
 
 #include <algorithm>
@@ -11,31 +12,46 @@ namespace tandem {
 
 class Pace {
 public:
-    static constexpr Duration beat{9000};
-    static constexpr Duration journal_step = beat * 20 / 100;
-    static constexpr Duration release_step = beat * 75 / 100;
+    struct Beat {
+        Instant start;
+        Instant journal_step;
+        Instant release_step;
+    };
 
-    void note_cycle(std::uint64_t wakeups) {
-        // Bounded, so that one burst, such as a new map, does not slow the cycles after it.
-        const Duration earned = std::min<Duration>(rest_per_wakeup * wakeups, 2 * longest_rest);
-        rest_ += (earned - rest_) / 8;
+    void note_cycle(std::uint64_t wakeups, Duration cpu_time) {
+        // Both are bounded, so that one burst, such as a new map, does not slow the cycles after it.
+        rest_ += (std::min<Duration>(rest_per_wakeup * wakeups, 2 * longest_rest) - rest_) / 8;
+        work_ += (std::min(cpu_time, period_) - work_) / 16;
+        // A cycle of twice the length takes about 1.6 times the work, so the two bounds leave a margin between them.
+        if (period_ == beat && work_ > beat * 6 / 10) {
+            period_ = 2 * beat;
+            work_ = beat;
+        } else if (period_ != beat && work_ < beat * 8 / 10) {
+            period_ = beat;
+            work_ = beat / 2;
+        }
     }
 
     [[nodiscard]] Duration rest() const { return rest_ < shortest_rest ? Duration{} : rest_; }
     [[nodiscard]] bool keeps_the_beat() const { return rest_ > longest_rest; }
 
     // Beats fall on multiples of the cluster's clock. A lane that is late for one joins it at once.
-    static Instant next_beat(Instant now, WallTime wall) {
-        const Duration into = wall.time_since_epoch() % beat;
-        return into < release_step ? now - into : now - into + beat;
+    [[nodiscard]] Beat next_beat(Instant now, WallTime wall) const {
+        const Duration into = wall.time_since_epoch() % period_;
+        const Duration release = period_ * 3 / 4;
+        const Instant start = into < release ? now - into : now - into + period_;
+        return {start, start + period_ / 5, start + release};
     }
 
 private:
     static constexpr Duration rest_per_wakeup{80};
     static constexpr Duration shortest_rest{250};
     static constexpr Duration longest_rest{3000};
+    static constexpr Duration beat{9000};
 
     Duration rest_{};
+    Duration work_{};
+    Duration period_ = beat;
 };
 
 }  // namespace tandem

@@ -1,0 +1,1 @@
+tandem_test(host tandem_base)

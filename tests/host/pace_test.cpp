@@ -1,0 +1,48 @@
+#include "host/pace.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+void run_cycles(Pace& pace, std::uint64_t wakeups, Duration work) {
+    for (int cycle = 0; cycle < 100; ++cycle) pace.note_cycle(wakeups, work);
+}
+
+Duration time_to_release(const Pace& pace) {
+    const Pace::Beat beat = pace.next_beat({}, {});
+    return beat.release_step - beat.start;
+}
+
+TEST(Pace, AnIdleLaneNeverWaitsEvenAfterABurst) {
+    Pace pace;
+    pace.note_cycle(500, 20ms);
+    EXPECT_FALSE(pace.keeps_the_beat());
+    run_cycles(pace, 2, 50us);
+    EXPECT_EQ(pace.rest(), 0us);
+}
+
+TEST(Pace, AStrainedLaneHalvesItsBeatUntilTheStrainEnds) {
+    Pace pace;
+    run_cycles(pace, 80, 3ms);
+    ASSERT_TRUE(pace.keeps_the_beat());
+    const Duration usual = time_to_release(pace);
+    run_cycles(pace, 80, 8ms);
+    EXPECT_EQ(time_to_release(pace), 2 * usual);
+    run_cycles(pace, 80, 5ms);
+    EXPECT_EQ(time_to_release(pace), usual);
+}
+
+TEST(Pace, LanesAgreeOnTheBeatWhateverTheirOwnClocksSay) {
+    const Pace pace;
+    const Instant early{5s};
+    const Instant late{900s};
+    EXPECT_EQ(pace.next_beat(early, WallTime{7ms}).start, early + 2ms);
+    EXPECT_EQ(pace.next_beat(late, WallTime{8ms}).start, late + 1ms);
+    EXPECT_EQ(pace.next_beat(late, WallTime{10ms}).start, late - 1ms);
+}
+
+}  // namespace
+}  // namespace tandem
