@@ -96,7 +96,7 @@ void LaneThread::cycle_on_the_beat() {
     std::this_thread::sleep_until(beat.journal_step);
     turn(ready_sources(Duration{}) & ~gateway);  // Backups take them.
     store_.flush();
-    if (store_.unsynced_bytes() > (64U << 20U)) await_readable(store_.fd(), beat.release_step);
+    if (store_.unsynced_bytes() != 0) await_readable(store_.fd(), beat.release_step);
     turn(1U << from_store);  // They are on disk.
     log_links_.flush(partners_);
     bulk_links_.flush();
