@@ -32,8 +32,8 @@ public:
         }
     }
 
-    [[nodiscard]] Duration rest() const { return Duration{2000}; }
-    [[nodiscard]] bool keeps_the_beat() const { return false; }
+    [[nodiscard]] Duration rest() const { return rest_ < shortest_rest ? Duration{} : rest_; }
+    [[nodiscard]] bool keeps_the_beat() const { return rest_ > longest_rest; }
 
     // Beats fall on multiples of the cluster's clock. A lane that is late for one joins it at once.
     [[nodiscard]] Beat next_beat(Instant now, WallTime wall) const {
