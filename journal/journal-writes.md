@@ -16,7 +16,7 @@ program's; the kernel's worker threads are not in it.
 | `io_uring`, direct, blocks written before | 0.37, 0.41 | 1.1, 1.9 | 103, 111 |
 | **`io_submit`, direct, blocks written before** | 0.39, 0.43 | 0.9, 1.3 | 107, 107 |
 
-**Chosen:** `io_submit` from the lane's own thread, into segments that were filled once and are then recycled. It equals
+**Chosen:** `io_submit` from the lane's own thread, into segments that are recycled. It equals
 `io_uring`, and container runtimes that forbid `io_uring` allow it.
 
 **Wrong guess.** The plan was a writer thread, as the one way that works everywhere. It took more than twice the
@@ -28,7 +28,9 @@ processor time, a core in all.
   is far larger than the one before, or the next segment is not ready.
 - It can still wait for the file system, as when that is frozen or has no direct I/O. The lane then stalls with its
   disk. The age of the write in flight can be read from other threads for this reason.
-- Until the journal has reached its size, every byte is written twice. With 25 lanes at full rate and snapshots running,
+- New segments were at first filled with zeros, so every byte of the first lap was written twice. That helped to fill
+  the disk's bandwidth at full size, and they are now only allocated, which cost no more in a full-size run (19.6 against
+  20.0 cores). With zeros, and with 25 lanes at full rate and snapshots running,
   the median sync was 2.4 to 2.7 ms in that first lap and 1.2 to 1.3 ms after it (p99: 8 to 12 ms, then 4.5 ms).
 - Segments start at 64 KiB and grow with the journal, so opening a store took 2.6 ms and a small cluster stays small.
 
