@@ -265,10 +265,6 @@ const MapPtr& Agent::newest() const {
     return parts_->maps_.newest();
 }
 
-const Blob& Agent::newest_bytes() const {
-    return parts_->maps_.bytes();
-}
-
 Duration Agent::clock_offset() const {
     return parts_->clock_.offset();
 }

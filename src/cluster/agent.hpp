@@ -73,7 +73,6 @@ public:
 
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
-    [[nodiscard]] const Blob& newest_bytes() const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
     // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.

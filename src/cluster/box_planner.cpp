@@ -38,7 +38,7 @@ private:
         Box& edited = draft_.edit().boxes[id];
         edited.state = state;
         edited.since = time_;
-        if (state != BoxState::down) draft_.note(fmt::format("box {} is {}", edited.name, name_of(state)));
+        if (state != BoxState::down) draft_.note(fmt::format("box {} is {}", edited.name, word_for(state)));
         return edited;
     }
 
@@ -54,7 +54,7 @@ private:
         edited.fault = fault;
         edited.strikes = static_cast<std::uint8_t>(std::min<int>(strikes + 1, most_strikes));
         ++draft_.edit().failovers;
-        draft_.note(fmt::format("box {} is down: {}", edited.name, name_of(fault)));
+        draft_.note(fmt::format("box {} is down: {}", edited.name, word_for(fault)));
     }
 
     // A box that was merely absent once may return at once. One that was slow must show that this is over.

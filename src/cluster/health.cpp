@@ -75,7 +75,7 @@ void advise(const Map& map, std::size_t serving, Health& health) {
         if (box.state != BoxState::down) continue;
         advice.push_back(
             fmt::format("Box {} is down ({}). It rejoins by itself once it runs well; `tandem box remove` forgets it.",
-                        box.name, box.incarnation == 0 ? "never started" : name_of(box.fault)));
+                        box.name, box.incarnation == 0 ? "never started" : word_for(box.fault)));
     }
 }
 
@@ -95,12 +95,12 @@ Health health_of(const Map& map) {
     return health;
 }
 
-std::string_view name_of(BoxState state) {
+std::string_view word_for(BoxState state) {
     constexpr std::array names{"down", "up", "draining", "drained", "removed"};
     return names.at(static_cast<std::size_t>(state));
 }
 
-std::string_view name_of(BoxFault fault) {
+std::string_view word_for(BoxFault fault) {
     constexpr std::array names{"none", "silent", "restarted", "stuck disk", "stuck lane", "unreachable"};
     return names.at(static_cast<std::size_t>(fault));
 }

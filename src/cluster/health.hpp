@@ -28,7 +28,7 @@ struct Health {
 
 Health health_of(const Map& map);
 
-std::string_view name_of(BoxState state);
-std::string_view name_of(BoxFault fault);
+std::string_view word_for(BoxState state);
+std::string_view word_for(BoxFault fault);
 
 }  // namespace tandem

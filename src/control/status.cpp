@@ -241,14 +241,14 @@ private:
             const Box& box = map_.boxes[id];
             json::object item{{"id", id},
                               {"name", box.name},
-                              {"state", name_of(box.state)},
+                              {"state", word_for(box.state)},
                               {"address", box.address},
                               {"port", box.port},
                               {"since_ms", milliseconds(box.since.time_since_epoch())},
                               {"reachable", is_heard(id)},
                               {"primaries", health_.boxes[id].primaries},
                               {"backups", health_.boxes[id].backups}};
-            if (box.state == BoxState::down && box.fault != BoxFault::none) item["fault"] = name_of(box.fault);
+            if (box.state == BoxState::down && box.fault != BoxFault::none) item["fault"] = word_for(box.fault);
             if (const auto answer = figures_.find(id); answer != figures_.end()) {
                 item["figures"] = figures_json(answer->second);
                 item["nodes"] = nodes_json(answer->second);

@@ -35,11 +35,11 @@ void Timeline::compare_boxes(const Map& map) {
         const Box before = id < last_->boxes.size() ? last_->boxes[id] : Box{};
         const bool restarted = box.incarnation != before.incarnation;
         if (before.serves() && (box.state == BoxState::down || restarted)) {
-            const std::string_view why = name_of(restarted ? BoxFault::restarted : box.fault);
+            const std::string_view why = word_for(restarted ? BoxFault::restarted : box.fault);
             add({box.since, "failover", box.name, fmt::format("{} was taken out: {}", box.name, why)});
         }
         if (box.state != BoxState::down && (box.state != before.state || restarted)) {
-            const std::string state(name_of(box.state));
+            const std::string state(word_for(box.state));
             add({box.since, state, box.name, fmt::format("{} is {}", box.name, state)});
         }
     }

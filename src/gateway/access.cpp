@@ -23,7 +23,7 @@ std::string hash_of_token(std::string_view secret) {
     return hex;
 }
 
-std::string_view name_of(TokenRole role) {
+std::string_view word_for(TokenRole role) {
     return role_names.at(static_cast<std::size_t>(role));
 }
 
@@ -35,7 +35,7 @@ std::optional<TokenRole> role_named(std::string_view name) {
 
 void require_role(const Token& token, TokenRole role) {
     if (token.role >= role) return;
-    throw Refusal(fmt::format("this needs the role {}, and the token has {}", name_of(role), name_of(token.role)),
+    throw Refusal(fmt::format("this needs the role {}, and the token has {}", word_for(role), word_for(token.role)),
                   Status::forbidden);
 }
 

@@ -9,7 +9,7 @@
 namespace tandem::gateway {
 
 std::string hash_of_token(std::string_view secret);
-std::string_view name_of(TokenRole role);
+std::string_view word_for(TokenRole role);
 std::optional<TokenRole> role_named(std::string_view name);
 
 // These throw a Refusal.

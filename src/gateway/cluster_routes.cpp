@@ -30,7 +30,7 @@ void make_change(const Exchange& exchange, change::Any change, const char* done)
 }
 
 json::object to_json(const Token& token) {
-    return {{"name", token.name}, {"role", name_of(token.role)}, {"prefix", token.prefix}};
+    return {{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
 }
 
 }  // namespace

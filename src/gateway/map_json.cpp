@@ -12,7 +12,7 @@ namespace json = boost::json;
 std::string map_summary_json(const Map& map) {
     json::array boxes;
     for (const Box& box : map.boxes)
-        boxes.emplace_back(json::object{{"name", box.name}, {"state", name_of(box.state)}});
+        boxes.emplace_back(json::object{{"name", box.name}, {"state", word_for(box.state)}});
     const auto incomplete = std::ranges::count_if(
         map.shards, [](const ShardPlan& plan) { return plan.complete_count() < copies_per_shard; });
     return json::serialize(

@@ -148,7 +148,6 @@ private:
 
     void deliver(const Peer& peer, ByteView packet, LinkHandler& handler) {
         if (line_.service != Service::control && switchboard_.is_shut_out(peer.endpoint.box)) return;
-        ++counters_.packets_received;
         counters_.bytes_received += packet.size();
         handler.on_packet(peer.endpoint, packet);
     }
@@ -161,7 +160,6 @@ private:
     }
 
     void report(const Peer& peer, LinkFault fault, LinkHandler& handler) {
-        ++counters_.faults;
         handler.on_link_fault(peer.endpoint, fault);
     }
 

@@ -37,9 +37,7 @@ public:
 struct LinkCounters {
     std::uint64_t packets_sent = 0;
     std::uint64_t bytes_sent = 0;
-    std::uint64_t packets_received = 0;
     std::uint64_t bytes_received = 0;
-    std::uint64_t faults = 0;
 };
 
 class Links {
@@ -62,7 +60,7 @@ public:
     void flush();
     // The same for some peers only. The others' outboxes go on filling.
     void flush(std::span<const Endpoint> only);
-    // Bytes that were flushed but that the kernel has not taken yet. Pace large transfers by this.
+    // Bytes that were flushed but that the kernel has not taken yet.
     [[nodiscard]] std::size_t backlog(Endpoint to) const;
 
     // Readable (level-triggered) whenever `poll` has work.

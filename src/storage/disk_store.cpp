@@ -60,8 +60,6 @@ public:
             reader_.post([=, this] { finder_.note_snapshot(shard, position); });
             completions_.post([=, this](StoreListener& listener) {
                 unsaved_bytes_ -= bytes;
-                ++counters_.snapshots_saved;
-                counters_.snapshot_bytes_written += bytes;
                 retention_.end_save(shard, stamp, position, bytes);
                 listener.on_snapshot_saved(shard, position);
             });
@@ -116,7 +114,6 @@ public:
     [[nodiscard]] StoreCounters counters() const {
         StoreCounters counters = counters_;
         for (const auto& [serial, lease] : segments_) counters.journal_bytes += lease->bytes;
-        counters.snapshot_bytes = retention_.snapshot_bytes();
         return counters;
     }
 
@@ -130,7 +127,6 @@ private:
         const Serial segment = journal_.segment();
         const std::size_t bytes = journal_.flush();
         if (bytes == 0) return;
-        ++counters_.journal_writes;
         counters_.journal_bytes_written += bytes;
         // Copies do not age the journal, or they could keep each other going for ever.
         retention_.note_written(bytes - std::min(bytes, std::exchange(copied_into_next_write_, 0)));

@@ -17,13 +17,9 @@ struct StoreOptions {
 };
 
 struct StoreCounters {
-    std::uint64_t journal_writes = 0;  // These five count up from the start of this run.
-    std::uint64_t journal_bytes_written = 0;
-    std::uint64_t snapshots_saved = 0;
-    std::uint64_t snapshot_bytes_written = 0;
+    std::uint64_t journal_bytes_written = 0;  // These two count up from the start of this run.
     std::uint64_t bytes_copied_forward = 0;
-    std::uint64_t journal_bytes = 0;  // These two are what is kept now.
-    std::uint64_t snapshot_bytes = 0;
+    std::uint64_t journal_bytes = 0;  // What is kept now.
 };
 
 // Where a lane's store lives within a box's data folder.

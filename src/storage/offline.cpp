@@ -78,17 +78,6 @@ Holdings read_lane(const Folder& folder, ShardId shard) {
 
 }  // namespace
 
-std::vector<ShardId> stored_shards(const fs::path& data) {
-    std::set<ShardId> shards;
-    for (const Folder& lane : lanes_of(data)) {
-        scan_journal(lane, {.other_shards = true}, [&](const ByShard<Found>& in_segment) {
-            for (const auto& [shard, found] : in_segment) shards.insert(shard);
-        });
-        for (const auto& [shard, serials] : lane.list().snapshots) shards.insert(shard);
-    }
-    return {shards.begin(), shards.end()};
-}
-
 Holdings read_holdings(const fs::path& data, ShardId shard) {
     for (const Folder& lane : lanes_of(data)) {
         Holdings holdings = read_lane(lane, shard);

@@ -26,7 +26,6 @@ public:
     explicit Retention(std::uint64_t least_target) : least_target_(least_target) {}
 
     [[nodiscard]] std::uint64_t target_bytes() const { return std::max(least_target_, 3 * expected_bytes() / 2); }
-    [[nodiscard]] std::uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
     // Entries go to this segment from now on.
     void begin_segment(Serial serial);

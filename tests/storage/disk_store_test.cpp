@@ -140,8 +140,8 @@ TEST_F(DiskStoreTest, TheOfflineReaderSeesAllThatWasSyncedWhileTheHostRuns) {
         synced_index = last[3];
     }
     reader = {};
-    EXPECT_THAT(stored_shards(data.path()), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
-    EXPECT_THAT([&] { stored_shards(options.folder); }, ThrowsMessage<std::runtime_error>(HasSubstr("not the data")));
+    EXPECT_THAT([&] { read_holdings(options.folder, 3); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("not the data")));
 }
 
 TEST_F(DiskStoreTest, AFolderInUseOrOfAnotherClusterIsRefusedUnharmed) {
