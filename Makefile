@@ -5,7 +5,14 @@ CORES := $(shell nproc)
 
 RELEASE := build
 SANITIZE := build-sanitize
-CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --test-dir
+CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error
+
+# Real clusters are held to time limits, so they run last, once the disk has taken all that was written before.
+define run_tests
+$(CTEST) --test-dir $1 --label-exclude cluster
+sync --file-system $1
+$(CTEST) --test-dir $1 --label-regex cluster
+endef
 
 define NEXT_STEPS
 
@@ -36,13 +43,13 @@ test-release:
 	scripts/install-packages build test
 	cmake -G Ninja -B $(RELEASE)
 	cmake --build $(RELEASE) --parallel $(JOBS)
-	$(CTEST) $(RELEASE)
+	$(call run_tests,$(RELEASE))
 
 test-sanitize:
 	scripts/install-packages build test
 	cmake -G Ninja -B $(SANITIZE) -DTANDEM_SANITIZE=ON
 	cmake --build $(SANITIZE) --parallel $(JOBS)
-	$(CTEST) $(SANITIZE)
+	$(call run_tests,$(SANITIZE))
 
 lint: all
 	scripts/install-packages lint

@@ -17,19 +17,28 @@ function(tandem_library name)
     target_link_libraries(tandem_${name} PUBLIC ${ARGN})
 endfunction()
 
-# tandem_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's *_test.cpp files.
+# A real cluster takes a starved box for a dead one, so its tests reserve enough processors for five boxes and their
+# clients. A smaller machine runs one at a time. The label lets `make test` keep the other tests away from them.
+set(TANDEM_CLUSTER_TEST LABELS cluster PROCESSORS 8 TIMEOUT 900)
+
+# tandem_test(NAME DEPENDENCY... [ALONE FILTER]): the GoogleTest program NAME_test, from this folder's *_test.cpp files.
+# The cases that match FILTER fill the disk's queue, which would stall any other cluster, so nothing runs beside them.
 function(tandem_test name)
+    cmake_parse_arguments(PARSE_ARGV 1 test "" ALONE "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
     add_executable(${name}_test ${sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-    target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-    # A case that runs a real cluster counts as four processors, so that a laptop runs one at a time.
-    set(processors 1)
-    if(tandem_test_cluster IN_LIST ARGN)
-        set(processors 4)
+    target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${test_UNPARSED_ARGUMENTS})
+
+    set(properties TIMEOUT 900)
+    if(tandem_test_cluster IN_LIST test_UNPARSED_ARGUMENTS)
+        set(properties ${TANDEM_CLUSTER_TEST})
     endif()
-    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                         PROPERTIES PROCESSORS ${processors} TIMEOUT 900)
+    set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-${test_ALONE}" PROPERTIES ${properties})
+    if(test_ALONE)
+        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_ALONE} PROPERTIES ${properties} RUN_SERIAL ON)
+    endif()
 endfunction()
 
 # The target `product`, which builds all that the folders added so far define.

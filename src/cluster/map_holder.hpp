@@ -11,7 +11,6 @@ public:
     MapHolder(const AgentConfig& config, Post& post, AgentShell& shell) : config_(config), post_(post), shell_(shell) {}
 
     [[nodiscard]] const MapPtr& newest() const { return newest_; }
-    [[nodiscard]] const Blob& bytes() const { return bytes_; }
     [[nodiscard]] std::uint64_t version() const { return newest_ ? newest_->version : 0; }
     [[nodiscard]] Duration journal_stall(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
 

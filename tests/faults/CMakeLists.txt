@@ -11,9 +11,9 @@ add_custom_target(faults DEPENDS tandem walk walk_client false_clock)
 find_package(Python3 3.11 REQUIRED)
 add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
 
-# The short set. `run.py play --help` lists the longer scenarios too.
+# The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message)
     add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
-    set_tests_properties(faults.${scenario} PROPERTIES PROCESSORS 4 TIMEOUT 900)
+    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} COST 60)
 endforeach()

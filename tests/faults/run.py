@@ -23,6 +23,7 @@ from stage import Failure, Stage
 from usage import Usage, is_flat
 
 LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
+LOG_LINES = 200
 ALARMS = re.compile(r"Sanitizer|runtime error|invariant|diverge|terminate called", re.IGNORECASE)
 
 
@@ -106,6 +107,12 @@ def report(folder: Path) -> bool:
     return not verdict
 
 
+def print_logs(folder: Path) -> None:
+    """For CI, where the folder is gone by the time that anyone looks."""
+    for log in sorted(folder.glob("cluster/*.log")):
+        print(f"--- the end of {log.name}", *log.read_text(errors="replace").splitlines()[-LOG_LINES:], sep="\n")
+
+
 def main() -> bool:
     options = parse_arguments()
     if options.command == "check":
@@ -124,6 +131,8 @@ def main() -> bool:
     passed = report(folder)
     if passed and options.dir is None:
         shutil.rmtree(folder)
+    if not passed:
+        print_logs(folder)
     return passed
 
 
