@@ -135,7 +135,7 @@ private:
         if (events == EPOLLOUT) return;
         if (peer.connection->receive(*scratch_)) return deliver(peer, handler);
         disconnect(peer);
-        report(peer, LinkFault::broke, handler);
+        handler.on_link_fault(peer.endpoint, LinkFault::broke);
     }
 
     void deliver(Peer& peer, LinkHandler& handler) {
@@ -143,7 +143,7 @@ private:
         while (const auto packet = packets.next()) deliver(peer, *packet, handler);
         if (!packets.damaged()) return;
         disconnect(peer);
-        report(peer, LinkFault::broke, handler);
+        handler.on_link_fault(peer.endpoint, LinkFault::broke);
     }
 
     void deliver(const Peer& peer, ByteView packet, LinkHandler& handler) {
@@ -159,10 +159,6 @@ private:
         peer.awaiting_room = false;
     }
 
-    void report(const Peer& peer, LinkFault fault, LinkHandler& handler) {
-        handler.on_link_fault(peer.endpoint, fault);
-    }
-
     void take_notices(LinkHandler& handler) {
         inbox_->take(notices_);
         for (Notice& notice : notices_) {
@@ -172,7 +168,7 @@ private:
                            [&](const std::string& packet) { deliver(peer, packet, handler); },
                            [&](LinkFault fault) {
                                if (fault != LinkFault::overflowed) take_waiting(peer);
-                               report(peer, fault, handler);
+                               handler.on_link_fault(peer.endpoint, fault);
                            },
                        },
                        notice.what);
@@ -189,7 +185,7 @@ private:
         watch(EPOLL_CTL_ADD, peer.connection->fd(), EPOLLIN, &peer);
         for (const std::string& packet : take_waiting(peer)) peer.connection->enqueue(packet);
         transmit(peer);
-        if (replaced) report(peer, LinkFault::broke, handler);
+        if (replaced) handler.on_link_fault(peer.endpoint, LinkFault::broke);
         deliver(peer, handler);  // Whatever came in with the handshake.
     }
 
