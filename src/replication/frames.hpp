@@ -118,6 +118,7 @@ struct Chunk {
     std::uint64_t total = 0;
     wire::Fixed64 checksum{};  // Of the whole.
     std::uint64_t offset = 0;
+    wire::Fixed64 own_checksum{};  // So that damage costs one chunk, and a large copy still ends.
     ByteView bytes;
 };
 

@@ -55,6 +55,8 @@ void Replica::catch_up() {
 }
 
 void Replica::start_empty() {
+    // An earlier attempt at birth may have left a snapshot, with another seed, that a reload would take for this one's.
+    lane_.store.drop(shard_);
     load({}, {});
 }
 

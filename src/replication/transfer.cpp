@@ -21,6 +21,11 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     if (from != source_ || chunk.epoch != epoch_) return std::nullopt;
     if (std::exchange(checksum_, chunk.checksum) != chunk.checksum) received_.clear();
     if (chunk.offset != received_.size()) return std::nullopt;
+    if (wire::Fixed64{hash64(chunk.bytes)} != chunk.own_checksum) {
+        TANDEM_RARE("transfer failed its checksum");
+        fetch(patience_);
+        return std::nullopt;
+    }
     if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
     received_.append(chunk.bytes);
     lane_.figures.bytes_copied += chunk.bytes.size();
@@ -30,7 +35,6 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
             lane_.send(source_, peer::Fetched{shard_, epoch_}, Traffic::bulk);
             return ShardSnapshot{chunk.position, std::make_shared<const std::string>(std::move(received_))};
         }
-        TANDEM_RARE("transfer failed its checksum");
         received_.clear();
     }
     fetch(lane_.tuning.fetch_retry_after);
@@ -80,10 +84,10 @@ void Uploads::send_chunk(Key key, const Upload& upload, std::uint64_t offset) {
     const ByteView whole = *upload.content.state;
     if (offset > whole.size()) offset = 0;
     const ByteView bytes = whole.substr(offset, upload.length);
-    lane_.send(
-        key.second,
-        peer::Chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.checksum, offset, bytes},
-        Traffic::bulk);
+    lane_.send(key.second,
+               peer::Chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.checksum, offset,
+                           wire::Fixed64{hash64(bytes)}, bytes},
+               Traffic::bulk);
 }
 
 void Uploads::forget_stale() {

@@ -1,5 +1,5 @@
 // Moves something large from one box to another in chunks. The receiver asks for each, which paces the sender,
-// carries on after a broken link and starts again if the whole fails its checksum.
+// carries on after a broken link or a damaged chunk, and starts again if the whole fails its checksum.
 #pragma once
 
 #include <map>

@@ -32,6 +32,15 @@ TEST(Commit, NothingLeavesUntilEveryMemberHasTheEntryOnDisk) {
     }
 }
 
+TEST(Birth, ASnapshotOfAnEarlierAttemptIsNeverLoaded) {
+    Shard shard(Holdings{{Epoch{0}, LogIndex{1}}, "abandoned", {}});
+    shard.boxes[0].lane.on_node_restarted(0);
+    shard.run();
+    shard.submit(3, "a");
+    shard.run();
+    EXPECT_THAT(shard.boxes[3].heard, ElementsAre("record a", "saved a"));
+}
+
 TEST(Commit, TwoMembersCommitNothing) {
     Shard shard;
     shard.publish(Shard::running(2, {{0, true}, {1, true}}, {2}));

@@ -115,8 +115,8 @@ private:
 
 class Shard {
 public:
-    Shard() {
-        for (BoxId id = 0; id < 4; ++id) boxes.emplace_back(id);
+    explicit Shard(const Holdings& left_on_disks = {}) {
+        for (BoxId id = 0; id < 4; ++id) boxes.emplace_back(id).disk = left_on_disks;
         map_.boxes.assign(4, {.state = BoxState::up});
         publish({.epoch = Epoch{1}, .reign = Epoch{1}, .phase = Phase::unborn, .members = {{0}, {1}, {2}}});
         run();

@@ -133,7 +133,8 @@ Duration Workload::finish() {
 
     const Duration longest_wait = history_.check();
     World& world = cluster_.world();
-    if (cluster_.divergences() > 0) world.fail("a copy differed from its primary");
+    if (cluster_.divergences() > 0)
+        world.fail("a copy differed from its primary: {}", fmt::join(cluster_.alerts(), "; "));
     if (!rested)
         world.fail("the work never ended: {} requests unanswered, {} poisons not skipped", unanswered_, poisons_);
     return longest_wait;
