@@ -14,7 +14,7 @@ struct ClusterTuning {
     Duration silence = Ms(180);        // Until an observer accuses a box. Longer on a link that has been noisy.
     Duration out_of_touch = Ms(1000);  // Until a box that nobody has heard of counts as absent.
     Duration report = Ms(250);         // Between a box's reports to the council, unless it has news.
-    Duration stall = Ms(600);          // Until a stuck disk or lane counts, or a box that several others wait for.
+    Duration stall = Ms(600);          // Until a box that several others wait for counts. Its own word counts sooner.
     Duration lone_stall = Ms(1500);    // The same where only two boxes cannot work together.
     Duration wide_stall = Ms(3000);    // The same where more than two boxes look slow at once.
     Duration swap_gap = Ms(20);        // Between swaps, other than a failover's.
