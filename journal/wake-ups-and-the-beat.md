@@ -27,6 +27,7 @@ buy latency at a price that the target does not allow, so the question was how t
 | Each box on its own cores | Kept for local clusters: 17.0 against 20.6 cores. Shares of 1, 2 and 4 cores cost the same; 4 lets a busy box borrow. |
 | A short time slice for the host's threads | Kept: p99 98 against 123 ms, though the second run lost more time to other tenants. |
 | A common beat | Kept; see below. |
+| Link-time optimisation | Dropped. On the relay load, 484,000 to 499,000 messages a core-second against 522,000 to 544,000 without (three alternating runs on a busy machine). |
 | A second journal write in each beat, for late entries | Dropped. It cost 0.6 core, and the machine was too noisy that time to show a gain. |
 
 ## The beat
