@@ -1,10 +1,12 @@
 #include "host/host.hpp"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <list>
 
@@ -13,11 +15,13 @@
 #include "host/scheduling.hpp"
 #include "net/listener.hpp"
 #include "os/error.hpp"
+#include "os/fd.hpp"
 
 namespace tandem {
 namespace {
 
 constexpr std::chrono::seconds longest_drain{60};
+constexpr rlim_t usual_descriptors = 16384;
 
 // Threads and children inherit all of this, so it comes before any is started.
 sigset_t prepare_process(const BoxConfig& config) {
@@ -31,6 +35,9 @@ sigset_t prepare_process(const BoxConfig& config) {
     ::getrlimit(RLIMIT_NOFILE, &files);
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
+    // Once there are threads, each doubling of the descriptor table stops all that open one, for up to 130 ms.
+    const os::Fd grows_the_table(
+        ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(files.rlim_max, usual_descriptors) - 1)));
 
     std::signal(SIGPIPE, SIG_IGN);
     sigset_t stop_signals{};

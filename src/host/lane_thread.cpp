@@ -65,6 +65,7 @@ void LaneThread::run(const std::stop_token& stop) {
             const Duration cpu_time = thread_cpu_time();
             pace_.note_cycle(wakeups() - wakeups_before, cpu_time - std::exchange(cpu_time_, cpu_time));
             report();
+            if (nodes_.launching()) nodes_.launch_next();
         }
     } catch (const std::exception& error) {
         // After a failed write nothing that this box says can be trusted, so it says nothing more.
@@ -131,7 +132,7 @@ unsigned LaneThread::ready_sources(Duration longest_wait) {
 
 unsigned LaneThread::await_input() {
     unsigned ready = ready_sources(Duration{});
-    if (ready != 0) return ready;
+    if (ready != 0 || nodes_.launching()) return ready;
     flush_nodes();  // The last beat may have left some orders or entries behind.
     store_.flush();
     if (nodes_.set_host_asleep(true)) ready = ready_sources(orders_wait_ ? 1ms : lane_.next_turn() - steady_now());

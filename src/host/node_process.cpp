@@ -22,16 +22,16 @@ bool waits_for_the_machine(pid_t pid) {
 
 }  // namespace
 
-NodeProcess::NodeProcess(os::Command command) : child_(with_pipe(std::move(command), pipe_)) {
-    give_way_to_host(child_.pid());
+void NodeProcess::launch(os::Command command) {
+    give_way_to_host(child_.emplace(with_pipe(std::move(command), pipe_)).pid());
 }
 
 unsigned NodeProcess::count_idle_checks() {
     clockid_t clock{};
     timespec used{};
-    if (::clock_getcpuclockid(child_.pid(), &clock) == 0) ::clock_gettime(clock, &used);
+    if (::clock_getcpuclockid(child().pid(), &clock) == 0) ::clock_gettime(clock, &used);
     const std::int64_t nanoseconds = used.tv_sec * 1'000'000'000 + used.tv_nsec;
-    idle_checks_ = std::exchange(cpu_nanoseconds_, nanoseconds) == nanoseconds && !waits_for_the_machine(child_.pid())
+    idle_checks_ = std::exchange(cpu_nanoseconds_, nanoseconds) == nanoseconds && !waits_for_the_machine(child().pid())
                        ? idle_checks_ + 1
                        : 0;
     return idle_checks_;

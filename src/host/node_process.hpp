@@ -1,6 +1,8 @@
 // One run of a node: the child process and the pipe to it.
 #pragma once
 
+#include <optional>
+
 #include "base/ids.hpp"
 #include "os/child.hpp"
 #include "pipe/host_pipe.hpp"
@@ -9,10 +11,11 @@ namespace tandem {
 
 class NodeProcess {
 public:
-    explicit NodeProcess(os::Command command);
+    // Orders may be given before this, and wait in the pipe.
+    void launch(os::Command command);
 
     HostPipe& pipe() { return pipe_; }
-    os::Child& child() { return child_; }
+    os::Child& child() { return child_.value(); }
 
     // Call at intervals. Counts the calls in a row before which the node has neither run nor waited to. Counting calls
     // and not time keeps a pause of the whole box from looking like a stuck node.
@@ -21,7 +24,7 @@ public:
 
 private:
     HostPipe pipe_;
-    os::Child child_;
+    std::optional<os::Child> child_;
     std::int64_t cpu_nanoseconds_ = 0;
     unsigned idle_checks_ = 0;
 };

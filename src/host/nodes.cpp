@@ -8,12 +8,11 @@ namespace tandem {
 
 void Nodes::start(os::Command command) {
     command_ = std::move(command);
-    for (std::size_t node = 0; node < nodes_.size(); ++node) spawn(static_cast<NodeId>(node));
+    for (auto& node : nodes_) node = std::make_unique<NodeProcess>();
 }
 
-void Nodes::spawn(NodeId node) {
-    nodes_[node].reset();
-    nodes_[node] = std::make_unique<NodeProcess>(command_);
+void Nodes::launch(NodeId node) {
+    nodes_[node]->launch(command_);
     exits_.watch(nodes_[node]->child().fd(), node);
 }
 
@@ -47,7 +46,8 @@ void Nodes::restart_ended(Lane& lane) {
         if (!status) return;
         receive(lane);  // Its last words may say which handler crashed.
         spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(*status));
-        spawn(node);
+        nodes_[node] = std::make_unique<NodeProcess>();
+        launch(node);
         lane.on_node_restarted(node);
     });
 }
@@ -56,7 +56,7 @@ void Nodes::kill_stuck(const Lane& lane) {
     constexpr Duration suspicious_lag{100'000};
     constexpr unsigned idle_checks_that_mean_stuck = 4;
     const std::vector<Duration> lags = lane.node_lags();
-    for (std::size_t node = 0; node < nodes_.size() && started(); ++node) {
+    for (NodeId node = 0; node < launched_; ++node) {
         if (lags[node] < suspicious_lag) {
             nodes_[node]->forget_idle_checks();
         } else if (nodes_[node]->count_idle_checks() == idle_checks_that_mean_stuck) {

@@ -16,7 +16,10 @@ public:
     explicit Nodes(NodeId count) : nodes_(count) {}
 
     [[nodiscard]] bool started() const { return nodes_.front() != nullptr; }
+    // Makes the pipes. Each launch waits for the scheduler, so all of them in one turn would look like a stuck lane.
     void start(os::Command command);
+    [[nodiscard]] bool launching() const { return started() && launched_ < nodes_.size(); }
+    void launch_next() { launch(launched_++); }
 
     Buffer& outbox(NodeId node) { return nodes_[node]->pipe().outbox(); }
     struct Flushed {
@@ -34,11 +37,12 @@ public:
     void kill_stuck(const Lane& lane);
 
 private:
-    void spawn(NodeId node);
+    void launch(NodeId node);
 
     os::Command command_;
     Poller exits_;
     std::vector<std::unique_ptr<NodeProcess>> nodes_;
+    NodeId launched_ = 0;
 };
 
 }  // namespace tandem
