@@ -1,0 +1,116 @@
+// Every later version must open the data folders that `save-folders` kept, and find in them all that it put there.
+// If this fails, teach the new version to read the old format: do not save the folders again.
+#include "cluster/map_codec.hpp"
+#include "control/map_journal.hpp"
+#include "os/child.hpp"
+#include "os/file.hpp"
+#include "storage/folder.hpp"
+#include "storage/offline.hpp"
+#include "support/eventually.hpp"
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::size_t boxes = 3;
+constexpr std::uint32_t shards = 4;
+constexpr std::int64_t inputs = 50;  // To each ledger: the amounts 1, 2, 3 and so on.
+constexpr std::int64_t total = inputs * (inputs + 1) / 2;
+
+// Only the keys and the ports are new.
+class SavedFolders : public testing::TestWithParam<int> {
+protected:
+    void SetUp() override {
+        const std::string archive = fmt::format("{}/format-{}.tar.gz", SAVED_FOLDERS, GetParam());
+        ASSERT_EQ(
+            os::Child({"tar", {"--extract", "--no-same-owner", "--file", archive, "--directory", scratch_.path()}})
+                .wait(),
+            0);
+        const std::uint64_t cluster_id = storage::cluster_of(scratch_.path() / "b0.data/lane-0").value();
+        cluster_ = std::make_unique<LocalCluster>(LocalCluster::Options{
+            .folder = scratch_.path(),
+            .spec = {.boxes = loopback_boxes(boxes, ports_.first()), .nodes = 1, .shards = shards, .lanes = 1},
+            .program = tandem_program(),
+            .adjust = [cluster_id](BoxConfig& config) { config.cluster_id = cluster_id; }});
+        for (const BoxId box : cluster().boxes()) move_to_new_ports(box);
+        client_ = std::make_unique<rest::Client>(cluster().cluster_file(), patience);
+    }
+
+    LocalCluster& cluster() { return *cluster_; }
+    rest::Client& client() { return *client_; }
+    json::value inspect(const std::string& name) { return client().get(rest::process_path(name)); }
+    json::value post(const std::string& name, std::int64_t seq) {
+        return client().ask({"POST",
+                             rest::process_path(name) + "/inputs/Post",
+                             R"({"amount":1})",
+                             {{"Tandem-Producer", "clerk"}, {"Tandem-Seq", std::to_string(seq)}}});
+    }
+
+    void expect_whole(const std::string& name) {
+        const json::value process = inspect(name);
+        EXPECT_EQ(process.at("state").at("total"), total);
+        EXPECT_EQ(process.at("timers"), 1);
+        rest::OutputReader reader(cluster().cluster_file(), name, 0);
+        for (std::int64_t number = 1; number <= inputs; ++number) {
+            const json::value record = rest::parse_json(reader.next(patience).value().data);
+            ASSERT_EQ(record.at("body").at("total"), number * (number + 1) / 2);
+        }
+        const json::value repeat = post(name, inputs);
+        EXPECT_EQ(repeat.at("status"), "duplicate");
+        EXPECT_EQ(repeat.at("reply").at("total"), total);
+        EXPECT_EQ(post(name, inputs + 1).at("reply").at("total"), total + 1);
+    }
+
+private:
+    void move_to_new_ports(BoxId box) {
+        const BoxConfig& config = cluster().config(box);
+        MapJournal journal(cluster().data(box), config);
+        const MapPtr saved = decode_map(journal.found());
+        ASSERT_NE(saved, nullptr);
+        Map map = *saved;
+        for (const BoxId each : cluster().boxes()) map.boxes.at(each).port = config.boxes.at(each).port;
+        journal.write(encode_map(map));
+    }
+
+    TempFolder scratch_;
+    FreePorts ports_{boxes * ports_per_box};
+    std::unique_ptr<LocalCluster> cluster_;
+    std::unique_ptr<rest::Client> client_;
+};
+
+TEST_P(SavedFolders, HoldSnapshotsAndEntriesAfterThem) {
+    for (const BoxId box : cluster().boxes()) {
+        bool has_both = false;
+        for (ShardId shard = 0; shard < shards; ++shard) {
+            const Holdings holdings = storage::read_holdings(cluster().data(box), shard);
+            has_both = has_both || (!holdings.snapshot.empty() && !holdings.entries.empty());
+        }
+        EXPECT_TRUE(has_both) << cluster().name(box);
+    }
+}
+
+TEST_P(SavedFolders, OpenWhole) {
+    cluster().start_all();
+    cluster().wait_healthy(patience);
+    for (const char* name : {"ledger/a", "ledger/b", "ledger/c", "ledger/d"}) expect_whole(name);
+    EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
+
+    const json::value parked = inspect("ledger/parked").at("parked");
+    EXPECT_THAT(serialize(parked.at("reason")), HasSubstr("a negative amount"));
+    EXPECT_EQ(parked.at("waiting"), 2);
+    client().ask({"POST", "/v1/processes/ledger/parked/resume", R"({"skip":true})"});
+    constexpr std::int64_t kept_mail = 7;
+    EXPECT_TRUE(
+        eventually([&] { return inspect("ledger/sum").at("state").at("total") == 4 * (total + 1) + kept_mail; }));
+    for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(1), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace tandem::support
