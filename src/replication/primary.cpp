@@ -33,7 +33,8 @@ Primary::Service* Primary::service() {
 
 bool Primary::overloaded(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
-    return replica_.log().bytes() + service.gate.bytes() > tuning.tail_that_slows ||
+    // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
+    return replica_.log().bytes() > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
            replica_.lag() > tuning.lag_that_slows || replicator_->a_backup_is_behind();
 }
 

@@ -91,6 +91,13 @@ void sweep(ShardState& shard) {
     }
 }
 
+// A Tick comes once for each turn of the node at most, so on a slow node a paced process would fall ever further back.
+void begin_overdue_slices(Turn& turn) {
+    ShardState& shard = turn.shard;
+    if (shard.awaiting_tick.empty()) shard.next_slices = std::max(shard.next_slices, shard.now);
+    if (shard.now - shard.next_slices >= limits::slice_period) begin_slices(turn);
+}
+
 // The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
 ByteView take_next_events(const ShardState& shard, ByteView& events) {
     constexpr std::size_t fit_in_cache = 256;
@@ -111,6 +118,7 @@ void execute(Turn& turn, const Entry& entry) {
     shard.subscriptions.excuse_silence(entry.time - shard.now);
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) sweep(shard);
+    begin_overdue_slices(turn);
     for (ByteView events = entry.events; !events.empty();) {
         if (wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty()) continue;
         throw std::runtime_error(

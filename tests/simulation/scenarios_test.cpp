@@ -267,6 +267,18 @@ TEST(Scenario, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
     EXPECT_LT(story.finish(), 1s);
 }
 
+TEST(Scenario, APacedProcessOnASlowNodeKeepsUp) {
+    Options options = with_boxes(5);
+    options.handler_clock = hasty_clock;
+    Story story(options, {.cells = 1, .gap = 30ms, .steps = 4});
+    const std::uint64_t paced_before = rare_paths_taken()["a slow process is paced"];
+    for (NodeId node = 0; node < 2; ++node) story.cluster.host(story.member(0))->lane(0).node(node).slow_down(110ms);
+    story.workload.start();
+    story.cluster.run_for(10s);
+    story.finish();
+    EXPECT_GT(rare_paths_taken()["a slow process is paced"], paced_before);
+}
+
 TEST(Scenario, AReaderThatStopsResumesAtTheNextRecordOrIsToldWhatItMissed) {
     Story story(with_boxes(5), {.cells = 1, .gap = 5ms, .steps = 0});
     Client& slow = story.cluster.add_client("slow", story.outsider());

@@ -9,12 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t tight_window = 750;
 
-// Every handler that is timed seems to take a millisecond, so busy cells are paced.
-Instant hasty_clock() {
-    thread_local Instant time;
-    return time += 1ms;
-}
-
 void vary_shape(Options& options, Random& random) {
     options.boxes = random.one_of<BoxId>({3, 4, 5, 5, 5, 5, 5, 5, 5, 6, 6, 7, 12});
     options.lanes = random.one_of<LaneId>({1, 1, 1, 2});
@@ -66,6 +60,11 @@ Load load_for(Shape shape, Random& random) {
 }
 
 }  // namespace
+
+Instant hasty_clock() {
+    thread_local Instant time;
+    return time += 1ms;
+}
 
 Options options_for(Shape shape, std::uint64_t seed) {
     Options options{

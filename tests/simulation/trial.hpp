@@ -23,4 +23,7 @@ Options options_for(Shape shape, std::uint64_t seed);
 
 Outcome run_trial(std::uint64_t seed, Shape shape = Shape::small, Trace trace = Trace::off);
 
+// Every handler that is timed by it seems to take a millisecond, so busy cells are paced.
+Instant hasty_clock();
+
 }  // namespace tandem::sim
