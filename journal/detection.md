@@ -31,9 +31,25 @@ Three accusers of about six observers condemn, so two deaf boxes cannot. Before 
 calls the roll and needs a majority within 90 ms. That costs a round trip. Without it, the minority side of a fresh
 partition could fail over in the second before it notices that it is one.
 
-Knowledge of who is in touch travels as one byte for each box in every heartbeat. So a box sends the same number of
-frames at any size, but not the same bytes: 9, 20 and 65 kB/s at 25, 100 and 400 boxes. At 4,000 that would need bitmaps
-or a slower second round. The three boxes of the council each take four small reports a second from every box.
+## Who is in touch
+
+Every box must know within a second whether it hears a majority. At first each heartbeat carried an age for every box.
+
+| Option | Verdict |
+|---|---|
+| Send the ages less often (reasoned) | Still linear, and news must cross up to seven hops in that second |
+| Flood only broken links, and search the graph (reasoned) | Flat, but silence would count as good news |
+| **An age for each number of hops, and all ages only on request** | Flat while all is well. A box asks once any age passes 400 ms |
+
+| Simulated payload from each box, kB/s | 25 boxes | 100 | 400 |
+|---|---|---|---|
+| An age for every box | 9 | 20 | 65 |
+| An age for each number of hops | 7.7 | 8.1 | 8.2 |
+| The same, over the 2 s after a death, maps included | 7.8 | 13 | 30 |
+
+The worry was that one stalled box, which ages all that lie as far away, would make sound ones seem absent. With every control
+thread stalled for up to 170 ms three times a second, none ever did, at 25 or 100 boxes. At 300 ms some did.
+The three boxes of the council are the exception to flat cost: each takes four small reports a second from every box.
 
 ## Slowness
 
@@ -42,16 +58,28 @@ partners, 1.5 s with one. If more than two boxes look slow, the cause is probabl
 and nothing happens for 3 s. A box taken down as unreachable has no traffic and so looks well. It must reach every other
 box before it returns, and each recent failure doubles its probation, up to 30 s.
 
+A box's word on its own disk or lane counts after 450 ms. Lowering that for the disk alone changed nothing on real boxes, because
+a frozen file system blocks the lane's thread. Five real boxes of two nodes, one with its file system frozen:
+
+| Limit | Longest wait in three runs | Longest acknowledgement |
+|---|---|---|
+| 600 ms for a lane | 844, 934 and 1,004 ms | 882 to 1,109 ms |
+| **450 ms** | 596, 598 and 703 ms | 817 to 1,021 ms |
+
+The victim also led etcd, and in the run whose log was read the swap took 114 ms. One try at full size, on a busy machine, fell behind
+in its first seconds, with many boxes taken down as silent, and so says nothing of the disk.
+
 ## Wrong guesses
 
 - Replication's own stalls were expected to reveal any cut. Two boxes can share no shard and still carry each other's
   messages, so lanes now ping the peers that they send to.
 - A fixed ring of observers looked simpler. With 19 of 45 real boxes down, one detection took 1,047 ms, and the
-  simulator showed why: too few observers were left. The rings now close over boxes that are down.
+  simulator showed why: too few observers were left. The rings now close over boxes that are down. In 40 simulated runs that
+  kill 21 of 45 boxes in random order, singly or in pairs, the slowest detection takes 200 ms.
 - A box that restarted within milliseconds was readmitted on its dead predecessor's last report, and taken down again.
+  Distrusting that report was half the cure. With delays of up to 20 ms, 253 of 1,500 quick restarts still cost two failovers:
+  the new host came up, and late accusations of the old one took it down. Those now count for nothing in the 180 ms after a
+  return, and it is 0 of 1,500.
+- After any box came or went, no stall counted for 600 ms, so the second of two stuck disks waited twice. A box that was
+  stuck well before the change now counts at once.
 - On one stalled link the accused was blamed. Under 5% loss that can be the sound end; recent stalls now break the tie.
-
-## Left open
-
-The cluster's clock is the median of a box's and its neighbours'. If most clocks step back together, logged time stands
-still until they catch up, and no timer fires meanwhile.
