@@ -74,6 +74,6 @@ time in milliseconds on a busy 32-core EPYC virtual machine, at `-O2`: medians o
 - **Repair** involves only the dead box's partners. At six copies a box it is far less work than at 25 boxes of 40 nodes.
 - **etcd** has five seats and one writer at any size.
 
-**Wrong guesses.** The byte for each box in every heartbeat looked like the first thing to go. It is 600 kB/s for each box,
-which is wasteful, but a thousandth of a core to write and merge. Planning over all shards was the second suspect, and
+**Wrong guesses.** The byte for each box in every heartbeat looked like the first thing to go. It would be 600 kB/s for each box,
+but only a thousandth of a core, and is now [sent only on request](detection.md#who-is-in-touch). Planning over all shards was the second suspect, and
 takes under a millisecond. The real danger was the one function whose comment calls it cheap, because it rarely runs.

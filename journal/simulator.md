@@ -10,7 +10,7 @@ was promised is 3.6 s. Two earlier runs of the same seeds each failed once, with
 
 ## Findings
 
-None was a wrong answer. All but one are of liveness.
+None of these was a wrong answer. All but one are of liveness.
 
 | Finding | Cure |
 |---|---|
@@ -26,17 +26,44 @@ None was a wrong answer. All but one are of liveness.
 It missed three bugs that real processes showed: a refused change that a standby coordinator granted later, a double
 failover on a quick restart, and slow detection with many boxes down. It had no check for any of them. Each is now a story.
 
+## Checks that had been loosened
+
+Three checks were switched off where seeds failed them. A second look, independent of those changes, found each gap too wide.
+
+| Case | Was excused | Is excused | Why that much |
+|---|---|---|---|
+| Windows of 750 bytes under a heavy load | The whole run | While a link is slow or an outage is excused, and for as long again | 750 bytes for each 200 ms round trip is less than the load. In one seed, the backlog of a 22 s outage took 9 s to work off |
+| The map store is down | Until the cluster was healthy; and sound boxes could be taken down | Only the outage itself | No failover can be made in it |
+| Frames vanish with no broken link | Until 8 s after it was healthy; and likewise | Only while they vanish | TLS over TCP cannot do this, and any number of retries may be lost. With no excuse, a few seeds in 100,000 waited over 6 s |
+
+An excused time also used to wipe out the part of a wait before it, which now counts. The check of sound boxes stays on in all
+three cases, and a seed fails if a copy is given up over a fault that all share. With these checks, and more variety, seeds found:
+
+| Finding | Cure |
+|---|---|
+| **A wrong state.** A shard whose birth was begun again kept the first attempt's snapshot. Loaded after a park, it gave the primary another random seed than its backups had. One seed in 150,000 | A birth drops the shard's files |
+| A former primary reported a fault on an entry that was then replaced, and lost its sound copy | Only committed faults are reported |
+| A late report of a fault outlived two verdicts, likewise | A report counts only if its sender knew every verdict |
+| A disk stuck while a primary was being loaded. No write was in flight, so nothing showed it | The primary logs a Tick meanwhile |
+| A box restarted while the map store was down, and its partner was blamed for the stall | A restarted box explains its stalls |
+| The partner of a box that lost frames was taken down, probably for four lost pings | An overdue ping is repeated every 100 ms |
+| One damaged chunk began a whole copy again, for 12 s | Each chunk has a checksum |
+| Outputs and entries shared one bound, which starved inputs on a slow link: 37 of 300 such runs waited over 5 s | Outputs have their own, twice as wide: 0 of 300 |
+| A paced process on a slow node got one slice a turn, and its timer waited 19 s | An overdue slice begins with any entry |
+
+Subscriptions are now renewed every 3 s, not 5, since only a renewal finds a lost last record (reasoned).
+
 ## Failures that were the test's
 
-- Seeds shrink the windows to 750 bytes to reach the paths of overload. Under the heavier workloads that is overload,
-  and waits passed 5 s. Those seeds now check everything but the pause.
 - One seed stopped messages at a lower bound than inputs, which no real setting does, and inputs crowded them out for
   good. Bounds now shrink together. It shows a real weakness, though: after one input is turned away, those behind it
   are still logged, only to be answered "gap", so overload wastes much of what capacity there is.
 - A damaged disk can show a hole among entries that never committed. The shard rightly stops, and the test now plays the
   operator.
-- A `resume` that was refused because nothing was parked yet can be repeated by the gateway and take effect later. The
-  test now looks before it resumes, as an operator would.
+- A `resume` that was refused because nothing was parked yet could be repeated by the gateway and take effect later. The
+  test was made to look first, but the fault was the system's: a refusal is now remembered.
+- The story of twenty first messages demanded "saved" of every client. Three left a box that was still joining and sent again,
+  and rightly heard "duplicate" with the first reply. Only a client that has reconnected may hear that, and the events are now counted too.
 
 ## Planted bugs
 
