@@ -27,9 +27,8 @@ No run has shown a lost, doubled, reordered or contradicted answer. The two faul
 | When every clock stepped forward, open streams fell silent. Their leases ran on the logged clock | 3.8 to 5.1 s | No wait beyond a client's 1 s timeout for a paused box |
 | A flooded process held up strangers. Whoever sent one message to its shard was pressed: 19 of 32 walkers | 14.8 and 15.6 s | 0.73 s, with a kill in the same run |
 
-One weak spot is left, and is in [the promises](../docs/promises.md#where-it-ends). When most clocks step back, the
-logged clock stands still until they catch up, and no timer fires. The first version of the `clocks` scenario expected
-timers to go on, and failed. It now excuses that time, since more than two boxes are affected, and checks only the answers.
+When most clocks stepped back, the logged clock stood still until they caught up, and no timer fired. The `clocks` scenario
+failed on that, and for a while excused it. The clock [now runs on](clock-steps.md), and the scenario excuses nothing.
 
 ## Runs
 
