@@ -50,8 +50,29 @@ gives a slow process a slice of so many messages for each Tick; the rest become 
 | A slice every 15 ms, which leaves a joiner time to catch up | 0.7 s at the onset and under 0.4 s for 30 s; then one episode of 14 s | 1.5 s | 2.1 s |
 | The same, and 32 stuck sends before a process is pressed | 1.4 s at the onset, then under 0.7 s | 0.4 s | under 0.7 s |
 
-The first two runs failed the 5 s rule. The cause of the 14 s was not established. The guess is a backup that was short of CPU: the
-slice fits the primary's speed, and a shard with a backup behind turns all inputs away.
+The first two runs failed the 5 s rule. The 14 s left too little to trace, but a box that is short of CPU gives stalls like it.
+
+## What is not solved: a box whose nodes are short of CPU
+
+We logged why each shard turned inputs away, and during `overload --seed 8` let some boxes' nodes run for only 10 ms in
+every 100, for 15 s. Their hosts ran freely. One run each, load average 50 to 100 on 32 cores.
+
+| Starved | Longest wait | Longest time for which a shard took no input |
+|---|---|---|
+| None | 1.08 s | 0.54 s |
+| One box; another box | 5.4 s; 6.8 s | 4.5 s; 14.7 s. Both because a backup was behind |
+| Four boxes | 16.1 s | 7.8 s, likewise |
+| The same single boxes, with the remedy below | 13.6 s; 12.0 s | Not logged |
+
+- **Wrong guess:** that Ticks keep the lag at its limit and so starve inputs. One test holds both back, and they resume
+  together. Lag restarts from zero when the node reaches its mark, so a copy then lets both in for half a second.
+- **The cause:** in that half second the primary logs work at its own speed, which the slow copy needs seconds to run.
+  Messages are taken all the while, since they wait only for the primary's node. The host still syncs and acknowledges
+  promptly, so nothing takes the box out.
+- **Tried and dropped:** letting inputs and Ticks in for 50 ms about once a second while only a backup is behind. It did
+  not help, and the slow box's own primaries delay their processes by seconds anyway.
+- **What should work** (reasoned): report a node's lag as a stall, so that the box is taken out. It must tell a slow box from
+  a heavy shard, whose copies all lag, or overload would set off failovers.
 
 ## Left open
 

@@ -43,7 +43,10 @@ All on one machine of 32 cores that was busy with other work (load 25 to 110), w
 | Seeds 4 and 6 | Failed the 5 s through faults of the driver, as below. Seed 6 passed on a later commit, with the client mended |
 
 **Open:** `overload --seed 8` had one wait of 5.10 s. The machine slowed for some seconds, in which the driver was held up
-by 1.5 s and the C++ client waited 2.4 s. The input's first two tries timed out. The cause was not traced further.
+by 1.5 s and the C++ client waited 2.4 s. It was a batch of twelve inputs, of which eleven were applied within
+0.1 s. The twelfth was not logged until its third try, which also met the scenario's kill. The driver's delays stretched
+the first two tries, of 1 s each, over 4.4 s. The same seed passed when run again with tracing, at 1.08 s. Starving nodes
+of CPU gives such waits at will: see [back-pressure.md](back-pressure.md).
 
 Not tried here: separate machines, and with them a true loss of power. Killing a box leaves its unsynced writes in the
 page cache, so **a missing sync would pass these tests**; cutting the ends off files only imitates it. Delay and a stuck
