@@ -83,3 +83,18 @@ in its first seconds, with many boxes taken down as silent, and so says nothing 
 - After any box came or went, no stall counted for 600 ms, so the second of two stuck disks waited twice. A box that was
   stuck well before the change now counts at once.
 - On one stalled link the accused was blamed. Under 5% loss that can be the sound end; recent stalls now break the tie.
+
+## What holds a host up as it starts
+
+Boxes were sometimes taken out in a cluster's first seconds. We sampled the kernel stacks of the hosts' threads, on three
+boxes of 33 nodes and a machine at load 60 to 100.
+
+| Found | Measured | Now |
+|---|---|---|
+| A lane launched all its nodes in one turn, and each launch waits for the scheduler | Longest turn in 33 starts of a box: median 195 ms, worst 655 ms | One launch a cycle. Longest turn or launch in 24: median 75 ms, worst 381 ms |
+| Each doubling of the descriptor table waits out an RCU grace period, and stops every thread that opens one | Up to 132 ms, in lanes, gateways and the listener | The table is grown before there are threads |
+| A thread waits for the address space's lock | Up to 112 ms, also in a control thread | Unchanged |
+
+The first two can make a lane look stuck at the start, but not a box silent: a control thread launches nothing, and was not
+seen waiting for a descriptor. It was seen runnable for up to 176 ms, by a sampler that was itself delayed. So the silent
+boxes, and one needless "stuck lane" later in a test on an overloaded machine, are put down to the machine without proof.
