@@ -15,7 +15,8 @@ void Buffer::make_room(std::size_t count) {
     if (2 * used + count <= capacity()) {
         std::memmove(storage_, begin_, used);
     } else {
-        const std::size_t larger = std::max(smallest, 2 * used + count);
+        // The slack keeps the few bytes that follow a huge block from having it copied again.
+        const std::size_t larger = std::max(smallest, 2 * used + count + count / 8);
         auto* fresh = static_cast<char*>(::operator new(larger));
         if (used != 0) std::memcpy(fresh, begin_, used);
         ::operator delete(storage_);

@@ -4,6 +4,12 @@
 #include "base/rare.hpp"
 
 namespace tandem {
+namespace {
+
+// Growing by doubling would hold up the lane while it copies all that has come. The bound is against a wrong total.
+constexpr std::uint64_t most_reserved = std::uint64_t{1} << 30U;
+
+}  // namespace
 
 void Download::fetch(Duration patience) {
     patience_ = std::min(patience, lane_.tuning.longest_retry);
@@ -27,6 +33,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
         return std::nullopt;
     }
     if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
+    received_.reserve(std::min(chunk.total, most_reserved));
     received_.append(chunk.bytes);
     lane_.figures.bytes_copied += chunk.bytes.size();
 
