@@ -152,8 +152,10 @@ def minority_is_silent(history: History) -> Breaches:
 
 
 def waits(history: History) -> Iterator[Wait]:
-    """From an input's first try to its acknowledgement, from each cause to the first sight of its step, and from
+    """From an input's or a read's first try to its answer, from each cause to the first sight of its step, and from
     that to every other reader's."""
+    for read in history.reads:
+        yield Wait(history.wait(read.began - read.earlier_tries, read.at), read.at, f"a read of {read.name}")
     for (reader, name), sights in history.sights.items():
         for number, at in [] if reader.startswith(STALLING) else sights:
             if (began := max(sights[0][1], history.outputs[name][number].at)) < at:

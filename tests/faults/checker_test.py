@@ -225,6 +225,11 @@ class CheckerTest(unittest.TestCase):
         self.story.send("a", 3, delay=5.1)
         self.breaks("pauses_are_short")
 
+    def test_a_read_that_took_many_tries(self) -> None:
+        read = self.story.last(Read)
+        self.story.replace(read, read._replace(earlier_tries=5.1))
+        self.breaks("pauses_are_short")
+
     def test_a_late_message(self) -> None:
         cause = self.story.send("a", 3, sent_to="b")
         self.story.at += 5.1

@@ -69,6 +69,7 @@ class Reader:
 
 def read_state(gateways: Gateways, recorder: Recorder, walker: str, final: bool = False) -> dict[str, Any]:
     """Tries until a box answers."""
+    asked = time.monotonic()
     while True:
         began = time.monotonic()
         status, lines = gateways.call("GET", f"/v1/processes/{walker}")
@@ -79,5 +80,6 @@ def read_state(gateways: Gateways, recorder: Recorder, walker: str, final: bool 
     gateways.succeeded()
     not_running = {"number": 0, "digest": 0, "balance": 0, "awaits_idle": False}
     state: dict[str, Any] = lines[0]["state"] if status == 200 else not_running
-    recorder.add(Read(time.monotonic(), began, gateways.box, walker, state["number"], state["digest"], final))
+    recorder.add(Read(time.monotonic(), began, gateways.box, walker, state["number"], state["digest"], final,
+                      earlier_tries=began - asked))
     return state

@@ -33,7 +33,10 @@ class Answered(NamedTuple):
 
 
 class Read(NamedTuple):
-    """A walker's state; number 0 if it was not running. A final read was made with nothing left under way."""
+    """A walker's state; number 0 if it was not running. A final read was made with nothing left under way.
+
+    `began` is the start of the try that was answered, and `earlier_tries` the seconds that were spent before it.
+    """
     at: float
     began: float
     box: int
@@ -41,6 +44,7 @@ class Read(NamedTuple):
     number: int
     digest: int
     final: bool = False
+    earlier_tries: float = 0.0
 
 
 class Step(NamedTuple):

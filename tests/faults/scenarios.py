@@ -86,7 +86,7 @@ def recover(stage: Stage) -> None:
 
 
 def clocks(stage: Stage) -> None:
-    """One box's clock is stepped each way and it fails over; then every clock is stepped."""
+    """One box's clock is stepped each way and it fails over; then all go forward, and back for good."""
     for offset in (3600, -3600):
         box = primary(stage)
         stage.note(f"step the clock of {box.name} by {offset} s")
@@ -97,7 +97,8 @@ def clocks(stage: Stage) -> None:
     time.sleep(LONG_ENOUGH)
     set_clocks(stage, -60)
     time.sleep(LONG_ENOUGH)
-    set_clocks(stage, 60)
+    with dead(stage, primary(stage)):  # Its successor must run on from the log, which is ahead of every clock.
+        time.sleep(LONG_ENOUGH)
 
 
 def first_message(stage: Stage) -> None:
