@@ -71,8 +71,10 @@ every 100, for 15 s. Their hosts ran freely. One run each, load average 50 to 10
   promptly, so nothing takes the box out.
 - **Tried and dropped:** letting inputs and Ticks in for 50 ms about once a second while only a backup is behind. It did
   not help, and the slow box's own primaries delay their processes by seconds anyway.
-- **What should work** (reasoned): report a node's lag as a stall, so that the box is taken out. It must tell a slow box from
-  a heavy shard, whose copies all lag, or overload would set off failovers.
+- **The fix:** a backup that stays behind for 1.5 s while its primary's node does not is reported as a stall, so its box is
+  taken out. A heavy shard, whose copies all lag, accuses nobody. Lag is now the true age of the oldest entry that has not
+  run. In one run of the same test the starved box was taken out and the longest wait was 2.7 s. It was readmitted and taken
+  out again three times in the 15 s, since a box with no shards looks well.
 
 ## Left open
 

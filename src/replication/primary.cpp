@@ -257,8 +257,8 @@ void Primary::add_to(LaneReport& report, Instant awake_since) const {
     }
     for (const Replicator::Follower& follower : replicator_->followers()) {
         constexpr Duration worth_reporting{100'000};
-        const Duration length = lane_.now - std::max(follower.waiting_since, awake_since);
-        if (follower.held == follower.sent || length < worth_reporting) continue;
+        const Duration length = replicator_->stall_of(follower, awake_since);
+        if (length < worth_reporting) continue;
         const auto known = std::ranges::find(report.stalls, follower.box, &Stall::box);
         if (known == report.stalls.end()) {
             report.stalls.push_back({follower.box, length});

@@ -69,7 +69,8 @@ void Replica::execute_ahead(bool ahead) {
 void Replica::load(Position position, ByteView snapshot) {
     state_ = State::live;
     load_generation_ = ++lane_.last_generation;
-    fed_ = executed_ = awaited_ = position.index;
+    fed_ = executed_ = position.index;
+    awaited_.clear();
     lane_.order(node_, to_node::Load{shard_, load_generation_, position, snapshot, verdicts_});
 }
 
@@ -78,20 +79,19 @@ void Replica::feed() {
     for (const LogIndex limit = ahead_ ? log_.last() : log_.committed(); fed_ < limit; fed_ = fed_ + 1) {
         lane_.order(node_, to_node::Execute{log_.between(fed_, fed_ + 1)});
     }
-    await_node();
-}
-
-void Replica::await_node() {
-    if (executed_ < awaited_) return;
-    awaited_ = fed_;
-    awaited_since_ = lane_.now;
+    if (executed_ >= fed_ || (!awaited_.empty() && awaited_.back().through == fed_)) return;
+    if (awaited_.empty() || lane_.now - awaited_.back().since > lane_.tuning.lag_that_slows / 8) {
+        awaited_.push_back({fed_, lane_.now});
+    }
+    awaited_.back().through = fed_;
 }
 
 void Replica::reload() {
     if (state_ == State::empty || state_ == State::damaged) return;
     state_ = State::reading;
     load_generation_ = ++lane_.last_generation;
-    fed_ = executed_ = awaited_ = {};
+    fed_ = executed_ = {};
+    awaited_.clear();
     fault_.reset();
     taken_.reset();
     snapshot_requested_ = false;
@@ -124,7 +124,7 @@ void Replica::mark_damaged(std::string_view why) {
 
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
-    await_node();
+    while (!awaited_.empty() && awaited_.front().through <= executed_) awaited_.pop_front();
 }
 
 void Replica::on(const from_node::Faulted& faulted) {

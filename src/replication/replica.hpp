@@ -38,7 +38,7 @@ public:
     // The last committed entry that parks a process, as far as this copy has seen.
     [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }
     // About how long ago the node was given the oldest entry that it has not run.
-    [[nodiscard]] Duration lag() const { return executed_ < awaited_ ? lane_.now - awaited_since_ : Duration{}; }
+    [[nodiscard]] Duration lag() const { return awaited_.empty() ? Duration{} : lane_.now - awaited_.front().since; }
 
     // What an entry logged now would show.
     [[nodiscard]] WallTime time() const { return clock_.read(lane_.wall, lane_.now); }
@@ -72,9 +72,14 @@ public:
     ShardSnapshot take_snapshot();
 
 private:
+    // Entries that the node was given at about the same time.
+    struct Awaited {
+        LogIndex through{};
+        Instant since;
+    };
+
     void load(Position position, ByteView snapshot);
     void feed();
-    void await_node();
 
     LaneContext& lane_;
     ShardId shard_;
@@ -89,8 +94,7 @@ private:
     WriteNumber last_write_ = 0;
     LogIndex fed_{};
     LogIndex executed_{};
-    LogIndex awaited_{};
-    Instant awaited_since_;
+    Fifo<Awaited> awaited_;
     Instant replay_at_;
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;

@@ -60,7 +60,12 @@ void Replicator::on(BoxId from, const peer::Standing& standing) {
     follower->knows_committed = standing.committed;
     follower->executed = standing.executed;
     follower->fault = standing.fault;
-    if (standing.behind) behind_until_ = lane_.now + 3 * lane_.tuning.sweep_interval;
+    if (standing.behind) {
+        // While this copy lags too, the work is to blame and not the box.
+        const bool excused = replica_.lag() > lane_.tuning.lag_that_slows / 2;
+        if (excused || lane_.now >= follower->behind_until) follower->behind_since = lane_.now;
+        behind_until_ = follower->behind_until = lane_.now + 3 * lane_.tuning.sweep_interval;
+    }
     if (standing.missed && *standing.missed > follower->resent_at) {
         TANDEM_RARE("entries resent after a probe");
         follower->sent = std::clamp(standing.matched, follower->held, follower->sent);
@@ -76,6 +81,13 @@ void Replicator::advance_commit() {
     // Older entries count only behind one of this epoch. Recovery trusts the latest epoch that it finds, and without
     // this an abandoned branch on a former member's disk could outrank them.
     if (everywhere >= first_of_epoch_ && everywhere > replica_.log().committed()) replica_.commit_through(everywhere);
+}
+
+Duration Replicator::stall_of(const Follower& follower, Instant awake_since) const {
+    const auto since = [&](Instant start) { return lane_.now - std::max(start, awake_since); };
+    const Duration unanswered = follower.held < follower.sent ? since(follower.waiting_since) : Duration{};
+    if (lane_.now >= follower.behind_until) return unanswered;
+    return std::max(unanswered, since(follower.behind_since) - lane_.tuning.lag_excused_for);
 }
 
 void Replicator::note_wait(const Follower& follower) const {

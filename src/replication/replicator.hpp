@@ -21,6 +21,8 @@ public:
         Instant resent_at;
         LogIndex executed{};
         std::optional<Step> fault;
+        Instant behind_since;  // Its node has lagged without a break from then until `behind_until`.
+        Instant behind_until;
     };
 
     // The next entry appended must be the epoch's Begin.
@@ -31,6 +33,9 @@ public:
     [[nodiscard]] LogIndex first_of_epoch() const { return first_of_epoch_; }
     [[nodiscard]] bool epoch_has_committed() const { return replica_.log().committed() >= first_of_epoch_; }
     [[nodiscard]] bool a_backup_is_behind() const { return lane_.now < behind_until_; }
+
+    // How much longer than can be excused the follower has owed an answer, or its node has held this shard back.
+    [[nodiscard]] Duration stall_of(const Follower& follower, Instant awake_since) const;
 
     void ship();
     void on(BoxId from, const peer::Ack& ack);

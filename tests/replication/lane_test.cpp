@@ -59,6 +59,23 @@ TEST(Commit, LostEntriesAreSentAgain) {
     EXPECT_THAT(shard.boxes[0].heard, ElementsAre("record a", "saved a"));
 }
 
+TEST(Lag, ABackupThatAloneStaysBehindCountsAgainstItsBox) {
+    for (const bool primary_lags_too : {false, true}) {
+        Shard shard;
+        shard.boxes[0].node_stuck = primary_lags_too;
+        shard.boxes[2].node_stuck = true;
+        shard.submit(0, "a");
+        for (int half_seconds = 0; half_seconds < 3; ++half_seconds) shard.run();
+        EXPECT_THAT(shard.boxes[0].stalls, IsEmpty());
+        for (int half_seconds = 0; half_seconds < 3; ++half_seconds) shard.run();
+        if (primary_lags_too) {
+            EXPECT_THAT(shard.boxes[0].stalls, IsEmpty());
+        } else {
+            EXPECT_THAT(shard.boxes[0].stalls, ElementsAre(Field(&Stall::box, 2)));
+        }
+    }
+}
+
 TEST(Failover, RecordsFlowAtOnceButAcknowledgementsWaitForThreeCompleteCopies) {
     Shard shard;
     shard.submit(0, "a");

@@ -37,10 +37,13 @@ public:
         if (map) lane.on_map(std::exchange(map, nullptr));
         if (!disk_stuck) complete_disk_work();
         for (; !inbox.empty(); inbox.pop_front()) lane.on_packet({inbox.front().first, 0}, inbox.front().second);
-        run_node();
+        if (!node_stuck) run_node();
         lane.on_gateway_frames(std::exchange(requests, {}).view());
         lane.end_turn();
-        if (auto report = lane.take_report()) petitions = report->petitions;
+        if (auto report = lane.take_report()) {
+            petitions = report->petitions;
+            stalls = report->stalls;
+        }
         wire::for_each_frame<to_gateway::Any>(
             std::exchange(to_gateway_, {}).view(),
             wire::Overloaded{[&](const to_gateway::Answer& answer) { heard.emplace_back(answer.payload); },
@@ -51,10 +54,12 @@ public:
     MapPtr map;
     Holdings disk;
     bool disk_stuck = false;
+    bool node_stuck = false;
     std::map<BoxId, Buffer> outboxes;
     std::deque<std::pair<BoxId, std::string>> inbox;
     Buffer requests;
     std::vector<Petition> petitions;
+    std::vector<Stall> stalls;
     std::vector<std::string> heard;  // By this box's gateway.
     std::string state;               // Of the node: every request so far.
 
