@@ -98,3 +98,13 @@ boxes of 33 nodes and a machine at load 60 to 100.
 The first two can make a lane look stuck at the start, but not a box silent: a control thread launches nothing, and was not
 seen waiting for a descriptor. It was seen runnable for up to 176 ms, by a sampler that was itself delayed. So the silent
 boxes, and one needless "stuck lane" later in a test on an overloaded machine, are put down to the machine without proof.
+
+## Work that looks like a stall
+
+The first full run of CI, on a machine at a load of 80, took sound boxes down in two situations. Within 1.4 s of a
+cluster's first map, while links, nodes and etcd were all starting, a box counted as unreachable. And under
+AddressSanitizer a lane that copied a 100 MB snapshot counted as stuck, so the next box began the same copy: a client
+waited 10.3 s. Both now get the 3 s that a widely slow cluster gets: any stall while a shard is unborn, and a lagging lane
+while a shard lacks a copy. With eight clusters starting at once, 10 of 40 had a needless failover before and 1 of 40
+after, though the load was 100 for the first figure and 65 for the second. 5,610 new seeds passed, with a longest wait of
+3.55 s.

@@ -25,6 +25,17 @@ bool is_stuck(const agent_frame::Report& report, const ClusterTuning& tuning) {
     return std::max(report.disk_stall, report.lane_stall) >= own_limit(tuning);
 }
 
+// Starting up keeps every box busy, and so does copying a large state for a lane. Taking the box down would only make
+// another do the same work.
+bool work_explains_stalls(const Map& map, const std::vector<Standing>& standings, Duration lag) {
+    const bool a_lane_lags = std::ranges::any_of(standings, [&](const Standing& standing) {
+        return standing.fault == BoxFault::none && standing.report != nullptr && standing.report->lane_stall >= lag;
+    });
+    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
+        return plan.phase == Phase::unborn || (a_lane_lags && plan.complete_count() < copies_per_shard);
+    });
+}
+
 // Pairs of boxes of which one waits for the other. Either may be to blame.
 class StallGraph {
 public:
@@ -198,6 +209,7 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
         TANDEM_RARE("jury: many boxes are slow at once");
         widely_slow_at_ = now;
     }
+    if (work_explains_stalls(map, standings, lag)) widely_slow_at_ = now;
     if (now - calm_since_ < tuning_.stall) return;
     const std::vector<Slow> slow = find_slow(map, standings, limits_at(now));
     std::size_t serving = 0;
