@@ -9,7 +9,7 @@
 namespace tandem::bench {
 namespace {
 
-constexpr const char* router = "10.77.255.1";
+constexpr const char* router = "10.213.255.1";
 
 os::File enter_new_namespace() {
     os::checked(::unshare(CLONE_NEWNET), "this fault needs root, to make network namespaces");
@@ -41,7 +41,7 @@ Network::Network(BoxId boxes) {
 }
 
 std::string Network::address(BoxId box) {
-    return fmt::format("10.77.{}.{}", box / 250, 1 + box % 250);
+    return fmt::format("10.213.{}.{}", box / 250, 1 + box % 250);
 }
 
 std::string Network::handle(BoxId box) const {
