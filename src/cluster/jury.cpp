@@ -118,7 +118,9 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         if (now - witness.received <= reports_missed * tuning_.report) standings[box].report = &witness.report;
     }
     for (const BoxId box : roster_.boxes()) {
-        if (is_silent(box, standings, now)) standings[box].fault = BoxFault::silent;
+        if (!is_silent(box, standings, now)) continue;
+        standings[box].fault = BoxFault::silent;
+        witnesses_[box].silent_at = now;
     }
     judge_slowness(map, standings, now);
     for (const BoxId box : roster_.boxes()) {
@@ -152,7 +154,8 @@ bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant 
 }
 
 // The fewest boxes, found greedily, that explain every stall beyond the limits.
-std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits) const {
+std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits,
+                                        Instant now) const {
     const auto at_work = [&](BoxId box) {
         if (box >= standings.size() || !map.boxes[box].serves()) return false;
         // A box that has restarted is about to be taken down, and explains every stall with it.
@@ -171,7 +174,10 @@ std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standi
             slow.push_back({box, BoxFault::stuck_lane});
         }
         for (const Stall& stall : report->stalls) {
-            if (stall.box != box && at_work(stall.box)) graph.add(box, stall);
+            if (stall.box == box || !at_work(stall.box)) continue;
+            // A box that was silent, but could not be taken down, explains the stall up to then.
+            const Instant explained = std::max(witnesses_[box].silent_at, witnesses_[stall.box].silent_at);
+            graph.add(box, {stall.box, std::min(stall.length, now - explained)});
         }
     }
     for (const auto& [pair, when] : stalled_pairs_) {
@@ -203,7 +209,7 @@ Jury::Limits Jury::limits_at(Instant now) const {
 void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now) {
     std::erase_if(stalled_pairs_, [&](const auto& pair) { return now - pair.second > stalls_remembered; });
     const Duration lag = tuning_.stall / 2;
-    const std::size_t lagging = find_slow(map, standings, {lag, lag, lag}).size();
+    const std::size_t lagging = find_slow(map, standings, {lag, lag, lag}, now).size();
     if (lagging == 0) return;
     if (lagging > few_slow) {
         TANDEM_RARE("jury: many boxes are slow at once");
@@ -211,7 +217,7 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     }
     if (work_explains_stalls(map, standings, lag)) widely_slow_at_ = now;
     if (now - calm_since_ < tuning_.stall) return;
-    const std::vector<Slow> slow = find_slow(map, standings, limits_at(now));
+    const std::vector<Slow> slow = find_slow(map, standings, limits_at(now), now);
     std::size_t serving = 0;
     for (const BoxId box : roster_.boxes()) {
         serving += map.boxes[box].serves() && standings[box].fault == BoxFault::none ? 1 : 0;

@@ -43,6 +43,7 @@ private:
         Instant received = long_ago;
         Instant well_since = far_ahead;
         Instant at_fault = long_ago;
+        Instant silent_at = long_ago;
         Instant returned = long_ago;
     };
     struct Slow {
@@ -59,8 +60,8 @@ private:
     [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
     [[nodiscard]] Limits limits_at(Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
-    [[nodiscard]] std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings,
-                                              Limits limits) const;
+    [[nodiscard]] std::vector<Slow> find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits,
+                                              Instant now) const;
 
     ClusterTuning tuning_;
     const Roster& roster_;
