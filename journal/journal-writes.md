@@ -39,3 +39,16 @@ earlier one. Recovery would take that for a hole and stop the shard. Blocks are 
 sector with synced data, which wastes 2 KiB a write on average.
 
 **Not measured:** ext4 with its journal, where the first two rows should be worse still, and XFS.
+
+## Compression, and the first lap again
+
+**Problem.** At full size the journals wrote about 650 MB/s, and the snapshots that trim them about 430 more. Short runs
+looked well. On one machine, a run that went on past the first trim had a p99 of 1,016 ms, and in a series of kills one repair
+never ended. The disk's sustained rate was the likely limit.
+
+Entries repeat names and types, so each write is now compressed with LZ4. The journal's bound counts compressed bytes, so
+snapshots come less often too. In a 90 s run the whole machine then wrote about 400 MB/s, other work included. zstd was not
+tried; it would take over a core. The price is that a node's restart replays more entries.
+
+On separate machines, lanes stalled while snapshots were being saved. We suspect that `io_submit` waits for ext4's journal
+when it writes to space that is allocated but unwritten, so such writes now go to the thread.

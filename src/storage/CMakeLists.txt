@@ -1,1 +1,1 @@
-tandem_library(storage tandem_os tandem_protocol spdlog::spdlog)
+tandem_library(storage tandem_os tandem_protocol spdlog::spdlog lz4)

@@ -39,6 +39,12 @@ struct Block {
 void begin_block(Pages& block);
 void seal_block(Pages& block, BlockPlace place, WriteNumber write = 0);
 
+// Begins `packed` with the payload of `block`, compressed, and seals it. False, with neither changed in any way that
+// matters, if that would save no page.
+bool seal_compressed(const Pages& block, Pages& packed, BlockPlace place, WriteNumber write);
+// The payload as it was appended, which may lie in `scratch`. Empty if it cannot be decompressed.
+ByteView plain_payload(const Block& block, Buffer& scratch);
+
 // The intact block that `bytes` starts with, of whatever place and format.
 std::optional<Block> parse_any_block(ByteView bytes);
 // The same, but only if it was written for that place, in this format.

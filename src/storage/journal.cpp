@@ -23,11 +23,15 @@ void Journal::withdraw(ShardId shard) {
 
 std::size_t Journal::flush() {
     if (in_flight_.size() != 0 || (gathered() == 0 && !write_promised_)) return 0;
-    std::swap(gathering_, in_flight_);
+    const std::uint64_t offset = offset_;
+    const BlockPlace place{cluster_, segment_.serial, offset};
+    if (!seal_compressed(gathering_, in_flight_, place, next_write())) {
+        std::swap(gathering_, in_flight_);
+        seal_block(in_flight_, place, next_write());
+    }
+    if (gathering_.size() > 4 * transfer_bytes) gathering_ = Pages();
     begin_block(gathering_);
     write_promised_ = false;
-    const std::uint64_t offset = offset_;
-    seal_block(in_flight_, {cluster_, segment_.serial, offset}, next_write());
     offset_ += in_flight_.size();
     started_ = {next_write(), segment_.serial, offset_};
     started_at_ = steady_now();

@@ -26,9 +26,10 @@ ByShard<Found> scan_segment(const Folder& folder, Extent extent, const Selection
     const os::File file = open_direct(folder.segment(extent.serial), O_RDONLY);
     scratch.load(file, 0, std::min(extent.bytes, file.size()));
     ByShard<Found> found;
+    Buffer plain;
     const std::size_t damaged = for_each_block(scratch.view(), folder.cluster, extent.serial, [&](const Block& block) {
         const WriteNumber write = extent.inherited ? 0 : block.header.write;
-        for_each_entry(block.payload, [&](const Entry& entry, ByteView bytes) {
+        for_each_entry(plain_payload(block, plain), [&](const Entry& entry, ByteView bytes) {
             if (!selected(selection, entry, write)) return;
             Found& of_shard = found[entry.shard];
             of_shard.highest = std::max(of_shard.highest, entry.position);

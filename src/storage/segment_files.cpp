@@ -26,6 +26,7 @@ void allocate(const fs::path& path, std::uint64_t bytes) {
 
 OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
     const fs::path path = folder_.segment(++highest_);
+    std::uint64_t recycled = 0;
     if (!spares_.empty()) {
         const fs::path spare = folder_.segment(spares_.back());
         spares_.pop_back();
@@ -33,12 +34,13 @@ OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
             fs::remove(spare);
         } else {
             fs::rename(spare, path);
+            recycled = fs::file_size(path);
         }
     }
     allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
     auto file = std::make_shared<os::File>(open_direct(path, O_WRONLY | O_DSYNC));
-    return {highest_, file->size(), std::move(file)};
+    return {highest_, file->size(), std::move(file), recycled};
 }
 
 void SegmentFiles::retire(Serial serial) {

@@ -14,6 +14,7 @@ struct OpenSegment {
     Serial serial = 0;
     std::uint64_t capacity = 0;
     std::shared_ptr<const os::File> file;  // Each write to it is synced before it completes.
+    std::uint64_t written_before = 0;      // This much is recycled, so writing there changes no metadata.
 };
 
 // Every call blocks.

@@ -17,8 +17,8 @@ SyncedWriter::~SyncedWriter() {
 void SyncedWriter::start(const OpenSegment& segment, std::uint64_t offset, ByteView pages) {
     file_ = segment.file;
     length_ = pages.size();
-    if (offset + pages.size() > segment.capacity) {
-        // io_submit would wait for a write that makes the file longer.
+    if (offset + pages.size() > segment.written_before) {
+        // io_submit can wait for the file system's own journal if the write changes the file's size or extents.
         return extender_.post([this, file = file_, offset, pages] {
             file->write_at(offset, pages);
             extended_ = true;

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <random>
 #include <set>
 
 #include "storage/disk_store.hpp"
@@ -19,7 +20,10 @@ inline Position at(std::uint64_t index) {
 }
 
 inline std::string events_of(ShardId shard, std::uint64_t index, std::size_t bytes) {
-    std::string events(bytes, static_cast<char>('a' + (shard + index) % 26));
+    // Random, so that compression leaves a write the size that the test asked for.
+    std::mt19937_64 random(index * 1000 + shard);
+    std::string events(bytes, '\0');
+    for (char& byte : events) byte = static_cast<char>(random());
     return events;
 }
 
