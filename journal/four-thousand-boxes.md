@@ -5,7 +5,8 @@
 costs measured elsewhere. The load assumed is one node and one lane a box, and 5,000 messages a second for each.
 
 **In short.** Nothing found bears on a wrong answer, because safety rests on epochs and the map, not on time. The
-half-second pause goes first, and then the council's thread. The steady data path survives, at a higher price.
+half-second pause goes first, and then the council's thread. On paper the steady data path survives, at a higher
+price. But [the one try](separate-machines.md) of 400 loaded boxes, on too few machines, failed as they all dialled each other.
 
 ## The control plane's own work
 
@@ -62,7 +63,7 @@ time in milliseconds on a busy 32-core EPYC virtual machine, at `-O2`: medians o
    So most of this cost has arrived by 400. Answers to pings add up to 6,000 packets a second at 4,000. Links are never
    closed for being idle, so each lane holds 4,000 TLS connections: up to 1.1 GB at the 273 KB measured for each end, and a
    restarted box must make them all again. *Remedy:* forward through one of 63 groups, which costs a hop and leaves 126
-   links.
+   links. Measured, the rise from 25 to 100 boxes did not show: 0.27 cores a box at both, though the wait grew.
 7. **Operating.** `tandem status` and each open dashboard ask every box; `tandem ps` asks every shard. Each box's file
    lists all boxes (24 kB at 400), so `tandem init` writes 0.9 GB. Restarting boxes one at a time, at 10 s each, takes
    eleven hours. Box ids have 16 bits and are never reused, and removed boxes stay in the map and in heartbeats. With
