@@ -15,6 +15,8 @@ HostPipe::HostPipe()
 void HostPipe::flush() {
     if (outbox_.empty()) return;
     outbox_.consume(memory_->to_node.write(outbox_.view()));
+    // Given back, one snapshot's worth of memory serves every node in turn. Touching fresh pages stalls the lane.
+    if (outbox_.empty() && outbox_.capacity() > (std::size_t{2} << 20U)) outbox_ = Buffer{};
     memory_->wake_node(PipeMemory::awaits_orders);
 }
 
