@@ -4,9 +4,15 @@
 the checker knows nothing of the protocol. Looking into logs and disks would catch some bugs in fewer seeds, but would
 restate the rules that it is meant to test (reasoned). Only the map's changes are checked from inside.
 
-Seeds 1,000,000 to 1,099,999 pass: 561,514 simulated seconds in 212 s on 8 threads. The longest wait while the pause
-was promised is 3.6 s. Two earlier runs of the same seeds each failed once, with the last two findings below. Also clean:
-30 seeds of the 1,000-node shape and 10 of 400 boxes.
+| Commit | Seeds | Result |
+|---|---|---|
+| ba718c3, with looser checks | 100,000 from 1,000,000 | Clean, after two runs that each failed once |
+| Between these, with the checks below | 100,000 from 1,000,000, then 150,000 from 2,000,000 | 3 and 5 failed |
+| The cures of those | 150,000 from 3,000,000; 27 of 1,000 nodes; 9 of 400 boxes | Clean |
+| 07f5a76 | 100,000 from 4,000,000 | One failed: a sound box was taken down for half a second |
+| **be6a056**, which cures that | The same 100,000 | Clean: 559,530 simulated seconds in 247 s on 10 threads. The longest promised wait is 4.3 s, up from 3.3 s |
+
+Most new batches have found something, so more would probably find more, at about one seed in 100,000.
 
 ## Findings
 
@@ -46,6 +52,7 @@ three cases, and a seed fails if a copy is given up over a fault that all share.
 | A late report of a fault outlived two verdicts, likewise | A report counts only if its sender knew every verdict |
 | A disk stuck while a primary was being loaded. No write was in flight, so nothing showed it | The primary logs a Tick meanwhile |
 | A box restarted while the map store was down, and its partner was blamed for the stall | A restarted box explains its stalls |
+| A box was cut off while the map store was down. When both came back, its partner was blamed | Silence explains a stall up to its end |
 | The partner of a box that lost frames was taken down, probably for four lost pings | An overdue ping is repeated every 100 ms |
 | One damaged chunk began a whole copy again, for 12 s | Each chunk has a checksum |
 | Outputs and entries shared one bound, which starved inputs on a slow link: 37 of 300 such runs waited over 5 s | Outputs have their own, twice as wide: 0 of 300 |
@@ -67,38 +74,40 @@ Subscriptions are now renewed every 3 s, not 5, since only a renewal finds a los
 
 ## Planted bugs
 
-`tests/planted/run` runs the same seeds against each, until 20 have failed or 2,000 have run. All twelve were caught at the first try.
+`tests/planted/run` runs the same seeds against each, until 20 have failed or 2,000 have run. All twelve were caught at the first try,
+and again at be6a056:
 
 | Bug | Failed seeds | First sign |
 |---|---|---|
-| Output released one entry early | 20 of 264 | The records and the work done do not add up |
-| Commit on two of three | The fourth seed | An invariant of the log |
-| No epoch check | 21 of 511 | A copy differs from its primary |
-| No epoch check on answers only | 7 of 2,000 | The cluster never heals |
-| No sync | 20 of 1,199 | A copy on a sound disk lacks entries |
-| An incomplete copy promoted | 25 of 183 | The rules of the map |
-| An old copy promoted in recovery | 20 of 1,787 | A record contradicts the one before |
-| Producers left out of a snapshot | 25 of 31 | A copy differs from its primary |
-| Channels left out of a snapshot | 21 of 336 | The records and the work done do not add up |
-| Confirmation before commit | 20 of 910 | Likewise |
-| Seed not logged | 25 of 25 | A copy differs from its primary |
-| Timer not logged | 25 of 25 | A record contradicts the one before |
+| Output released one entry early | 21 of 276 | A shard refuses a deploy |
+| Commit on two of three | The first seed | An invariant of the log |
+| No epoch check | 20 of 592 | A copy differs from its primary |
+| No epoch check on answers only | 9 of 2,000 | The cluster never heals |
+| No sync | 21 of 1,227 | A copy on a sound disk lacks entries |
+| An incomplete copy promoted | 27 of 193 | The rules of the map |
+| An old copy promoted in recovery | 20 of 1,678 | A read shows an older state |
+| Producers left out of a snapshot | 26 of 31 | A copy differs from its primary |
+| Channels left out of a snapshot | 21 of 789 | More messages arrive than were sent |
+| Confirmation before commit | 20 of 741 | Fewer arrive than were sent |
+| Seed not logged | 27 of 27 | A copy differs from its primary |
+| Timer not logged | 27 of 28 | Likewise |
 
 ## Rare paths
 
-The 100,000 seeds reach 36 of the 44 marked branches.
+At be6a056 the 100,000 seeds reach 38 of the 45 marked branches.
 
 | Path | Times |
 |---|---|
-| A shard recovered from disks | 85,316 |
-| A process parked | 40,223 |
-| A log cut | 22,394 |
-| A former primary discards its state | 12,558 |
-| A transfer fails its checksum | 5,802 |
-| A joiner catches up from its journal | 514 |
-| Recovery finds a hole | 10 |
-| A fault is not reproduced | 2 |
+| A message of another version is converted | 135,048 |
+| A shard recovered from disks | 85,120 |
+| A process parked | 40,083 |
+| A slow process is paced | 23,178 |
+| A log cut | 22,582 |
+| A former primary discards its state | 12,712 |
+| A transfer fails its checksum | 2,336 |
+| A joiner catches up from its journal | 578 |
+| A message switches a shard's code | 419 |
+| Recovery finds a hole | 11 |
 
-Not reached: three in the upkeep of etcd, which is not simulated; three that need a deploy of different code; parking at
-a quota; and a diverged copy, which only the planted bugs cause. The workload is deterministic, so the two faults that were
-"not reproduced" gave up a copy for nothing. Their cause has not been traced.
+Four more need code that misbehaves, and each has a story in `user_code_test.cpp`: a diverged copy, a fault on one copy only,
+parking by a deploy, and parking at a quota. The last three are in the upkeep of etcd, which is not simulated.
