@@ -22,7 +22,7 @@ endfunction()
 set(TANDEM_CLUSTER_TEST LABELS cluster PROCESSORS 8 TIMEOUT 900)
 
 # tandem_test(NAME DEPENDENCY... [ALONE FILTER]): the GoogleTest program NAME_test, from this folder's *_test.cpp files.
-# The cases that match FILTER fill the disk's queue, which would stall any other cluster, so nothing runs beside them.
+# The cases that match FILTER churn through memory or the disk, which would stall other clusters, so they run alone.
 function(tandem_test name)
     cmake_parse_arguments(PARSE_ARGV 1 test "" ALONE "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)

@@ -75,6 +75,9 @@ every 100, for 15 s. Their hosts ran freely. One run each, load average 50 to 10
   taken out. A heavy shard, whose copies all lag, accuses nobody. Lag is now the true age of the oldest entry that has not
   run. In one run of the same test the starved box was taken out and the longest wait was 2.7 s. It was readmitted and taken
   out again three times in the 15 s, since a box with no shards looks well.
+- **1.5 s was too short.** A bad handler holds its node for a second of CPU time, and the node's other shards look like a
+  backup that lags alone. Under AddressSanitizer, at a load of 80, two of nine such handlers got a sound box taken out. It is
+  now 2.2 s; the starved box's wait was not measured again. A node that needs over 3.3 s for that second still costs its box.
 
 ## Left open
 

@@ -13,7 +13,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd")
 # To build and test a project. A box that only runs modules needs none of them.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, cmake, make, libgtest-dev, libfmt-dev, libxxhash-dev, libspdlog-dev, \
-libssl-dev, libtomlplusplus-dev, libboost1.81-dev, libboost-json1.81-dev, libboost-url1.81-dev, libzstd-dev, \
+libssl-dev, libtomlplusplus-dev, libboost1.81-dev, libboost-json1.81-dev, libboost-url1.81-dev, liblz4-dev, libzstd-dev, \
 libdw-dev, libelf-dev, libzydis-dev")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

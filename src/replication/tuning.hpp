@@ -16,7 +16,7 @@ struct Tuning {
     Duration confirmed_interval{100'000};   // How often a primary lets its copies trim their outboxes.
     Duration replay_interval{50'000};       // How often a backup's node is given what has been committed.
     Duration lag_that_slows{500'000};       // With any copy's node this far behind, inputs and timers wait.
-    Duration lag_excused_for{1'500'000};    // A backup that alone stays so for longer counts against its box.
+    Duration lag_excused_for{2'200'000};    // A backup that alone stays so for longer counts against its box.
     Duration lag_that_stops{3'000'000};     // With the primary's node this far behind, messages stay with senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
 

@@ -2,8 +2,9 @@ tandem_add_module(suspects suspects.cpp)
 tandem_add_module(suspects_mended suspects.cpp)
 target_compile_definitions(suspects_mended PRIVATE SUSPECTS_MENDED)
 
-tandem_test(containment tandem_client tandem_net tandem_test_cluster
-            ALONE Load.*:Consoles.*:Upgrade.*:Clients.AStateThatOutgrows*:Clients.LargeAnswers*)
+string(JOIN : heavy Load.* Consoles.* Upgrade.* Clients.AStateThatOutgrows* Clients.LargeAnswers* Parking.Several*
+       */Allocates */SetsTooManyTimers)
+tandem_test(containment tandem_client tandem_net tandem_test_cluster ALONE ${heavy})
 target_sources(containment_test PRIVATE bystanders.cpp fixture.cpp)
 add_dependencies(containment_test suspects suspects_mended careless_module)
 target_compile_definitions(containment_test PRIVATE SUSPECTS_MODULE="$<TARGET_FILE:suspects>"
