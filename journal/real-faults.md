@@ -20,7 +20,8 @@ process 1 of new user, network, mount and PID namespaces: it needs no root, and 
 
 ## What it found
 
-No run has shown a lost, doubled, reordered or contradicted answer. The two faults found were in the 5 s.
+No run has shown a lost, doubled, reordered or contradicted answer. The faults found were in the 5 s: these two, and
+one in [the repeat](#the-check-repeated).
 
 | Finding | Before | After the fix |
 |---|---|---|
@@ -48,9 +49,92 @@ by 1.5 s and the C++ client waited 2.4 s. It was a batch of twelve inputs, of wh
 the first two tries, of 1 s each, over 4.4 s. The same seed passed when run again with tracing, at 1.08 s. Starving nodes
 of CPU gives such waits at will: see [back-pressure.md](back-pressure.md).
 
-Not tried here: separate machines, and with them a true loss of power. Killing a box leaves its unsynced writes in the
-page cache, so **a missing sync would pass these tests**; cutting the ends off files only imitates it. Delay and a stuck
-disk are missing too: the kernel had no `netem`, and freezing a file system needs real root.
+Killing a box leaves its unsynced writes in the page cache, so **a missing sync would pass these scenarios**; cutting the
+ends off files only imitates it. The same rules judged one run [with true losses of power](separate-machines.md). Delay and
+a stuck disk are missing too: the kernel had no `netem`, and freezing a file system needs real root.
+
+## The long soaks
+
+Five boxes of two nodes, at about 120 inputs a second. Both commits are older than the last fixes.
+
+| | One hour: a291140, seed 7 | 39 minutes: 22373ea, seed 9 |
+|---|---|---|
+| Verdict | **Failed** `pauses_are_short`, and passed the other 11 rules | Passed all 12 |
+| Inputs, steps, excused outages | 436,115; 1,851,790; 34 | 288,504; 1,225,706; 24 |
+| Longest wait | **8.14 s** | 3.80 s |
+| Memory of all boxes, median of each third | 623, 672, 722 MB | 880, 988, 957 MB |
+| Disk, likewise | 599, 604, 605 MB | 622, 623, 621 MB |
+
+The hour ran with the client's timeout bug, described below. A second analysis of its record bears that out as the cause.
+The 38 late inputs were five HTTP requests, at two silent deaths. Each spent 5 to 7 s in a single try on a dead box, and
+was saved within 0.04 s of reaching a live one. Over the whole hour the C++ client waited 2.12 s at most, a reader 2.23 s,
+and a message or timer 2.46 s. The run still counts as failed, and no hour was run with the mended client.
+
+Disk use was flat. Memory passed the test, which allows the last third 1.25 times the middle one, but **in the hour it was
+not flat**: it rose by 50 MB from each third to the next, and the cause was not traced. The shorter soak shows no such trend. Neither
+can show a slow leak inside a process, since each box was restarted about once a minute.
+
+## The check repeated
+
+After the fixes the rules were compared with the design and the manual afresh, again without reading `src/`, and every
+scenario was run with new seeds. [The manual](../docs/promises.md#what-these-rules-do-not-check) lists what no rule covers.
+
+| Reviewed | Finding |
+|---|---|
+| The client's timeout fix | Sound. A wait still runs from the first try, so no timeout can hide a pause of the cluster's |
+| `clocks` | It excused nothing any more, but put the clocks right after 7 s. They now stay back, through a failover |
+| Reads | One could be turned away for any time without breaking a rule. Reads now count towards the 5 s |
+| `overload`, `slow_reader` | Neither demands that an input is pushed back or that a gap occurs, so look for both in their output |
+
+Each cell has a run's longest wait in seconds, and its seed. Those not marked passed. The machine's load was 35 to 230
+for the first column, apart from seeds over 300, and 11 to 62 for the rest. The soaks ran at twice the usual pace, for four
+and three minutes. The new `clocks` also passed with seed 1 at dfa39e8; seed 102 and the first soak, `overload` and
+`slow_reader` ran before these changes to the checks.
+
+| Scenario | dfa39e8 | 2bcd3f7 | 9522a92 |
+|---|---|---|---|
+| `bad_disks` | 0.36 (109) | 0.24 (201) | 0.33 (303) |
+| `blackouts` | 0.12 (110) | 0.09 (203) | 0.04 (305) |
+| `clocks` | 1.08 (102) | 1.07 (205) | 1.06 (307) |
+| `crashes` | 2.43 (106) | 2.09 (202) | 2.46 (302) |
+| `first_message` | 1.31 (112) |  | 1.17 (313) |
+| `flapping` | 1.05 (115) |  | 0.82 (316) |
+| `large_state` | **failed, 5.43** (104); 2.32 (321) | 1.79 (104) | 1.83 (301); 1.28 (104) |
+| `overload` | 0.68 (101) | 1.28 (204) | 1.07 (306) |
+| `partitions` | 1.66 (108) |  | 1.55 (308) |
+| `pauses` | 1.12 (107) |  | 1.07 (309) |
+| `probation` | 3.01 (116) |  | 1.10 (317) |
+| `rebuild` | 2.17 (105) |  | 1.07 (311) |
+| `recover` | 0.07 (111) |  | 0.04 (312) |
+| `rolling_restart` | 2.43 (118) |  | 0.18 (319) |
+| `sick_boxes` | 2.52 (117) |  | 1.13 (318) |
+| `slow_reader` | 2.18 (103) |  | 1.06 (310) |
+| `soak` | 2.44 (120) |  | 1.15 (304) |
+| `split_brain` | 1.11 (114) |  | 1.14 (315) |
+| `successors` | 2.10 (113) |  | 2.09 (314) |
+| `large_state` on two cores | **failed, 11.42** (322); 4.42 (323); **failed, 13.90** (324) |  | 2.48 (322); 4.00 (323); 4.24 (324) |
+
+**`large_state` found a real fault.** With seed 104 at dfa39e8, sound boxes were taken out as `stuck lane` 24 times, one
+after another, as copies of the 200 MB process moved about. That went on for the two minutes after the last fault, so the
+cluster never had all its boxes up, and memory rose from 3 to 6 GB. No answer was wrong. Later commits wait longer for a box
+that is copying, and copy a snapshot fewer times.
+
+The passes that followed proved little, since the old commit also passes on a quiet machine (seed 321). So both commits
+were run three times with the whole cluster and its clients held to two cores, by `taskset`. That is the last row. The new
+commit passed all three, in 41 s at most, but twice with a second or less to spare. It has not been run at a load of 100.
+
+### Planted bugs
+
+Four of `tests/planted` were built into real boxes at dfa39e8, for one scenario each. All four were caught.
+
+| Bug | Scenario | Caught by |
+|---|---|---|
+| `output-one-entry-early` | `partitions` | `one_history`, `timers_and_clock`: a reader saw a step that was taken back |
+| `seed-not-logged` | `crashes` | `one_history`, `nothing_stale`, `draws_are_fresh` and others |
+| `producers-not-in-snapshot` | `crashes` | `answers_are_true`, `one_history` and others |
+| `commit-on-two-of-three` | `crashes` | Hosts broke an invariant before the first fault, so this says nothing of the rules |
+
+The second and third runs were stopped after three or four minutes, and their records judged as they stood.
 
 ## Wrong guesses
 
