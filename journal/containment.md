@@ -40,3 +40,11 @@ Nineteen targets, 20 s each and 40 s more for the six deepest, about nine millio
 "does not crash": what the gateway accepts the handler must decode, JSON must survive a round trip and satisfy a second parser,
 and a primary and a backup must save the same bytes. The HTTP framing is Beast's and the configuration's syntax toml++'s, so
 neither has a target. A binary session's handling of whole frames needs a socket, and is mutated only by the gateway's tests.
+
+## A crash that comes only on replay
+
+The test of a handler that crashes on some copies only lost one message in 4 of 99 runs, and the message was still missing
+8 s later. The explanation (reasoned): a node's restart replays the journal, an event that had run and sent can crash this
+time, and if no complete copy disagrees it is parked after the fact, which takes back its send. Now a primary that has once
+run the entry loads the shard again instead, up to 16 times, and raises an alert. After that 0 of 127 runs failed, and 10 of
+them raised the alert. A primary that had not yet run the entry itself can still park it.

@@ -227,7 +227,8 @@ void Primary::sweep() {
     replica_.advance_clock_to(lane_.wall);
     if (replica_.time() > lane_.wall) aim_alarm();
     const auto& fault = replica_.fault();
-    if (fault && park_logged_ != fault->step && judge_faults(lane_.self.box, replica_, *replicator_, plan()).park) {
+    if (fault && park_logged_ != fault->step && judge_faults(lane_.self.box, replica_, *replicator_, plan()).park &&
+        !replica_.retry_what_ran_before()) {
         TANDEM_RARE("process parked");
         park_logged_ = fault->step;
         seal();

@@ -89,6 +89,7 @@ void Replica::feed() {
 void Replica::reload() {
     if (state_ == State::empty || state_ == State::damaged) return;
     state_ = State::reading;
+    ran_before_ = std::max(ran_before_, std::min(executed_, log_.committed()));
     load_generation_ = ++lane_.last_generation;
     fed_ = executed_ = {};
     awaited_.clear();
@@ -97,6 +98,15 @@ void Replica::reload() {
     snapshot_requested_ = false;
     read_ticket_ = ++lane_.last_ticket;
     lane_.store.read(shard_, read_ticket_);
+}
+
+bool Replica::retry_what_ran_before() {
+    constexpr unsigned most_retries = 16;
+    if (!fault_ || fault_->step.index > ran_before_ || retries_ == most_retries) return false;
+    ++retries_;
+    lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
+    reload();
+    return true;
 }
 
 void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {

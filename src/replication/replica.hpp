@@ -71,6 +71,10 @@ public:
     [[nodiscard]] bool has_snapshot_ready() const { return taken_ && taken_->position.index <= log_.committed(); }
     ShardSnapshot take_snapshot();
 
+    // A handler that is not deterministic can fail on being replayed. Parking it then would take back sends that have
+    // left, so this loads the shard again, a few times at most. False if the fault must stand.
+    bool retry_what_ran_before();
+
 private:
     // Entries that the node was given at about the same time.
     struct Awaited {
@@ -94,6 +98,8 @@ private:
     WriteNumber last_write_ = 0;
     LogIndex fed_{};
     LogIndex executed_{};
+    LogIndex ran_before_{};  // Committed and executed, before the last reload.
+    unsigned retries_ = 0;
     Fifo<Awaited> awaited_;
     Instant replay_at_;
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
