@@ -93,3 +93,11 @@ machines at 3.5 of four cores. Dials timed out, and the logs show 137 failovers 
 which one box was frozen on purpose. Waits passed 27 s, and the run ended for lack of progress with 46,352 inputs
 unacknowledged. So 400 boxes under load are **not shown to work**, and an overloaded cluster makes its own trouble worse.
 [four-thousand-boxes.md](four-thousand-boxes.md) goes on from here.
+
+## Not repeated since
+
+Three later changes aim at the chain of `stuck lane` failovers: `a7340f7` waits longer for a box that is busy starting or
+copying, `f5c7fab` compresses the journal and keeps first writes off the lane's thread, and `40a7400` reuses a snapshot's
+memory. The loss at 2 M/s was to be repeated with them, but no machines could be had in two tries, of 26 and then 21.
+**Whether they keep the 5 s promise on separate machines is not measured**, so the failures above are the latest evidence.
+The run to repeat first is B with a loss, on fresh machines and a freshly started cluster.
