@@ -32,7 +32,8 @@ bool work_explains_stalls(const Map& map, const std::vector<Standing>& standings
         return standing.fault == BoxFault::none && standing.report != nullptr && standing.report->lane_stall >= lag;
     });
     return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
-        return plan.phase == Phase::unborn || (a_lane_lags && plan.complete_count() < copies_per_shard);
+        const bool is_copied = plan.complete_count() < std::max(copies_per_shard, plan.members.size());
+        return plan.phase == Phase::unborn || (a_lane_lags && is_copied);
     });
 }
 
