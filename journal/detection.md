@@ -108,3 +108,7 @@ waited 10.3 s. Both now get the 3 s that a widely slow cluster gets: any stall w
 while a shard lacks a copy. With eight clusters starting at once, 10 of 40 had a needless failover before and 1 of 40
 after, though the load was 100 for the first figure and 65 for the second. 5,610 new seeds passed, with a longest wait of
 3.55 s.
+
+A box that rejoins takes as many copies at once as a repair does, while every shard still has three. A series of kills at
+full size showed about three needless "stuck lane" failovers in seven minutes, so a move now counts as such work too. That
+they happened during moves is a guess.
