@@ -64,3 +64,11 @@ packets and TLS 3.3, futexes 2.0, gateways 1.7.
 - *That a node with work and no processor time is stuck.* At a 1,000-node start it was merely waiting for a core, and
   killing it made things worse. A node is now killed only if it is not even runnable.
 - *That timing on a machine shared with compilers would do for comparisons.* It doubled or tripled every wait.
+
+## Left open
+
+- **The backlog, not detection, is most of a failover.** At full load the new map comes in 0.2 s and the wait is 0.7 to 1.2 s;
+  at a tenth of the load it is 0.3 to 0.4 s. The dead box's partners copy state just when they must catch up, and touching
+  fresh memory is slow in a virtual machine. Untried: start copying only once the backlog is gone.
+- **A rejoin costs as much as a death.** Eight moves for each box at a time is probably too many at full load.
+- **Memory grew with each rejoin**, probably because a node keeps the heap of the shards that it has given up.
