@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/check.hpp"
+#include "os/cpu_clock.hpp"
 
 namespace tandem {
 namespace {
@@ -58,9 +59,7 @@ public:
     // A step is measured from the first check that finds it running, so it always gets at least its limits.
     void on_check() {
         if (!in_step() || reason_size_ != 0) return;
-        timespec clock{};
-        clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
-        const auto cpu = std::chrono::seconds(clock.tv_sec) + std::chrono::nanoseconds(clock.tv_nsec);
+        const std::chrono::nanoseconds cpu = os::cpu_time();
         rusage usage{};
         getrusage(RUSAGE_SELF, &usage);
         if (const std::uint64_t serial = activity_->serial; serial != watched_.serial) {
