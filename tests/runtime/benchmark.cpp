@@ -9,6 +9,7 @@
 #include <tandem/tandem.hpp>
 
 #include "module/module.hpp"
+#include "os/cpu_clock.hpp"
 #include "runtime/letters.hpp"
 #include "runtime/node_core.hpp"
 
@@ -48,8 +49,30 @@ struct Meter {
 };
 TANDEM_FIELDS(Meter, total, watchdog, history)
 
+struct Update {
+    std::uint8_t amount = 0;
+    Time due;
+};
+TANDEM_FIELDS(Update, amount, due)
+
+// One of a tree in a single group: "relay/{tree}1234" passes each update to "relay/{tree}12", and that to
+// "relay/{tree}".
+struct Relay {
+    std::uint64_t sum = 0;
+    std::string parent;
+
+    void on(Context& context, const Update& update) {
+        sum += update.amount;
+        if (context.self().ends_with('}')) return;
+        if (parent.empty()) parent = context.self().substr(0, context.self().size() - 2);
+        context.send(parent, update);
+    }
+};
+TANDEM_FIELDS(Relay, sum, parent)
+
 void define(Types& types) {
     types.process<Meter, Start, Reading>("meter");
+    types.process<Relay, Update>("relay");
 }
 
 struct Shape {
@@ -91,6 +114,27 @@ public:
         }
     }
 
+    // One entry of inputs, to random leaves of a tree that lies on the shard.
+    void queue_inputs(ShardId id, int inputs) {
+        constexpr std::uint32_t leaves = 4000;
+        Shard& shard = shards_[id];
+        for (int nth = 0; shard.group.empty(); ++nth) {
+            if (shard_of(std::to_string(nth), shard_count) == id) shard.group = std::to_string(nth);
+        }
+        shard.inputs.resize(leaves);
+        Buffer request;
+        for (int input = 0; input < inputs; ++input) {
+            const auto leaf = random_() % leaves;
+            const std::string name = fmt::format("relay/{{{}}}{:04}", shard.group, leaf);
+            const std::string update = encode_message(Update{1, Time(1'800'000'000s + 1us * random_())});
+            request.clear();
+            wire::put_frame<request::Any>(request, request::Input{name, ProducerId{1}, ++shard.inputs[leaf], update});
+            wire::put_frame<event::Any>(events_, event::Request{{}, ++shard.messages, request.view()});
+        }
+        add_note(id);
+        end_entry(id);
+    }
+
     // Lets time pass, so that the digests are proposed, logged and forgotten.
     void settle() {
         for (int round = 0; round < 4; ++round) {
@@ -120,10 +164,14 @@ public:
     }
 
 private:
+    static constexpr std::uint32_t shard_count = 2000;
+
     struct Shard {
         LogIndex index{};
         std::uint64_t messages = 0;
         std::string note;
+        std::string group;
+        std::vector<std::uint64_t> inputs;  // How many each leaf has had.
     };
 
     void add_message(ShardId shard, std::uint32_t nth, ByteView message) {
@@ -147,13 +195,21 @@ private:
         events_.clear();
     }
 
-    NodeCore core_{{1U << 20U, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); }}};
+    NodeCore core_{{shard_count, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); }}};
     std::vector<Shard> shards_;
     std::mt19937 random_{1};
     Buffer events_;
     Buffer orders_;
     Buffer reports_;
 };
+
+// Processor time, so that other work on the machine shows as little as possible.
+void time_run(benchmark::State& state, LoadedNode& node) {
+    const std::chrono::nanoseconds start = os::cpu_time();
+    node.run();
+    state.SetIterationTime(std::chrono::duration<double>(os::cpu_time() - start).count());
+    node.gather_notes();
+}
 
 // The arguments are the nodes, and the entries and the events of each entry that a node wakes for.
 void events(benchmark::State& state) {
@@ -173,14 +229,32 @@ void events(benchmark::State& state) {
     for ([[maybe_unused]] auto round : state) {
         LoadedNode& node = nodes[turn++ % nodes.size()];
         node.queue_entries(entries, events_each, shape.processes_each);
-        const auto start = std::chrono::steady_clock::now();
-        node.run();
-        state.SetIterationTime(std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
-        node.gather_notes();
+        time_run(state, node);
     }
     state.SetItemsProcessed(state.iterations() * entries * events_each);
 }
 BENCHMARK(events)->ArgsProduct({{1, 1000}, {8}, {2}})->UseManualTime()->Iterations(100'000);
+
+// Each input is three events within one shard. The argument is the nodes.
+void grouped(benchmark::State& state) {
+    constexpr Shape shape{.shards = 6};
+    constexpr int inputs = 256;
+    std::deque<LoadedNode> nodes;
+    while (std::ssize(nodes) < state.range(0)) {
+        LoadedNode& node = nodes.emplace_back(shape);
+        for (ShardId shard = 0; shard < shape.shards; ++shard) node.queue_inputs(shard, 40'000);
+        node.run();
+        node.gather_notes();
+    }
+    std::size_t turn = 0;
+    for ([[maybe_unused]] auto round : state) {
+        LoadedNode& node = nodes[turn % nodes.size()];
+        node.queue_inputs(static_cast<ShardId>(turn++ / nodes.size() % shape.shards), inputs);
+        time_run(state, node);
+    }
+    state.SetItemsProcessed(state.iterations() * inputs * 3);
+}
+BENCHMARK(grouped)->Arg(1)->Arg(16)->UseManualTime()->Iterations(5000);
 
 // The arguments are the processes, and the bytes of each.
 void snapshot(benchmark::State& state) {
