@@ -62,6 +62,7 @@ void Replica::start_empty() {
 
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
+    inherited_ = log_.last();
     feed();
     catch_up();
 }
@@ -101,10 +102,11 @@ void Replica::reload() {
 }
 
 bool Replica::retry_what_ran_before() {
-    constexpr unsigned most_retries = 16;
-    if (!fault_ || fault_->step.index > ran_before_ || retries_ == most_retries) return false;
-    ++retries_;
-    lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
+    if (!fault_ || fault_->step.index > std::max(ran_before_, inherited_)) return false;
+    // An inherited entry may be plain poison that never ran anywhere, and each try holds up the whole shard.
+    const unsigned most_retries = fault_->step.index <= ran_before_ ? 16 : 2;
+    if (++retries_[fault_->step] > most_retries) return false;
+    lane_.alert(fmt::format("shard {} tries again an event that may have run before: {}", shard_, fault_->reason));
     reload();
     return true;
 }
@@ -163,6 +165,7 @@ void Replica::on_snapshot_saved(Position position) {
     }
     if (position.index > log_.committed()) return;  // Saved for an earlier copy of the shard on this box.
     std::erase_if(verdicts_, [&](const event::Park& park) { return park.step.index <= position.index; });
+    std::erase_if(retries_, [&](const auto& tried) { return tried.first.index <= position.index; });
 }
 
 void Replica::request_snapshot(bool to_save) {

@@ -2,6 +2,7 @@
 // The node's state is only ever a cache of snapshot and log, so every doubt about it has one cure: load it again.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -99,7 +100,8 @@ private:
     LogIndex fed_{};
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
-    unsigned retries_ = 0;
+    LogIndex inherited_{};   // The log's end at the last change of role. An earlier primary may have run that far.
+    std::map<Step, unsigned> retries_;
     Fifo<Awaited> awaited_;
     Instant replay_at_;
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;

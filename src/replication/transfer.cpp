@@ -34,7 +34,6 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     }
     if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
     received_.reserve(std::min(chunk.total, most_reserved));
-    received_.reserve(std::min<std::uint64_t>(chunk.total, std::uint64_t{1} << 30U));  // Growing would stall the lane.
     received_.append(chunk.bytes);
     lane_.figures.bytes_copied += chunk.bytes.size();
 
