@@ -136,10 +136,17 @@ private:
         add_shape(init);
         init.add_option("--box", names_, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
 
-        CLI::App& host = command(app_, "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once",
-                                 [this] { return run_host(load_box_config(path_), std::filesystem::absolute(data_)); });
+        CLI::App& host = command(app_, "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once", [this] {
+            BoxConfig config = load_box_config(path_);
+            if (!cpus_.empty()) config.cpus = cpus_;
+            return run_host(config, std::filesystem::absolute(data_));
+        });
         host.add_option("--config", path_, "The box's .toml file")->required()->type_name("FILE");
         host.add_option("--data", data_, "The folder for all that the box stores")->required()->type_name("PATH");
+        host.add_option("--cpus", cpus_, "The processors to keep to, in place of the file's")
+            ->delimiter(',')
+            ->check(CLI::Range(0, CPU_SETSIZE - 1))
+            ->type_name("N,...");
     }
 
     void add_watch_commands() {
@@ -297,6 +304,7 @@ private:
     ReplayArguments replay_;
     std::filesystem::path path_;
     std::filesystem::path data_;
+    std::vector<int> cpus_;
     std::string name_;
     std::vector<std::string> names_;
     std::uint16_t box_count_ = 5;

@@ -1,7 +1,6 @@
 #include "host/host.hpp"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -25,11 +24,7 @@ constexpr rlim_t usual_descriptors = 16384;
 
 // Threads and children inherit all of this, so it comes before any is started.
 sigset_t prepare_process(const BoxConfig& config) {
-    if (!config.cpus.empty()) {
-        cpu_set_t cpus{};
-        for (const int cpu : config.cpus) CPU_SET(cpu, &cpus);
-        os::checked(::sched_setaffinity(0, sizeof cpus, &cpus), "cannot keep to the configured cpus");
-    }
+    os::checked(keep_to_cpus(config.cpus), "cannot keep to the configured cpus");
     ask_for_prompt_turns();
     rlimit files{};
     ::getrlimit(RLIMIT_NOFILE, &files);

@@ -35,6 +35,7 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       store_({storage::lane_folder(data, id), config.cluster_id, config.journal_bytes}),
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
+      cores_(config.cpus, id),
       nodes_(nodes_of_lane(config, id)),
       lane_({config.self, id}, nodes_of_lane(config, id), *this, store_),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {
@@ -57,6 +58,7 @@ void LaneThread::run(const std::stop_token& stop) {
     try {
         while (!stop.stop_requested()) {
             const std::uint64_t wakeups_before = wakeups();
+            cores_.keep_to_own(pace_.keeps_the_beat());
             if (pace_.keeps_the_beat()) {
                 cycle_on_the_beat();
             } else {
@@ -75,7 +77,7 @@ void LaneThread::run(const std::stop_token& stop) {
 }
 
 void LaneThread::cycle_freely() {
-    turn(await_input());
+    turn(await_input(), Lane::Entries::close);
     store_.flush();
     flush_links();
     flush_nodes();
@@ -85,26 +87,32 @@ void LaneThread::cycle_freely() {
 // All busy lanes of the cluster take these steps together, so that a commit needs one cycle, and each node, journal
 // and link is touched once in it, and a link to a partner in replication three times. Lateness costs only a cycle.
 void LaneThread::cycle_on_the_beat() {
-    constexpr unsigned gateway = 1U << from_doorbell;
     const Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
 
     std::this_thread::sleep_until(beat.start);
-    turn(ready_sources(Duration{}) & ~gateway);  // Messages become entries.
+    turn(ready_sources(Duration{}) & ~gateway_source, Lane::Entries::close);  // Messages become entries.
     log_links_.flush(partners_);
     flush_gateway();
-    flush_nodes();
 
     std::this_thread::sleep_until(beat.journal_step);
-    turn(ready_sources(Duration{}) & ~gateway);  // Backups take them.
-    store_.flush();
-    if (store_.unsynced_bytes() != 0) await_readable(store_.fd(), beat.release_step);
-    turn(1U << from_store);  // They are on disk.
-    log_links_.flush(partners_);
+    take_entries();
+    flush_nodes();  // Only now, so that they run while the disk writes and keep no lane from its core before.
+    while (store_.is_writing() && steady_now() < beat.release_step) {
+        await_readable(store_.fd(), beat.release_step);
+        turn(1U << from_store, Lane::Entries::leave_open);
+        log_links_.flush(partners_);  // They are on disk.
+        take_entries();               // A partner that was late still makes this beat.
+    }
     bulk_links_.flush();
 
     std::this_thread::sleep_until(beat.release_step);
-    turn(ready_sources(Duration{}));  // They are committed, and their outputs leave.
+    turn(ready_sources(Duration{}), Lane::Entries::leave_open);  // They are committed, and their outputs leave.
     flush_links();
+}
+
+void LaneThread::take_entries() {
+    turn(ready_sources(Duration{}) & ~gateway_source, Lane::Entries::leave_open);
+    store_.flush();
 }
 
 void LaneThread::flush_links() {
@@ -140,14 +148,14 @@ unsigned LaneThread::await_input() {
     return ready;
 }
 
-void LaneThread::turn(unsigned ready) {
+void LaneThread::turn(unsigned ready, Lane::Entries entries) {
     now_ = steady_now();
     lane_.begin_turn(now_, control_.now());
     for (const Source source : {from_control, from_store, from_log_links, from_bulk_links, node_exits, from_doorbell}) {
         if ((ready & (1U << source)) != 0) take_input(source);
     }
     nodes_.receive(lane_);
-    lane_.end_turn();
+    lane_.end_turn(entries);
     // A packet names its map only where it begins or the map changes, so that turn's frames must leave alone.
     if ((ready & (1U << from_control)) != 0) flush_links();
     longest_turn_ = std::max(longest_turn_, steady_now() - now_);

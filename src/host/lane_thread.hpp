@@ -8,6 +8,7 @@
 #include "gateway/gateway.hpp"
 #include "host/nodes.hpp"
 #include "host/pace.hpp"
+#include "host/scheduling.hpp"
 #include "net/links.hpp"
 #include "os/mailbox.hpp"
 #include "replication/lane.hpp"
@@ -34,12 +35,15 @@ private:
         from_control
     };
 
+    static constexpr unsigned gateway_source = 1U << from_doorbell;
+
     void run(const std::stop_token& stop);
     void cycle_freely();
     void cycle_on_the_beat();
+    void take_entries();
     unsigned ready_sources(Duration longest_wait);
     unsigned await_input();
-    void turn(unsigned ready);
+    void turn(unsigned ready, Lane::Entries entries);
     void take_input(Source source);
     void adopt_maps();
     void flush_links();
@@ -63,6 +67,7 @@ private:
     storage::DiskStore store_;
     net::Links log_links_;
     net::Links bulk_links_;
+    LaneCores cores_;
     Nodes nodes_;
     Lane lane_;
     os::Mailbox<MapPtr> maps_;

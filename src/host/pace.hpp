@@ -38,7 +38,7 @@ public:
     // Beats fall on multiples of the cluster's clock. A lane that is late for one joins it at once.
     [[nodiscard]] Beat next_beat(Instant now, WallTime wall) const {
         const Duration into = wall.time_since_epoch() % period_;
-        const Duration release = period_ * 3 / 4;
+        const Duration release = period_ * 5 / 6;
         const Instant start = into < release ? now - into : now - into + period_;
         return {start, start + period_ / 5, start + release};
     }

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <filesystem>
+#include <utility>
 
 namespace tandem {
 namespace {
@@ -45,6 +46,21 @@ void ask_for_prompt_turns() {
 
 void give_way_to_host(pid_t node) {
     schedule(node, SCHED_BATCH, 0);
+    // It has inherited its lane's one core, perhaps. The host's first thread has all of the box's.
+    cpu_set_t cpus{};
+    if (::sched_getaffinity(::getpid(), sizeof cpus, &cpus) == 0) ::sched_setaffinity(node, sizeof cpus, &cpus);
+}
+
+int keep_to_cpus(std::span<const int> cpus) {
+    if (cpus.empty()) return 0;
+    cpu_set_t set{};
+    for (const int cpu : cpus) CPU_SET(cpu, &set);
+    return ::sched_setaffinity(0, sizeof set, &set);
+}
+
+void LaneCores::keep_to_own(bool own) {
+    if (cpus_.empty() || std::exchange(on_own_, own) == own) return;
+    keep_to_cpus(own ? std::span(cpus_).subspan(lane_ % cpus_.size(), 1) : std::span(cpus_));
 }
 
 }  // namespace tandem

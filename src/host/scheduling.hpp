@@ -3,6 +3,9 @@
 
 #include <sys/types.h>
 
+#include <span>
+#include <vector>
+
 namespace tandem {
 
 // A woken node finds every cache cold, the page table's included. glibc takes huge pages only if told so before the
@@ -14,5 +17,23 @@ void ask_for_prompt_turns();
 
 // A woken node waits for its lane to finish the turn, and does not interrupt it.
 void give_way_to_host(pid_t node);
+
+// For the calling thread, and whatever it starts. An empty list changes nothing. Returns -1 on a refusal.
+int keep_to_cpus(std::span<const int> cpus);
+
+// Lanes on the beat all wake at once, and the scheduler often puts two on one core while others idle. So where a box
+// has been given its cpus, lane n keeps to the nth of them while it is busy.
+class LaneCores {
+public:
+    LaneCores(std::vector<int> cpus, std::size_t lane) : cpus_(std::move(cpus)), lane_(lane) {}
+
+    // On the lane's thread.
+    void keep_to_own(bool own);
+
+private:
+    std::vector<int> cpus_;
+    std::size_t lane_;
+    bool on_own_ = false;
+};
 
 }  // namespace tandem

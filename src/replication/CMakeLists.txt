@@ -1,1 +1,1 @@
-tandem_library(replication tandem_protocol)
+tandem_library(replication tandem_protocol tandem_cluster)

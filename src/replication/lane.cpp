@@ -31,7 +31,7 @@ void Lane::begin_turn(Instant now, WallTime wall) {
     lane_.epochs_changed = false;
 }
 
-void Lane::end_turn() {
+void Lane::end_turn(Entries entries) {
     if (lane_.now >= sweep_at_) {
         sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
         uploads_.forget_stale();
@@ -48,6 +48,7 @@ void Lane::end_turn() {
         if (membership != nullptr && membership->primary) membership->primary->on_alarm();
     }
     finish_touched();
+    if (entries == Entries::close) close_entries();
 }
 
 // Releases first, so that what one shard lets out reaches its neighbours' entries of this same turn.
@@ -71,9 +72,19 @@ void Lane::finish_touched() {
         Membership* membership = find(shard);
         if (membership == nullptr) continue;
         membership->touched = false;
-        if (membership->primary) membership->primary->close_entry();
+        if (membership->primary && !std::exchange(membership->open, true)) open_.push_back(shard);
     }
     touched_.clear();
+}
+
+void Lane::close_entries() {
+    for (const ShardId shard : open_) {
+        Membership* membership = find(shard);
+        if (membership == nullptr) continue;
+        membership->open = false;
+        if (membership->primary) membership->primary->close_entry();
+    }
+    open_.clear();
 }
 
 Membership* Lane::touch(ShardId shard) {
@@ -83,7 +94,7 @@ Membership* Lane::touch(ShardId shard) {
 }
 
 Instant Lane::next_turn() const {
-    if (!lane_.to_self.empty()) return lane_.now;
+    if (!lane_.to_self.empty() || !open_.empty()) return lane_.now;
     if (lane_.alarms.empty()) return sweep_at_;
     return lane_.now + std::min(sweep_at_ - lane_.now, lane_.alarms.top().first - lane_.wall);
 }
@@ -107,6 +118,8 @@ void Lane::place_shards(const Map* before) {
         by_shard_[shard].reset();
         return true;
     });
+    const auto boxes = std::max<std::ptrdiff_t>(1, std::ranges::count_if(map.boxes, &Box::serves));
+    const std::size_t fair_share = copies_per_shard * map.shards.size() / map.lanes / static_cast<std::size_t>(boxes);
     for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
         const ShardPlan& plan = map.shards[shard];
         if (plan.find(lane_.self.box) == nullptr) {
@@ -116,22 +129,25 @@ void Lane::place_shards(const Map* before) {
         }
         may_have_files_[shard] = true;
         if (!by_shard_[shard]) {
-            by_shard_[shard] =
-                std::make_unique<Membership>(lane_, shard, least_loaded_node(plan.primary() == lane_.self.box));
+            const std::size_t copies = std::max(fair_share, memberships_.size() + 1);
+            by_shard_[shard] = std::make_unique<Membership>(lane_, shard, choose_node(shard, copies));
             memberships_.push_back(by_shard_[shard].get());
         }
         touch(shard)->follow_map(before);
     }
 }
 
-NodeId Lane::least_loaded_node(bool for_primary) const {
-    std::vector<std::pair<std::size_t, std::size_t>> loads(lane_.figures.nodes.size());
-    for (const Membership* membership : memberships_) {
-        auto& [of_this_role, in_all] = loads[membership->replica.node()];
-        if ((membership->plan().primary() == lane_.self.box) == for_primary) ++of_this_role;
-        ++in_all;
-    }
-    return static_cast<NodeId>(std::ranges::min_element(loads) - loads.begin());
+// Shards that will be led here fill the nodes from one end, and the others from the other. Every node has as much to
+// execute, but only a third of them must be woken for each entry, and no primary waits behind a backup's run.
+NodeId Lane::choose_node(ShardId shard, std::size_t copies_in_all) {
+    placement_.follow(*lane_.map);
+    std::vector<std::size_t> loads(lane_.figures.nodes.size());
+    for (const Membership* membership : memberships_) ++loads[membership->replica.node()];
+    const auto has_room = [&](std::size_t load) { return load * loads.size() < copies_in_all; };
+    const auto place = placement_.home(shard) == lane_.self.box
+                           ? std::ranges::find_if(loads, has_room)
+                           : std::find_if(loads.rbegin(), loads.rend(), has_room).base() - 1;
+    return static_cast<NodeId>(place - loads.begin());
 }
 
 // Shards that are down to one complete copy go first.

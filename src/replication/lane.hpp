@@ -6,6 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/placement.hpp"
+#include "cluster/tuning.hpp"
 #include "replication/context.hpp"
 #include "replication/transfer.hpp"
 
@@ -19,7 +21,9 @@ public:
     ~Lane() override;
 
     void begin_turn(Instant now, WallTime wall);
-    void end_turn();
+    // Entries that stay open take the next turn's events too, and reach no disk, backup or node until they are closed.
+    enum class Entries : std::uint8_t { close, leave_open };
+    void end_turn(Entries entries = Entries::close);
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
 
@@ -49,13 +53,14 @@ private:
     Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }
     Membership* touch(ShardId shard);
     void place_shards(const Map* before);
-    [[nodiscard]] NodeId least_loaded_node(bool for_primary) const;
+    NodeId choose_node(ShardId shard, std::size_t copies_in_all);
     void dispatch(Endpoint from, ByteView frames);
     template <class Frame>
     void handle(Endpoint from, const Frame& frame);
     template <class Frame>
     void handle_node(const Frame& frame);
     void finish_touched();
+    void close_entries();
     void start_fetches();
 
     LaneContext lane_;
@@ -64,6 +69,8 @@ private:
     std::vector<Membership*> memberships_;
     std::vector<bool> may_have_files_;
     std::vector<ShardId> touched_;
+    std::vector<ShardId> open_;
+    Placement placement_{ClusterTuning{}.scatter_width};  // Only to foresee which shards will be led here.
     std::map<Endpoint, Buffer> awaiting_map_;
     Buffer from_self_;
     bool fetches_may_start_ = false;

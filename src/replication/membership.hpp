@@ -31,6 +31,7 @@ public:
     [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica.shard()]; }
 
     bool touched = false;  // On the lane's list of shards to finish at the end of this turn.
+    bool open = false;     // On its list of those whose entry is yet to be closed.
     std::optional<Backup> backup;
     std::unique_ptr<Primary> primary;
     Replica replica;

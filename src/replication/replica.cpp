@@ -46,7 +46,9 @@ void Replica::commit_through(LogIndex index) {
 void Replica::catch_up() {
     if (state_ == State::live) {
         if (!ahead_ && lane_.now < replay_at_) return;
-        replay_at_ = lane_.now + lane_.tuning.replay_interval;
+        // A node's shards keep the same times, so that it is woken once for them all.
+        const Duration interval = lane_.tuning.replay_interval;
+        replay_at_ = lane_.now + interval - (lane_.now.time_since_epoch() + node_ * interval * 8 / 21) % interval;
         feed();
         log_.forget_committed();
     } else if (state_ != State::reading && log_.bytes() > lane_.tuning.tail_that_stops) {

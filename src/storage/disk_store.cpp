@@ -110,6 +110,7 @@ public:
     [[nodiscard]] int fd() const { return completions_.doorbell().fd(); }
     [[nodiscard]] Duration unsynced_age(Instant now) const { return journal_.unsynced_age(now); }
     [[nodiscard]] std::uint64_t unsynced_bytes() const { return journal_.unsynced_bytes() + unsaved_bytes_; }
+    [[nodiscard]] bool is_writing() const { return journal_.is_writing(); }
 
     [[nodiscard]] StoreCounters counters() const {
         StoreCounters counters = counters_;
@@ -311,6 +312,10 @@ Duration DiskStore::unsynced_age(Instant now) const {
 
 std::uint64_t DiskStore::unsynced_bytes() const {
     return parts_->unsynced_bytes();
+}
+
+bool DiskStore::is_writing() const {
+    return parts_->is_writing();
 }
 
 StoreCounters DiskStore::counters() const {
