@@ -144,9 +144,13 @@ NodeId Lane::choose_node(ShardId shard, std::size_t copies_in_all) {
     std::vector<std::size_t> loads(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) ++loads[membership->replica.node()];
     const auto has_room = [&](std::size_t load) { return load * loads.size() < copies_in_all; };
-    const auto place = placement_.home(shard) == lane_.self.box
-                           ? std::ranges::find_if(loads, has_room)
-                           : std::find_if(loads.rbegin(), loads.rend(), has_room).base() - 1;
+    bool led_here = false;
+    placement_.walk(shard, [&](BoxId home) {
+        led_here = home == lane_.self.box;
+        return false;
+    });
+    const auto place = led_here ? std::ranges::find_if(loads, has_room)
+                                : std::find_if(loads.rbegin(), loads.rend(), has_room).base() - 1;
     return static_cast<NodeId>(place - loads.begin());
 }
 

@@ -106,9 +106,11 @@ void Replica::reload() {
 bool Replica::retry_what_ran_before() {
     if (!fault_ || fault_->step.index > std::max(ran_before_, inherited_)) return false;
     // An inherited entry may be plain poison that never ran anywhere, and each try holds up the whole shard.
-    const unsigned most_retries = fault_->step.index <= ran_before_ ? 16 : 2;
-    if (++retries_[fault_->step] > most_retries) return false;
-    lane_.alert(fmt::format("shard {} tries again an event that may have run before: {}", shard_, fault_->reason));
+    const bool ran_here = fault_->step.index <= ran_before_;
+    if (++retries_[fault_->step] > (ran_here ? 16U : 2U)) return false;
+    if (ran_here)
+        lane_.alert(
+            fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
     reload();
     return true;
 }
