@@ -28,7 +28,7 @@ public:
           roster_(config.self, config.known_boxes, config.tuning.out_of_touch),
           detector_(config.tuning),
           maps_(config, post_, shell),
-          reporter_(config, post_),
+          reporter_(config, post_, shell),
           requester_(config, post_, shell),
           coordinator_(config, roster_, post_, shell, now),
           next_beat_(now),
@@ -73,7 +73,7 @@ public:
         const Box* own = own_entry();
         if (own == nullptr || own->incarnation != config_.incarnation) return false;
         return (own->serves() || own->state == BoxState::drained) && roster_.in_touch(now) &&
-               maps_.journal_stall(now) < config_.tuning.wide_stall;
+               maps_.journal_stall(now) < config_.tuning.busy_stall;
     }
 
 private:
@@ -105,6 +105,7 @@ private:
         // On whole multiples, so that the boxes of one machine wake together.
         const Duration gap = config_.tuning.heartbeat;
         next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
+        detector_.weigh_lateness(neighbours());
         const agent_frame::News news = roster_.digest(now);
         for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
         const auto answering =

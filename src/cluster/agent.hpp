@@ -37,6 +37,8 @@ public:
     // Ends a `request`. With no refusal, the change is in `Agent::newest()`. A refusal that starts with "unknown"
     // means that no coordinator answered in time, and that the change may yet be made.
     virtual void on_change_done(std::uint64_t id, std::optional<std::string> refusal) = 0;
+    // Whether that lane's thread is running or waits only for a processor. Asked only when its report is late.
+    virtual bool is_lane_running(LaneId lane) = 0;
     // A line for the log, such as why a box is being taken down.
     virtual void note(std::string_view line) = 0;
 };

@@ -10,15 +10,10 @@
 namespace tandem {
 namespace {
 
-constexpr std::size_t council_size = 3;  // One more than the boxes that may fail at once.
+constexpr std::size_t council_size = faulty_at_once + 1;
 constexpr std::size_t changes_per_swap = 8;
 constexpr std::size_t changes_remembered = 64;
 constexpr Duration plan_gap = std::chrono::milliseconds(2);
-
-bool has_returned(const Box& before, const Box& after) {
-    const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
-    return restarted || (after.serves() && !before.serves() && after.strikes > 0);
-}
 
 }  // namespace
 
@@ -38,7 +33,7 @@ Coordinator::Coordinator(const AgentConfig& config, const Roster& roster, Post& 
       roster_(roster),
       post_(post),
       shell_(shell),
-      jury_(config.tuning, roster),
+      jury_(config.tuning, roster, copying_),
       placement_(config.tuning.scatter_width),
       due_(now),
       in_touch_since_(now) {
@@ -66,11 +61,8 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
     if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
-    if (before == nullptr || before->boxes != map.boxes) jury_.on_boxes_changed(now);
-    for (const BoxId box : box_ids(map.boxes.size())) {
-        const bool known = before != nullptr && box < before->boxes.size();
-        if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) jury_.welcome_back(box, now);
-    }
+    copying_.follow(map, now);
+    jury_.on_new_map(before, map, now);
     due_ = now;
 }
 
@@ -145,7 +137,9 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Standing>& standin
         for (const Petition& petition : report->petitions) planner.grant(petition);
     }
     if (leads && now - moved_ >= config_.tuning.move_gap && draft.map().failovers == draft.base().failovers) {
-        planner.move_some(config_.tuning.moves_per_box);
+        std::vector<bool> rested(standings.size());
+        for (const BoxId box : roster_.boxes()) rested[box] = !standings[box].strained && copying_.has_rested(box, now);
+        planner.move_some(config_.tuning.moves_per_box, rested);
     }
 }
 

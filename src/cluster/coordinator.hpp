@@ -54,6 +54,7 @@ private:
     const Roster& roster_;
     Post& post_;
     AgentShell& shell_;
+    CopySpells copying_;
     Jury jury_;
     Placement placement_;
     std::map<std::uint64_t, Request> requests_;

@@ -4,6 +4,11 @@ namespace tandem {
 namespace {
 
 constexpr int noise_fade = 128;  // By this fraction for each heartbeat, so that it halves in a few seconds.
+constexpr int lateness_factor = 3;
+
+Duration faded(Duration length) {
+    return length - length / noise_fade;
+}
 
 }  // namespace
 
@@ -31,15 +36,31 @@ std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Hea
 
 // A much longer gap was an outage. Learning from it would only slow the detection of the next.
 void Detector::learn_noise(Link& link, Duration gap) const {
-    link.noise -= link.noise / noise_fade;
+    link.noise = faded(link.noise);
+    if (gap < tuning_.out_of_touch) link.lateness = std::max(link.lateness, gap - tuning_.heartbeat);
     if (gap < tuning_.silence * 3 / 2) link.noise = std::max(link.noise, gap);
 }
 
 void Detector::excuse(Duration own_stall, Instant now) {
+    if (own_stall < tuning_.out_of_touch) own_lateness_ = std::max(own_lateness_, own_stall);
     for (Link& link : links_) {
         if (link.heard != long_ago) link.heard = std::min(now, link.heard + own_stall);
         if (link.echoed != long_ago) link.echoed = std::min(now, link.echoed + own_stall);
     }
+}
+
+void Detector::weigh_lateness(const std::vector<BoxId>& neighbours) {
+    own_lateness_ = faded(own_lateness_);
+    std::vector<Duration> of_links;
+    for (const BoxId box : neighbours) {
+        Link& link = link_to(box);
+        link.lateness = faded(link.lateness);
+        of_links.push_back(link.lateness);
+    }
+    std::ranges::sort(of_links, std::greater<>{});
+    const Duration of_sound_link = of_links.size() > faulty_at_once ? of_links[faulty_at_once] : Duration{};
+    const Duration lateness = std::max(own_lateness_, of_sound_link);
+    common_limit_ = std::min(tuning_.heartbeat + lateness_factor * lateness, tuning_.out_of_touch);
 }
 
 std::optional<agent_frame::Echo> Detector::echo_for(BoxId box, Instant now) {
@@ -53,7 +74,8 @@ Instant Detector::deadline(BoxId box) {
     if (link.broke) return long_ago;
     if (link.echoed == long_ago) return far_ahead;
     // An echo waits for the other box's next heartbeat, and a delay in either direction holds it up.
-    return std::min(link.heard, link.echoed + 2 * tuning_.heartbeat) + std::max(tuning_.silence, link.noise * 4 / 3);
+    const Instant heard = std::min(link.heard, link.echoed + 2 * tuning_.heartbeat);
+    return heard + std::max({tuning_.silence, link.noise * 4 / 3, common_limit_});
 }
 
 bool Detector::answers(BoxId box, Instant now) {

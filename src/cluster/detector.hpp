@@ -1,5 +1,6 @@
 // Watches the links to other boxes, and accuses a neighbour that is silent, cannot hear this box, or has reset its
-// link. An accusation is only one observer's opinion. Time for which this box was itself stalled counts against nobody.
+// link. An accusation is only one observer's opinion. Time for which this box was itself stalled counts against nobody,
+// and while it or most of its neighbours are often late, as on overloaded machines, it waits longer for all.
 #pragma once
 
 #include <vector>
@@ -18,6 +19,8 @@ public:
     std::optional<Instant> on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now);
     void on_link_broke(BoxId box) { link_to(box).broke = true; }
     void excuse(Duration own_stall, Instant now);
+    // Once for each heartbeat.
+    void weigh_lateness(const std::vector<BoxId>& neighbours);
     // Forgets that the link has been idle, as when the box becomes a neighbour.
     void start_watching(BoxId box) { link_to(box) = {}; }
 
@@ -34,6 +37,7 @@ private:
         Instant heard = long_ago;     // Like `received`, but put off by this box's own stalls.
         Instant echoed = long_ago;    // When `our_sent` last rose, likewise put off.
         Duration noise{};             // The longest recent gap that ended by itself, fading.
+        Duration lateness{};          // The longest recent delay of a heartbeat, even if it led to an accusation.
         bool broke = false;
     };
 
@@ -42,6 +46,8 @@ private:
 
     ClusterTuning tuning_;
     std::vector<Link> links_;
+    Duration own_lateness_{};
+    Duration common_limit_{};
 };
 
 }  // namespace tandem

@@ -1,18 +1,14 @@
 #include "cluster/jury.hpp"
 
-#include <map>
-#include <set>
-#include <tuple>
+#include <functional>
 
 #include "base/box_ids.hpp"
-#include "base/rare.hpp"
 
 namespace tandem {
 namespace {
 
 constexpr std::size_t fewest_accusers = 2;
-constexpr std::size_t enough_accusers = 3;  // More than the two boxes that may be sick at once.
-constexpr std::size_t few_slow = 2;
+constexpr std::size_t enough_accusers = faulty_at_once + 1;
 constexpr int reports_missed = 3;
 constexpr std::chrono::seconds stalls_remembered{10};
 
@@ -21,65 +17,19 @@ Duration own_limit(const ClusterTuning& tuning) {
     return tuning.stall * 3 / 4;
 }
 
+Trouble own_trouble(BoxId box, const agent_frame::Report& report) {
+    if (report.disk_stall >= report.lane_stall) return {box, box, report.disk_stall, BoxFault::stuck_disk};
+    return {box, box, report.lane_stall, BoxFault::stuck_lane};
+}
+
 bool is_stuck(const agent_frame::Report& report, const ClusterTuning& tuning) {
     return std::max(report.disk_stall, report.lane_stall) >= own_limit(tuning);
 }
 
-// Starting up keeps every box busy, and so does copying a large state for a lane. Taking the box down would only make
-// another do the same work.
-bool work_explains_stalls(const Map& map, const std::vector<Standing>& standings, Duration lag) {
-    const bool a_lane_lags = std::ranges::any_of(standings, [&](const Standing& standing) {
-        return standing.fault == BoxFault::none && standing.report != nullptr && standing.report->lane_stall >= lag;
-    });
-    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
-        const bool is_copied = plan.complete_count() < std::max(copies_per_shard, plan.members.size());
-        return plan.phase == Phase::unborn || (a_lane_lags && is_copied);
-    });
+bool has_returned(const Box& before, const Box& after) {
+    const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
+    return restarted || (after.serves() && !before.serves() && after.strikes > 0);
 }
-
-// Pairs of boxes of which one waits for the other. Either may be to blame.
-class StallGraph {
-public:
-    void add(BoxId waiting, const Stall& stall) { edges_.push_back({waiting, stall.box, stall.length}); }
-
-    // Where one link stalls, the end that has lately had trouble with others too is the likelier culprit.
-    void add_past_trouble(BoxId box) { ++past_trouble_[box]; }
-
-    // Removes and returns the box that has such stalls with most others, if it has them with `partners` or more.
-    std::optional<BoxId> take_worst(const Map& map, Duration length, std::size_t partners) {
-        std::map<BoxId, Blame> blames;
-        for (const Edge& edge : edges_) {
-            if (edge.length < length) continue;
-            blames[edge.waiting].partners.insert(edge.awaited);
-            blames[edge.awaited].partners.insert(edge.waiting);
-            ++blames[edge.awaited].accusers;
-        }
-        const auto worst = std::ranges::max_element(blames, {}, [&](const auto& entry) {
-            const auto& [box, blame] = entry;
-            return std::tuple(blame.partners.size(), past_trouble_[box], blame.accusers, map.boxes[box].strikes, box);
-        });
-        if (worst == blames.end() || worst->second.partners.size() < partners) return std::nullopt;
-        remove(worst->first);
-        return worst->first;
-    }
-
-    void remove(BoxId box) {
-        std::erase_if(edges_, [&](const Edge& edge) { return edge.waiting == box || edge.awaited == box; });
-    }
-
-private:
-    struct Edge {
-        BoxId waiting = 0;
-        BoxId awaited = 0;
-        Duration length{};
-    };
-    struct Blame {
-        std::set<BoxId> partners;
-        std::size_t accusers = 0;
-    };
-    std::vector<Edge> edges_;
-    std::map<BoxId, std::size_t> past_trouble_;
-};
 
 }  // namespace
 
@@ -99,9 +49,20 @@ bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       is_stuck(report, tuning_) != is_stuck(last, tuning_);
     for (const Stall& stall : report.stalls) stalled_pairs_[std::minmax(from, stall.box)] = now;
+    if (report.since_overwork) witness.worked = now - std::clamp(*report.since_overwork, {}, tuning_.longest_stall);
     witness.report = std::move(report);
     witness.received = now;
     return news;
+}
+
+void Jury::on_new_map(const Map* before, const Map& map, Instant now) {
+    if (before == nullptr || before->boxes != map.boxes) boxes_changed_at_ = now;
+    for (const BoxId box : box_ids(map.boxes.size())) {
+        const bool known = before != nullptr && box < before->boxes.size();
+        // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
+        if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
+    }
+    patience_.on_new_map(before, map, now);
 }
 
 bool Jury::hears_majority(Instant now) const {
@@ -118,17 +79,13 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         const Witness& witness = witnesses_[box];
         if (now - witness.received <= reports_missed * tuning_.report) standings[box].report = &witness.report;
     }
-    for (const BoxId box : roster_.boxes()) {
-        if (!is_silent(box, standings, now)) continue;
-        standings[box].fault = BoxFault::silent;
-        witnesses_[box].silent_at = now;
-    }
+    judge_silence(standings, now);
     judge_slowness(map, standings, now);
     for (const BoxId box : roster_.boxes()) {
         Standing& standing = standings[box];
         const agent_frame::Report* report = standing.report;
         Witness& witness = witnesses_[box];
-        if (standing.fault != BoxFault::none) witness.at_fault = now;
+        if (standing.fault != BoxFault::none || witness.silent_at == now) witness.at_fault = now;
         // A report from before the fault may be the last words of a host that has since been replaced.
         standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
                         report->reaches_all && !is_stuck(*report, tuning_);
@@ -138,93 +95,122 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
     return standings;
 }
 
+void Jury::judge_silence(std::vector<Standing>& standings, Instant now) {
+    for (const BoxId box : roster_.boxes()) {
+        Witness& witness = witnesses_[box];
+        if (!is_silent(box, standings, now)) {
+            witness.silent_since = far_ahead;
+            continue;
+        }
+        witness.silent_at = now;
+        witness.silent_since = std::min(witness.silent_since, now);
+        if (now - witness.silent_since >= patience_.with_silence()) standings[box].fault = BoxFault::silent;
+    }
+}
+
 bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const {
-    // This catches a box whose observers are gone with it.
+    const auto takes_part = [&](BoxId witness) {
+        return standings[witness].report != nullptr && standings[witness].report->in_touch;
+    };
+    // This catches a box whose observers are gone with it. News over many slow hops must not outweigh its own word.
     const Duration calm_for = now - std::max(calm_since_, boxes_changed_at_);
-    if (!roster_.hears_of(box, now) && calm_for > tuning_.out_of_touch) return true;
+    if (!roster_.hears_of(box, now) && !takes_part(box) && calm_for > tuning_.out_of_touch) return true;
     if (now - witnesses_[box].returned < tuning_.silence) return false;
     std::size_t observers = 0;
     std::size_t accusers = 0;
     for (const BoxId neighbour : roster_.neighbours(box)) {
         if (!roster_.hears_of(neighbour, now)) continue;
         ++observers;
-        const agent_frame::Report* report = standings[neighbour].report;
-        if (report != nullptr && report->in_touch && std::ranges::count(report->accused, box) > 0) ++accusers;
+        if (takes_part(neighbour) && std::ranges::count(standings[neighbour].report->accused, box) > 0) ++accusers;
     }
     return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers);
 }
 
-// The fewest boxes, found greedily, that explain every stall beyond the limits.
-std::vector<Jury::Slow> Jury::find_slow(const Map& map, const std::vector<Standing>& standings, Limits limits,
-                                        Instant now) const {
-    const auto at_work = [&](BoxId box) {
-        if (box >= standings.size() || !map.boxes[box].serves()) return false;
-        // A box that has restarted is about to be taken down, and explains every stall with it.
+// A box that is silent or has restarted is about to be taken down, and explains every stall with it.
+std::vector<bool> Jury::find_at_work(const Map& map, const std::vector<Standing>& standings) const {
+    std::vector<bool> at_work(standings.size());
+    for (const BoxId box : roster_.boxes()) {
         const agent_frame::Report* report = standings[box].report;
         const bool restarted = report != nullptr && report->incarnation != map.boxes[box].incarnation;
-        return standings[box].fault == BoxFault::none && !restarted;
-    };
-    std::vector<Slow> slow;
-    StallGraph graph;
-    for (const BoxId box : box_ids(standings.size())) {
-        const agent_frame::Report* report = standings[box].report;
-        if (report == nullptr || !at_work(box)) continue;
-        if (report->disk_stall >= limits.own) {
-            slow.push_back({box, BoxFault::stuck_disk});
-        } else if (report->lane_stall >= limits.own) {
-            slow.push_back({box, BoxFault::stuck_lane});
-        }
-        for (const Stall& stall : report->stalls) {
-            if (stall.box == box || !at_work(stall.box)) continue;
-            // A box that was silent, but could not be taken down, explains the stall up to then.
-            const Instant explained = std::max(witnesses_[box].silent_at, witnesses_[stall.box].silent_at);
-            graph.add(box, {stall.box, std::min(stall.length, now - explained)});
-        }
+        at_work[box] = map.boxes[box].serves() && witnesses_[box].silent_since == far_ahead && !restarted;
     }
-    for (const auto& [pair, when] : stalled_pairs_) {
-        if (!at_work(pair.first) || !at_work(pair.second)) continue;
-        graph.add_past_trouble(pair.first);
-        graph.add_past_trouble(pair.second);
-    }
-    for (const Slow& stuck : slow) graph.remove(stuck.box);
-    while (const auto box = graph.take_worst(map, limits.shared, 2)) slow.push_back({*box, BoxFault::unreachable});
-    while (const auto box = graph.take_worst(map, limits.lone, 1)) slow.push_back({*box, BoxFault::unreachable});
-    return slow;
+    return at_work;
 }
 
-// A stall that began while many were slow, or before the last upset, proves nothing until it has outlasted that.
-Jury::Limits Jury::limits_at(Instant now) const {
-    const Duration clear_for = now - std::max(calm_since_, widely_slow_at_);
-    const Duration settled_for = now - boxes_changed_at_;
-    const Duration own = clear_for >= own_limit(tuning_) ? own_limit(tuning_) : tuning_.wide_stall;
-    // A failover keeps everyone busy. Meanwhile only a box that was stuck well before it is at fault.
-    if (settled_for < tuning_.stall) {
-        return {std::max(own, settled_for + tuning_.stall / 4), Duration::max(), Duration::max()};
-    }
-    const auto limit = [&](Duration usual) {
-        return std::min(clear_for, settled_for) >= usual ? usual : tuning_.wide_stall;
+std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings, const std::vector<bool>& at_work,
+                                         Instant now) const {
+    std::vector<Trouble> troubles;
+    const auto add = [&](Trouble trouble, Instant explained) {
+        trouble.length = std::min(trouble.length, now - std::max(explained, calm_since_));
+        if (trouble.length > tuning_.stall / 4) troubles.push_back(trouble);
     };
-    return {own, limit(tuning_.stall), limit(tuning_.lone_stall)};
+    for (const BoxId box : roster_.boxes()) {
+        const agent_frame::Report* report = standings[box].report;
+        if (report == nullptr || !at_work[box]) continue;
+        add(own_trouble(box, *report), long_ago);
+        for (const Stall& stall : report->stalls) {
+            if (stall.box == box || stall.box >= at_work.size() || !at_work[stall.box]) continue;
+            // A box that was silent, but could not be taken down, explains the stall up to then.
+            add({box, stall.box, stall.length}, std::max(witnesses_[box].silent_at, witnesses_[stall.box].silent_at));
+        }
+    }
+    return troubles;
+}
+
+std::vector<Trouble> Jury::overdue(std::vector<Trouble> troubles, Duration usual, Instant now) const {
+    std::erase_if(troubles, [&](const Trouble& trouble) {
+        const Instant worked = std::max(witnesses_[trouble.waiting].worked, witnesses_[trouble.awaited].worked);
+        return !patience_.has_run_out(trouble, usual, worked, now);
+    });
+    return troubles;
+}
+
+std::vector<Jury::Slow> Jury::find_unreachable(const Map& map, const std::vector<Trouble>& troubles,
+                                               const std::vector<bool>& at_work, Instant now) const {
+    // Reports from just after a box came or went still tell of the stalls that it caused.
+    if (troubles.empty() || now - boxes_changed_at_ < tuning_.stall) return {};
+    std::vector<std::size_t> past(at_work.size());
+    for (const auto& [pair, when] : stalled_pairs_) {
+        if (pair.second >= at_work.size() || !at_work[pair.first] || !at_work[pair.second]) continue;
+        ++past[pair.first];
+        ++past[pair.second];
+    }
+    std::vector<Trouble> shared = overdue(troubles, tuning_.stall, now);
+    std::vector<Trouble> lone = overdue(troubles, tuning_.lone_stall, now);
+    std::vector<Slow> slow;
+    while (slow.size() < faulty_at_once) {
+        std::optional<BoxId> culprit = likeliest_culprit(shared, 2, past, map);
+        if (!culprit) culprit = likeliest_culprit(lone, 1, past, map);
+        if (!culprit) break;
+        slow.push_back({*culprit, BoxFault::unreachable});
+        forget_troubles_of(*culprit, shared);
+        forget_troubles_of(*culprit, lone);
+    }
+    return slow;
 }
 
 void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now) {
     std::erase_if(stalled_pairs_, [&](const auto& pair) { return now - pair.second > stalls_remembered; });
-    const Duration lag = tuning_.stall / 2;
-    const std::size_t lagging = find_slow(map, standings, {lag, lag, lag}, now).size();
-    if (lagging == 0) return;
-    if (lagging > few_slow) {
-        TANDEM_RARE("jury: many boxes are slow at once");
-        widely_slow_at_ = now;
+    const std::vector<bool> at_work = find_at_work(map, standings);
+    std::vector<Trouble> troubles = find_troubles(standings, at_work, now);
+    std::vector<Trouble> among_living;
+    std::vector<Trouble> stuck;
+    for (const Trouble& trouble : troubles) {
+        standings[trouble.waiting].strained = standings[trouble.awaited].strained = true;
+        if (now - witnesses_[trouble.awaited].received < trouble.length) among_living.push_back(trouble);
+        if (trouble.is_own() && trouble.length >= own_limit(tuning_)) stuck.push_back(trouble);
     }
-    if (work_explains_stalls(map, standings, lag)) widely_slow_at_ = now;
-    if (now - calm_since_ < tuning_.stall) return;
-    const std::vector<Slow> slow = find_slow(map, standings, limits_at(now), now);
-    std::size_t serving = 0;
-    for (const BoxId box : roster_.boxes()) {
-        serving += map.boxes[box].serves() && standings[box].fault == BoxFault::none ? 1 : 0;
-    }
+    patience_.observe(std::move(among_living), now);
+
+    for (const Trouble& trouble : stuck) forget_troubles_of(trouble.waiting, troubles);
+    std::erase_if(troubles, std::mem_fn(&Trouble::is_own));
+    std::vector<Slow> slow = find_unreachable(map, troubles, at_work, now);
+    const auto serving = static_cast<std::size_t>(std::ranges::count(at_work, true));
+    if (2 * (stuck.size() + slow.size()) >= serving) return patience_.on_most_stuck(now);
+    for (const Trouble& trouble : overdue(stuck, own_limit(tuning_), now))
+        slow.push_back({trouble.waiting, trouble.fault});
     // A slow box is better than too few.
-    if (2 * slow.size() >= serving || serving - slow.size() < copies_per_shard) return;
+    if (serving - slow.size() < copies_per_shard) return;
     for (const Slow& found : slow) standings[found.box].fault = found.fault;
 }
 

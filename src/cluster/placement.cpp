@@ -38,7 +38,8 @@ void Placement::assign_homes(const Map& map) {
         ++load[home];
         ++group_load[home];
         const std::size_t ring = shard % groups / map.lanes;
-        starts_[shard] = {ring, static_cast<std::size_t>(std::ranges::find(rings_[ring], home) - rings_[ring].begin())};
+        const auto place = static_cast<std::size_t>(std::ranges::find(rings_[ring], home) - rings_[ring].begin());
+        starts_[shard] = {ring, place, (group_load[home] + shard % groups) % 2 == 0};
     }
 }
 

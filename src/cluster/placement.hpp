@@ -1,6 +1,7 @@
-// Where each shard would like to be. A shard starts at its home box on one of a few rings of boxes, and takes the
-// first three there that are up. So a box has at most `scatter_width` partners, a cluster uses `scatter_width / 4`
-// triples for each box, a dead box's copies go to many others, and they all come home when it returns.
+// Where each shard would like to be: on its home box and the next two, on one of a few rings of boxes. For one that is
+// not up, half the shards take the next box ahead and half the next behind. So a box has at most `scatter_width`
+// partners, a cluster uses `scatter_width / 4` triples for each box whichever are up, a dead box's copies go to six
+// others on each ring, and they all come home when it returns.
 #pragma once
 
 #include <vector>
@@ -23,7 +24,9 @@ public:
         const Start start = starts_[shard];
         const std::vector<BoxId>& ring = rings_[start.ring];
         for (std::size_t step = 0; step < ring.size(); ++step) {
-            if (!take(ring[(start.place + step) % ring.size()])) return;
+            const bool behind = start.turns_back && step >= copies_per_shard;
+            const std::size_t ahead = behind ? ring.size() - (step - copies_per_shard + 1) : step;
+            if (!take(ring[(start.place + ahead) % ring.size()])) return;
         }
     }
     [[nodiscard]] BoxId home(ShardId shard) const { return rings_[starts_[shard].ring][starts_[shard].place]; }
@@ -32,6 +35,7 @@ private:
     struct Start {
         std::size_t ring = 0;
         std::size_t place = 0;
+        bool turns_back = false;
     };
 
     void assign_homes(const Map& map);

@@ -39,11 +39,21 @@ void Reporter::add_lanes(agent_frame::Report& report) const {
     }
 }
 
-Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& council, Instant now) {
+void Reporter::watch_lanes(agent_frame::Report& report, Instant now) {
+    const ClusterTuning& tuning = config_.tuning;
+    const bool may_look = now - lanes_looked_at_ >= tuning.heartbeat / 2;
     for (const auto& [id, lane] : lanes_) {
-        seen.disk_stall = std::max(seen.disk_stall, lane.report.disk_stall);
-        seen.lane_stall = std::max(seen.lane_stall, now - lane.received);
+        report.disk_stall = std::max(report.disk_stall, lane.report.disk_stall);
+        report.lane_stall = std::max(report.lane_stall, now - lane.received);
+        if (!may_look || now - lane.received < tuning.stall / 4) continue;
+        lanes_looked_at_ = now;
+        if (shell_.is_lane_running(id)) overworked_at_ = now;
     }
+    if (now - overworked_at_ < tuning.busy_stall) report.since_overwork = now - overworked_at_;
+}
+
+Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& council, Instant now) {
+    watch_lanes(seen, now);
     const Instant due = sent_ + gap_before(seen, council);
     if (now < due && callers_.empty()) return due;
     seen.incarnation = config_.incarnation;

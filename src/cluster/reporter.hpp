@@ -10,7 +10,7 @@ namespace tandem {
 
 class Reporter {
 public:
-    Reporter(const AgentConfig& config, Post& post) : config_(config), post_(post) {}
+    Reporter(const AgentConfig& config, Post& post, AgentShell& shell) : config_(config), post_(post), shell_(shell) {}
 
     void on_lane_report(LaneId lane, LaneReport report, Instant now);
     void on_roll_call(BoxId from) { callers_.push_back(from); }
@@ -26,16 +26,20 @@ private:
     };
 
     [[nodiscard]] Duration gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& council) const;
+    void watch_lanes(agent_frame::Report& report, Instant now);
     void add_lanes(agent_frame::Report& report) const;
 
     AgentConfig config_;
     Post& post_;
+    AgentShell& shell_;
     std::map<LaneId, Lane> lanes_;
     bool new_petitions_ = false;
     std::vector<BoxId> callers_;
     std::vector<BoxId> council_;
     agent_frame::Report last_;
     Instant sent_ = long_ago;
+    Instant lanes_looked_at_ = long_ago;
+    Instant overworked_at_ = long_ago;
     std::uint64_t sequence_ = 0;
 };
 

@@ -156,7 +156,12 @@ ShardPlanner::Triple ShardPlanner::target_of(ShardId shard) const {
     return target;
 }
 
-void ShardPlanner::move_some(std::size_t per_box) {
+bool ShardPlanner::is_drained_from(const ShardPlan& plan) const {
+    return std::ranges::any_of(
+        plan.members, [&](Member member) { return draft_.map().boxes[member.box].state == BoxState::draining; });
+}
+
+void ShardPlanner::move_some(std::size_t per_box, const std::vector<bool>& rested) {
     // Repairs count as well, so moves keep out of their way.
     std::vector<std::size_t> busy(primaries_.size());
     for (const ShardPlan& plan : draft_.map().shards) {
@@ -166,8 +171,12 @@ void ShardPlanner::move_some(std::size_t per_box) {
             ++busy[plan.primary()];
         }
     }
-    const auto engage = [&](BoxId from, BoxId to) {
-        if (!fit_[from] || !fit_[to] || std::max(busy[from], busy[to]) >= per_box) return false;
+    const auto is_ready = [&](const ShardPlan& plan, BoxId box) {
+        return fit_[box] && (rested[box] || is_drained_from(plan));
+    };
+    const auto engage = [&](const ShardPlan& plan, BoxId to) {
+        const BoxId from = plan.primary();
+        if (!is_ready(plan, from) || !is_ready(plan, to) || std::max(busy[from], busy[to]) >= per_box) return false;
         ++busy[from];
         ++busy[to];
         return true;
@@ -179,17 +188,18 @@ void ShardPlanner::move_some(std::size_t per_box) {
         const Triple target = target_of(shard);
         if (target.size() < copies_per_shard) return;
         if (plan.members.size() > copies_per_shard) {
-            finish_move(shard, target);
+            // The newcomer may be about to lead, so it gets its rest in which to load the copy and catch up.
+            if (is_ready(plan, plan.members.back().box)) finish_move(shard, target);
             continue;
         }
         const auto missing = std::ranges::find_if(target, [&](BoxId box) { return plan.find(box) == nullptr; });
         if (missing != target.end()) {
-            if (!engage(plan.primary(), *missing)) continue;
+            if (!engage(plan, *missing)) continue;
             plan.members.push_back({.box = *missing});
         } else {
             // While the home box is away, the failover's choice of primary stands: it spread the load more widely.
             const BoxId home = placement_.home(shard);
-            if (plan.primary() == home || target.front() != home || !engage(plan.primary(), home)) continue;
+            if (plan.primary() == home || target.front() != home || !engage(plan, home)) continue;
             make_primary(plan, home);
         }
         open_epoch(draft_.edit(), shard, std::move(plan));

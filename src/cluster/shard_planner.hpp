@@ -20,7 +20,8 @@ public:
     void mend_all(bool place_new);
     void grant(const Petition& petition);
     // One paced round of moves towards the placement. A move adds the new copy before it drops the old one.
-    void move_some(std::size_t per_box);
+    // Only a drain is urgent: any other move waits until the boxes at both its ends have `rested`.
+    void move_some(std::size_t per_box, const std::vector<bool>& rested);
 
 private:
     using Triple = boost::container::static_vector<BoxId, copies_per_shard>;
@@ -28,6 +29,7 @@ private:
     [[nodiscard]] bool serves(BoxId box) const { return draft_.map().boxes[box].serves(); }
     [[nodiscard]] bool restarted(BoxId box) const;
     [[nodiscard]] bool untouched(ShardId shard) const;
+    [[nodiscard]] bool is_drained_from(const ShardPlan& plan) const;
     [[nodiscard]] Triple target_of(ShardId shard) const;
 
     void mend(ShardId shard, ShardPlan plan, bool must_raise);

@@ -7,6 +7,9 @@
 
 namespace tandem {
 
+// How many boxes may fail together without a long pause. What more of them suffer is taken to be common to all.
+constexpr std::size_t faulty_at_once = 2;
+
 struct ClusterTuning {
     using Ms = std::chrono::milliseconds;
 
@@ -16,15 +19,16 @@ struct ClusterTuning {
     Duration report = Ms(250);         // Between a box's reports to the council, unless it has news.
     Duration stall = Ms(600);          // Until a box that several others wait for counts. Its own word counts sooner.
     Duration lone_stall = Ms(1500);    // The same where only two boxes cannot work together.
-    Duration wide_stall = Ms(3000);    // The same where more than two boxes look slow at once.
-    Duration swap_gap = Ms(20);        // Between swaps, other than a failover's.
-    Duration swap_retry = Ms(40);      // Until an unanswered swap is tried again.
-    Duration stand_in = Ms(400);       // Until the next of the council does work that the coordinator leaves undone.
-    Duration probation = Ms(250);      // For how long a box that failed once must look well.
+    Duration busy_stall = Ms(2500);    // The same for a box that is running or copying.
+    Duration longest_stall = Ms(15'000);  // The same whatever speaks for the box.
+    Duration swap_gap = Ms(20);           // Between swaps, other than a failover's.
+    Duration swap_retry = Ms(40);         // Until an unanswered swap is tried again.
+    Duration stand_in = Ms(400);          // Until the next of the council does work that the coordinator leaves undone.
+    Duration probation = Ms(250);         // For how long a box that failed once must look well.
     Duration longest_probation = Ms(30'000);
     Duration forgiveness = Ms(120'000);  // A box that stays up for this long loses its strikes.
     Duration move_gap = Ms(100);         // Between rounds of moves.
-    std::size_t moves_per_box = 8;       // How many moves may copy to one box, or from one, at a time.
+    std::size_t moves_per_box = 4;       // How many moves may copy to one box, or from one, between two rests.
     std::size_t scatter_width = 8;       // With how many others a box shares shards, at most.
 };
 

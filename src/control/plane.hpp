@@ -10,6 +10,7 @@
 #include "control/departure.hpp"
 #include "control/errands.hpp"
 #include "control/map_journal.hpp"
+#include "control/thread_probe.hpp"
 #include "etcd/map_store.hpp"
 
 namespace tandem {
@@ -60,6 +61,7 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
+    bool is_lane_running(LaneId lane) override;
     void note(std::string_view line) override;
 
     void on_packet(Endpoint from, ByteView packet) override;
@@ -103,7 +105,8 @@ private:
     std::vector<std::function<void()>> on_drained_;
 
     std::mutex reports_mutex_;
-    std::vector<std::optional<LaneReport>> reports_;  // By lane.
+    std::vector<std::optional<LaneReport>> reports_;        // By lane.
+    std::vector<std::optional<ThreadProbe>> lane_threads_;  // Likewise. Each is set before its first report.
     std::atomic<Duration> clock_offset_;
     std::atomic<Instant> in_touch_until_{};
 };

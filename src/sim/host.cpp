@@ -49,6 +49,11 @@ void Host::freeze_until(Instant end) {
     for (const auto& lane : lanes_) lane->freeze_until(end);
 }
 
+void Host::overwork_until(Instant end) {
+    overworked_until_ = end;
+    for (const auto& lane : lanes_) lane->pause_until(end);
+}
+
 void Host::set_disk_stuck(bool stuck) {
     disk_stuck_ = stuck;
     post_soon([this] { finish_journal(); });

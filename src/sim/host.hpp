@@ -23,6 +23,8 @@ public:
 
     void die();
     void freeze_until(Instant end);
+    // Its lanes run without ending their turns.
+    void overwork_until(Instant end);
     void set_disk_stuck(bool stuck);
 
     [[nodiscard]] bool frozen() const { return world().now() < frozen_until_; }
@@ -39,6 +41,7 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
+    bool is_lane_running(LaneId /*lane*/) override { return world().now() < overworked_until_; }
     void note(std::string_view line) override;
 
     Site site_;
@@ -49,6 +52,7 @@ private:
     Blob journaling_;
     bool disk_stuck_ = false;
     Instant frozen_until_;
+    Instant overworked_until_;
 };
 
 }  // namespace tandem::sim

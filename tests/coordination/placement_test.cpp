@@ -37,7 +37,8 @@ TEST(Placement, SharesADeadBoxsWorkAmongMany) {
     for (const ShardPlan& plan : map.shards) {
         for (const Member& member : plan.members) copies[member.box] += member.complete ? 0 : 1;
     }
-    EXPECT_LE(std::ranges::max(copies), 480 / 4);
+    EXPECT_LE(std::ranges::max(copies), 480 / 8);
+    EXPECT_LE(count_triples(map), 4 * 24);
     for (const Health::OfBox& box : health_of(map).boxes) EXPECT_LE(box.primaries, 160 + 160 / 4);
 }
 

@@ -1,0 +1,49 @@
+// How long a trouble must last before a failover is its best cure. A failover helps when one box has stopped. When
+// boxes are merely overworked it adds to the work, so patience grows with each sign of that:
+//  - Others are slow too. Only two boxes are taken to be faulty, so the third worst shows what a sound one suffers.
+//  - The box's lane is running, or the box was copying shards when the trouble began.
+//  - Two other boxes have been taken down, and their repair is not over.
+// No patience is endless, so whatever has stopped for good is removed in the end.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "cluster/copy_spells.hpp"
+#include "cluster/troubles.hpp"
+#include "cluster/tuning.hpp"
+
+namespace tandem {
+
+class Patience {
+public:
+    Patience(const ClusterTuning& tuning, const CopySpells& copying) : tuning_(tuning), copying_(copying) {}
+
+    void on_new_map(const Map* before, const Map& map, Instant now);
+    // All the troubles among boxes that are known to be alive.
+    void observe(std::vector<Trouble> troubles, Instant now);
+    // Most boxes are stuck, so they share a cause, and time until now does not count towards the longest patience.
+    void on_most_stuck(Instant now) { most_stuck_at_ = now; }
+
+    // `usual` is the limit with no sign of overwork. `worked` is when a late lane at either end was last seen running.
+    [[nodiscard]] bool has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const;
+    // For how long a box's observers must go on calling it silent. Zero unless sound boxes are slow.
+    [[nodiscard]] Duration with_silence() const;
+
+private:
+    struct Sample {
+        Instant taken;
+        Duration length{};
+    };
+
+    [[nodiscard]] Duration common_stall() const { return common_.empty() ? Duration{} : common_.front().length; }
+
+    ClusterTuning tuning_;
+    const CopySpells& copying_;
+    std::deque<Sample> common_;  // The third worst trouble of late: ever newer and ever shorter.
+    std::set<BoxId> fallen_;     // Since every shard last had three complete copies.
+    Instant last_fall_ = long_ago;
+    Instant most_stuck_at_ = long_ago;
+};
+
+}  // namespace tandem

@@ -1,0 +1,177 @@
+// Slowness that a failover cannot cure must not cause one, and must not hide a box that has really stopped.
+#include <set>
+
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Load busy{.cells = 40, .gap = 5ms};
+
+bool takes_a_copy(const Map& map, BoxId box) {
+    return std::ranges::any_of(
+        map.shards, [&](const ShardPlan& plan) { return plan.find(box) != nullptr && !plan.find(box)->complete; });
+}
+
+// For `length`, calls `burden` with each running box that takes a copy and has not yet had its turn.
+void burden_joiners(Cluster& cluster, Duration length, const std::function<void(BoxId)>& burden) {
+    std::set<BoxId> burdened;
+    for (const Instant end = cluster.world().now() + length; cluster.world().now() < end; cluster.run_for(1ms)) {
+        for (BoxId box = 0; box < cluster.box_count(); ++box) {
+            if (cluster.host(box) != nullptr && takes_a_copy(cluster.map(), box) && burdened.insert(box).second)
+                burden(box);
+        }
+    }
+}
+
+class Overload : public testing::Test {
+protected:
+    Overload() {
+        story.promise_no_pause();
+        story.workload.start();
+        cluster.run_for(2s);
+    }
+
+    Story story{with_boxes(12), busy};
+    Cluster& cluster = story.cluster;
+    World& world = cluster.world();
+};
+
+TEST_F(Overload, ALaneThatRunsForTwoSecondsStaysAndOneThatNeverEndsItsTurnGoes) {
+    cluster.host(4)->overwork_until(world.now() + 2s);
+    cluster.run_for(4s);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    cluster.host(4)->overwork_until(world.now() + 10s);
+    cluster.run_for(2700ms);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
+    story.finish();
+}
+
+TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
+    const auto labour = [&](Duration length) {
+        for (Duration done{}; done < length; done += 100ms) {
+            const auto box = static_cast<BoxId>(done / 100ms % 12);
+            cluster.host(box)->lane(0).pause_until(world.now() + world.random().between(300ms, 1100ms));
+            cluster.host(box)->pause_until(world.now() + world.random().between(0ms, done < 2s ? 100ms : 350ms));
+            cluster.run_for(100ms);
+        }
+    };
+    labour(30s);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    cluster.set_disk_stuck(7, true);
+    labour(4s);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(7));
+    story.finish();
+}
+
+TEST_F(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
+    for (const Duration length : {5s, 20s}) {
+        for (BoxId box = 0; box < 12; ++box) cluster.set_disk_stuck(box, true);
+        cluster.run_for(length);
+        for (BoxId box = 0; box < 12; ++box) {
+            cluster.set_disk_stuck(box, false);
+            cluster.run_for(50ms);
+        }
+        cluster.run_for(1s);
+        EXPECT_THAT(story.boxes_ever_down(), IsEmpty()) << seconds(length);
+    }
+    story.finish();
+}
+
+TEST_F(Overload, ThreeDisksThatStickForGoodAreRemovedInTheEnd) {
+    for (const BoxId box : {3, 6, 9}) cluster.set_disk_stuck(box, true);
+    cluster.run_for(16s);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(3, 6, 9));
+}
+
+Options with_one_shard() {
+    Options options = with_boxes(12);
+    options.shards = 1;
+    return options;
+}
+
+TEST(Chains, ACopyThatKeepsItsTakerBusyForLongIsNotHandedOn) {
+    Story story(with_one_shard());
+    Cluster& cluster = story.cluster;
+    story.promise_no_pause();
+    story.workload.start();
+    const BoxId victim = story.member(1);
+    cluster.power_off(victim);
+    burden_joiners(cluster, 12s, [&](BoxId box) { cluster.host(box)->overwork_until(cluster.world().now() + 8s); });
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(victim));
+    story.finish();
+}
+
+TEST(Chains, ACopyThatStallsEveryDiskIsHandedOnOnlyOnce) {
+    Story story(with_one_shard());
+    Cluster& cluster = story.cluster;
+    story.promise_no_pause();
+    story.workload.start();
+    cluster.power_off(story.member(1));
+    burden_joiners(cluster, 15s, [&](BoxId box) {
+        cluster.set_disk_stuck(box, true);
+        cluster.world().after(8s, [&cluster, box] { cluster.set_disk_stuck(box, false); });
+    });
+    EXPECT_THAT(story.boxes_ever_down(), SizeIs(2));
+    story.finish();
+}
+
+std::vector<std::set<BoxId>> holders_of(const Map& map) {
+    std::vector<std::set<BoxId>> holders;
+    for (const ShardPlan& plan : map.shards) {
+        std::set<BoxId>& boxes = holders.emplace_back();
+        for (const Member& member : plan.members) boxes.insert(member.box);
+    }
+    return holders;
+}
+
+bool is_placed_alike(const Map& one, const Map& other) {
+    return holders_of(one) == holders_of(other) &&
+           std::ranges::equal(one.shards, other.shards, {}, &ShardPlan::primary, &ShardPlan::primary);
+}
+
+TEST(Rebalancing, TwentyKillsAndRejoinsLeaveEveryShardWhereItBegan) {
+    Story story(with_boxes(12));
+    Cluster& cluster = story.cluster;
+    const Map first = cluster.map();
+    for (int kill = 0; kill < 20; ++kill) {
+        const auto box = static_cast<BoxId>(cluster.world().random().below(12));
+        cluster.power_off(box);
+        cluster.run_for(500ms);
+        story.settle();
+        cluster.start(box);
+        cluster.run_for(500ms);  // The next kill falls among the moves.
+        story.settle();
+    }
+    EXPECT_TRUE(cluster.run_until([&] { return is_placed_alike(first, cluster.map()); }, 10s));
+    EXPECT_EQ(cluster.map().failovers, 20);
+}
+
+TEST(Rebalancing, AReturningBoxRestsForLongerThanItCopies) {
+    Options options = with_boxes(5);
+    options.shards = 100;
+    options.sync_delay = 40ms;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    const Map first = cluster.map();
+    cluster.power_off(4);
+    cluster.run_for(5s);
+    cluster.start(4);
+    int copying = 0;
+    int samples = 0;
+    EXPECT_TRUE(cluster.run_until(
+        [&] {
+            ++samples;
+            copying += takes_a_copy(cluster.map(), 4) ? 1 : 0;
+            return is_placed_alike(first, cluster.map());
+        },
+        20s));
+    EXPECT_LT(2 * copying, samples);
+}
+
+}  // namespace
+}  // namespace tandem::sim
