@@ -12,7 +12,8 @@
 
 namespace tandem {
 
-// Counts a shard's sends to other shards from 1, in the order of execution, so every copy numbers them alike.
+// Rises from each send of one shard to the next that has the same receiver, and from entry to entry. It follows from
+// the entry's place in the log, so sends to different receivers may share a number.
 using SendNumber = std::uint64_t;
 
 struct Entry {
@@ -52,7 +53,12 @@ struct Begin {
     bool after_loss = false;
 };
 
-// From another shard. The host has already dropped repeats and closed gaps.
+// What format 1 logged. The entries from here to the next Begin run by that format's rules.
+struct BeginFormat1 {
+    Begin begin;
+};
+
+// A Parcel from another shard. The host has already dropped repeats and closed gaps.
 struct Message {
     ShardId from = 0;
     SendNumber number = 0;
@@ -92,7 +98,7 @@ struct Note {
     ByteView payload;
 };
 
-using Any = std::variant<Begin, Message, Request, Tick, Confirmed, Park, Note>;
+using Any = std::variant<BeginFormat1, Message, Request, Tick, Confirmed, Park, Note, Begin>;
 
 }  // namespace event
 

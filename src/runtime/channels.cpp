@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "protocol/parcel.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -30,14 +31,28 @@ private:
 
 }  // namespace
 
-void charge_author(DebtChanges& changes, ByteView letter, Debt change) {
-    wire::Reader reader(letter);
-    const ByteView author = read_author(reader);
-    if (author.empty()) return;
-    auto found = changes.find(author);
-    if (found == changes.end()) found = changes.emplace(author, Debt{}).first;
-    found->second.bytes += change.bytes;
-    found->second.overdue_sends += change.overdue_sends;
+void charge_authors(DebtChanges& changes, ByteView letters, Debt each) {
+    for (wire::Reader reader(letters); !reader.done();) {
+        const std::int64_t unread = std::ssize(reader.rest());
+        const ByteView author = read_author(reader);
+        if (author.empty()) continue;
+        auto found = changes.find(author);
+        if (found == changes.end()) found = changes.emplace(author, Debt{}).first;
+        found->second.bytes += each.bytes * (unread - std::ssize(reader.rest()));
+        found->second.overdue_sends += each.overdue_sends;
+    }
+}
+
+ByteView Outbox::close_entry(Postbag& postbag, bool in_format_1) {
+    const std::size_t start = recent_.size();
+    const SendNumber after = std::max(last_number_, numbers_spent_);
+    if (in_format_1) {
+        last_number_ = numbers_spent_ = postbag.pack_singly(after, recent_);
+    } else {
+        numbers_spent_ += limits::send_numbers_per_entry;
+        if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, recent_);
+    }
+    return recent_.view().substr(start);
 }
 
 DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now) {
@@ -55,7 +70,7 @@ DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now) {
         if (send.number > confirmed.through) break;
         if (send.number > confirmations.through(send.to)) {
             lagging_[send.to].sends.push_back({send.number, now, std::string(send.payload)});
-            charge_author(changes, send.payload, {std::ssize(send.payload), 0});
+            charge_authors(changes, Parcel::open(send.payload).letters, {1, 0});
         }
         recent_.consume(recent_.size() - frames.rest().size());
     }
@@ -65,26 +80,26 @@ DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now) {
 void Outbox::settle(Backlog& backlog, SendNumber through, WallTime now, DebtChanges& changes) {
     auto& [sends, overdue] = backlog;
     for (; !sends.empty() && sends.front().number <= through; sends.pop_front()) {
-        charge_author(changes, sends.front().letter, {-std::ssize(sends.front().letter), overdue > 0 ? -1 : 0});
+        charge_authors(changes, Parcel::open(sends.front().parcel).letters, {-1, overdue > 0 ? -1 : 0});
         if (overdue > 0) --overdue;
     }
     for (; overdue < sends.size() && now - sends[overdue].since >= limits::press_unconfirmed_age; ++overdue) {
-        charge_author(changes, sends[overdue].letter, {0, 1});
+        charge_authors(changes, Parcel::open(sends[overdue].parcel).letters, {0, 1});
     }
 }
 
 void Outbox::append_unconfirmed(Buffer& outputs) const {
-    std::vector<output::Send> sends;
     for (const auto& [to, backlog] : lagging_) {
-        for (const LaggingSend& send : backlog.sends) sends.push_back({to, send.number, send.letter});
+        for (const LaggingSend& send : backlog.sends) {
+            wire::put_frame<output::Any>(outputs, output::Send{to, send.number, send.parcel});
+        }
     }
-    std::ranges::sort(sends, {}, &output::Send::number);
-    for (const output::Send& send : sends) wire::put_frame<output::Any>(outputs, send);
     outputs.append(recent_.view());
 }
 
 void Outbox::save(Buffer& out) const {
     wire::put(out, last_number_);
+    wire::put(out, numbers_spent_);
     wire::put(out, recent_.view());
     wire::put(out, lagging_.size());
     for (const auto& [to, backlog] : lagging_) {
@@ -93,8 +108,9 @@ void Outbox::save(Buffer& out) const {
     }
 }
 
-void Outbox::load(wire::Reader& in) {
+void Outbox::load(wire::Reader& in, std::uint32_t format) {
     in.read(last_number_);
+    numbers_spent_ = format == 1 ? last_number_ : in.varint();
     recent_.append(in.get<ByteView>());
     for (auto left = in.varint(); left != 0 && in.ok(); --left) in.read(lagging_[in.get<ShardId>()]);
 }

@@ -10,7 +10,8 @@
 #include <vector>
 
 #include "protocol/node_frames.hpp"
-#include "runtime/process.hpp"
+#include "runtime/postbag.hpp"
+#include "runtime/ties.hpp"
 
 namespace tandem::runtime {
 
@@ -19,14 +20,10 @@ using DebtChanges = std::map<std::string, Debt, std::less<>>;
 
 class Outbox {
 public:
-    // Numbers the letter, and returns it as an output::Send frame that is valid until the next change.
-    ByteView add(ShardId to, ByteView letter) {
-        const std::size_t start = recent_.size();
-        wire::put_frame<output::Any>(recent_, output::Send{to, ++last_number_, letter});
-        return recent_.view().substr(start);
-    }
+    // Called at the end of every entry. Returns its output::Send frames, which are valid until the next change.
+    ByteView close_entry(Postbag& postbag, bool in_format_1);
 
-    void skip_numbers_to(SendNumber number) { last_number_ = std::max(last_number_, number); }
+    void skip_numbers_to(SendNumber number) { numbers_spent_ = std::max(numbers_spent_, number); }
 
     // Drops what is confirmed. A send that lags is charged to its author until it is confirmed too.
     DebtChanges confirm(const event::Confirmed& confirmed, WallTime now);
@@ -35,17 +32,17 @@ public:
     // Where the next send will be written, for prefetching.
     [[nodiscard]] const void* end() const { return recent_.view().end(); }
 
-    // Appends every kept send as an output::Send frame, in the order of their numbers.
+    // Appends every kept send as an output::Send frame, in order for each receiver.
     void append_unconfirmed(Buffer& outputs) const;
 
     void save(Buffer& out) const;
-    void load(wire::Reader& in);
+    void load(wire::Reader& in, std::uint32_t format);
 
 private:
     struct LaggingSend {
         SendNumber number = 0;
         WallTime since;
-        std::string letter;
+        std::string parcel;
     };
     struct Backlog {
         std::deque<LaggingSend> sends;
@@ -54,8 +51,9 @@ private:
 
     static void settle(Backlog& backlog, SendNumber through, WallTime now, DebtChanges& changes);
 
-    SendNumber last_number_ = 0;
-    Buffer recent_;  // output::Send frames that no confirmation has covered yet.
+    SendNumber numbers_spent_ = 0;  // By the entries so far, whatever they sent.
+    SendNumber last_number_ = 0;    // Above that only while an entry's borrowing has not been made up.
+    Buffer recent_;                 // output::Send frames that no confirmation has covered yet.
     // Moved aside so that one stopped shard does not keep everyone else's sends from being dropped.
     std::map<ShardId, Backlog> lagging_;
 };
@@ -82,7 +80,7 @@ private:
     boost::unordered_flat_map<ShardId, SendNumber> highest_;
 };
 
-// Adds `change` to the debt of the letter's author, if it has one.
-void charge_author(DebtChanges& changes, ByteView letter, Debt change);
+// For each of the letters that has an author, adds `each` to that author's debt: `each.bytes` for every byte.
+void charge_authors(DebtChanges& changes, ByteView letters, Debt each);
 
 }  // namespace tandem::runtime

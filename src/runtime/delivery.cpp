@@ -42,6 +42,7 @@ void forget_instance(Turn& turn, Process& process) {
     turn.shard.timers.remove(process);
     process.timers.reset();
     process.events = 0;
+    ++turn.lives_ended;
     process.rate = {};
     process.audited_size = 0;
     process.audit_shift = 0;
@@ -151,10 +152,11 @@ void receive_local_letter(Turn& turn) {
     if (local.charged != 0) {
         local.charged -= size;
         DebtChanges changes;
-        charge_author(changes, letter.view(), {-static_cast<std::int64_t>(size), 0});
+        charge_authors(changes, letter.view(), {-1, 0});
         apply_debts(turn, changes);
     }
-    receive_letter(turn, letter.view());
+    reader = wire::Reader(letter.view());
+    receive_letter(turn, reader);
 }
 
 // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
@@ -195,14 +197,13 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
     return true;
 }
 
-void receive_letter(Turn& turn, ByteView letter) {
-    wire::Reader reader(letter);
-    wire::read_frame<letter::Any>(reader, wire::Overloaded{
-                                              [&](const letter::Message& message) { on_message(turn, message); },
-                                              [&](const letter::Watch& watch) { on_watch(turn, watch); },
-                                              [&](const letter::Exited& exited) { on_exited(turn, exited); },
-                                              [&](const letter::Pressure& pressure) { on_pressure(turn, pressure); },
-                                          });
+void receive_letter(Turn& turn, wire::Reader& letters) {
+    wire::read_frame<letter::Any>(letters, wire::Overloaded{
+                                               [&](const letter::Message& message) { on_message(turn, message); },
+                                               [&](const letter::Watch& watch) { on_watch(turn, watch); },
+                                               [&](const letter::Exited& exited) { on_exited(turn, exited); },
+                                               [&](const letter::Pressure& pressure) { on_pressure(turn, pressure); },
+                                           });
 }
 
 void fire_timers(Turn& turn) {
@@ -229,12 +230,7 @@ void do_leftover_work(Turn& turn) {
 void charge_leftovers(Turn& turn) {
     LocalLetters& local = turn.shard.local;
     DebtChanges changes;
-    wire::Reader reader(local.letters.view().substr(local.charged));
-    while (!reader.done()) {
-        const ByteView letter = reader.rest();
-        read_author(reader);
-        charge_author(changes, letter, {std::ssize(letter) - std::ssize(reader.rest()), 0});
-    }
+    charge_authors(changes, local.letters.view().substr(local.charged), {1, 0});
     local.charged = local.letters.size();
     apply_debts(turn, changes);
 }

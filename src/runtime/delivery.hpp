@@ -10,8 +10,8 @@ namespace tandem::runtime {
 // A reply to an input is left in the workspace. The caller tidies the process afterwards.
 bool deliver(Turn& turn, Process& process, const Event& event);
 
-// Acts on one letter from this or another shard.
-void receive_letter(Turn& turn, ByteView letter);
+// Acts on the next of the letters, which are from this or another shard.
+void receive_letter(Turn& turn, wire::Reader& letters);
 
 // These two stop when the turn's budget is spent.
 void fire_timers(Turn& turn);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/parcel.hpp"
 #include "runtime/audit.hpp"
 #include "runtime/delivery.hpp"
 #include "runtime/handler.hpp"
@@ -28,15 +29,23 @@ class EventRunner {
 public:
     explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
 
+    void operator()(const event::BeginFormat1& old) {
+        (*this)(old.begin);
+        shard_.in_format_1 = true;
+    }
+
     void operator()(const event::Begin& begin) {
         shard_.random = static_cast<std::uint64_t>(begin.seed);
         if (begin.after_loss) shard_.outbox.skip_numbers_to(static_cast<SendNumber>(shard_.position.epoch) << 40U);
+        shard_.in_format_1 = false;
     }
 
     void operator()(const event::Message& message) {
         shard_.taken.note(message.from, message.number);
-        receive_letter(turn_, message.payload);
-        follow_up();
+        for (wire::Reader letters(Parcel::open(message.payload).letters); !letters.done();) {
+            receive_letter(turn_, letters);
+            follow_up();
+        }
     }
 
     void operator()(const event::Request& request) {
@@ -114,6 +123,7 @@ ByteView take_next_events(const ShardState& shard, ByteView& events) {
 
 void execute(Turn& turn, const Entry& entry) {
     ShardState& shard = turn.shard;
+    turn.workspace.postbag.clear();  // An entry that failed leaves its letters behind.
     shard.position = entry.position;
     shard.subscriptions.excuse_silence(entry.time - shard.now);
     shard.now = std::max(shard.now, entry.time);
@@ -125,6 +135,9 @@ void execute(Turn& turn, const Entry& entry) {
             fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
     }
     if (!shard.local.letters.empty()) charge_leftovers(turn);
+    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag, shard.in_format_1);
+    if (turn.outputs != nullptr) turn.outputs->append(sends);
+    turn.workspace.postbag.clear();
 }
 
 }  // namespace tandem::runtime

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <ranges>
 #include <tandem/encoding.hpp>
 
@@ -91,7 +92,7 @@ public:
     }
 
     std::uint64_t random() {
-        const std::uint64_t value = next_random(shard_.random);
+        const std::uint64_t value = next_random(shard_.in_format_1 ? shard_.random : own_stream());
         digest_number(value);
         return value;
     }
@@ -112,6 +113,14 @@ public:
     }
 
 private:
+    // Not the shard's, or one handler that drew more or less on a replay would change what all later ones drew.
+    std::uint64_t& own_stream() {
+        if (stream_) return *stream_;
+        const std::array<std::uint64_t, 4> place{shard_.random, static_cast<std::uint64_t>(shard_.position.index),
+                                                 turn_.lives_ended, process_.events};
+        return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
+    }
+
     abi::Refusal admit(Effect effect, ByteView message) {
         constexpr std::size_t bookkeeping = 64;
         effect_bytes_ += bookkeeping + message.size();
@@ -165,6 +174,7 @@ private:
     const Event& event_;
     Handled handled_;
     std::size_t effect_bytes_ = 0;
+    std::optional<std::uint64_t> stream_;
     std::string refusal_;
 };
 

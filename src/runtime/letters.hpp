@@ -1,4 +1,4 @@
-// What one process says to another: the payload of output::Send and event::Message, and the same within a shard.
+// What one process says to another: in a Parcel between shards, and the same within a shard.
 // All kinds share one exactly-once channel, so they keep their order.
 #pragma once
 

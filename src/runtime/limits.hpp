@@ -18,6 +18,10 @@ inline constexpr std::size_t event_effect_bytes = 128 * mib;     // All that one
 inline constexpr std::size_t state_bytes = 256 * mib;
 inline constexpr std::size_t timers_per_process = 1'000'000;
 
+inline constexpr std::size_t parcel_bytes = 1 * mib;  // Unless its one letter is larger.
+// An entry that needs more parcels than this for one shard borrows the numbers of the entries after it.
+inline constexpr std::uint64_t send_numbers_per_entry = 16;
+
 // Work that no event of the log names one by one: messages within the shard, kept mail and timers.
 inline constexpr std::int64_t steps_per_event = 16;
 inline constexpr std::int64_t steps_per_tick = 1024;

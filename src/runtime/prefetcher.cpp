@@ -1,5 +1,7 @@
 #include "runtime/prefetcher.hpp"
 
+#include "protocol/parcel.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -33,8 +35,16 @@ void prefetch_parts(const Process& process) {
 ByteView Prefetcher::add(const ShardState& shard, ByteView events) {
     entries_.push_back({&shard, events.size()});
     const auto aim_at = [&](ByteView payload) { targets_.push_back({&shard.processes, hash64(first_field(payload))}); };
-    const wire::Overloaded on_event{[&](const event::Message& message) { aim_at(message.payload); },
-                                    [&](const event::Request& request) { aim_at(request.payload); },
+    const auto aim_at_each = [&](const event::Message& message) {
+        const Parcel parcel = Parcel::open(message.payload);
+        wire::Reader letters(parcel.letters);
+        aim_at(letters.rest());
+        for (std::uint64_t seen = 1; seen < parcel.count && targets_.size() < capacity; ++seen) {
+            read_author(letters);
+            aim_at(letters.rest());
+        }
+    };
+    const wire::Overloaded on_event{aim_at_each, [&](const event::Request& request) { aim_at(request.payload); },
                                     [](const auto& /*other*/) {}};
     wire::Reader reader(events);
     while (!reader.done() && targets_.size() < capacity) wire::read_frame<event::Any>(reader, on_event);

@@ -186,18 +186,22 @@ void load_draining(ShardState& shard, wire::Reader& in) {
     }
 }
 
-// Returns what lies between the format and the checksum.
-ByteView verified_body(ByteView snapshot) {
+// Returns what lies before the checksum.
+ByteView verified(ByteView snapshot) {
     const ByteView summed = snapshot.substr(0, snapshot.size() - std::min(snapshot.size(), sizeof(wire::Fixed64)));
     if (wire::decode<wire::Fixed64>(snapshot.substr(summed.size())) != wire::Fixed64{hash64(summed)}) {
         throw std::runtime_error("the snapshot fails its checksum");
     }
-    wire::Reader in(summed);
-    if (const auto format = in.get<std::uint32_t>(); format != snapshot_format) {
-        throw std::runtime_error(
-            fmt::format("the snapshot is of format {}, and this version reads format {}", format, snapshot_format));
+    return summed;
+}
+
+std::uint32_t read_format(wire::Reader& in) {
+    const auto format = in.get<std::uint32_t>();
+    if (format == 0 || format > snapshot_format) {
+        throw std::runtime_error(fmt::format("the snapshot is of format {}, and this version reads formats 1 to {}",
+                                             format, snapshot_format));
     }
-    return in.rest();
+    return format;
 }
 
 }  // namespace
@@ -205,6 +209,7 @@ ByteView verified_body(ByteView snapshot) {
 void save_snapshot(ShardState& shard, Buffer& out) {
     const std::size_t start = out.size();
     wire::put(out, snapshot_format);
+    wire::put(out, shard.in_format_1);
     save_head(shard, out);
     shard.digests.save(out);
     shard.outbox.save(out);
@@ -224,10 +229,12 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.ran = {workspace.first_module};
         return;
     }
-    wire::Reader in(verified_body(snapshot));
+    wire::Reader in(verified(snapshot));
+    const std::uint32_t format = read_format(in);
+    shard.in_format_1 = format == 1 || in.get<bool>();
     load_head(shard, in, workspace.programs);
     shard.digests.load(in);
-    shard.outbox.load(in);
+    shard.outbox.load(in, format);
     shard.keys.load(in);
     for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace.programs);
     shard.subscriptions.load(in, shard.processes);

@@ -6,7 +6,7 @@
 
 namespace tandem::runtime {
 
-inline constexpr std::uint32_t snapshot_format = 1;
+inline constexpr std::uint32_t snapshot_format = 2;  // Earlier ones are read too.
 
 void save_snapshot(ShardState& shard, Buffer& out);
 

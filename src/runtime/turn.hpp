@@ -38,7 +38,8 @@ struct Workspace {
     Stopwatch stopwatch;
     Observer* observer = nullptr;
     Activity activity;
-    Buffer encoded;    // A letter or an answer on its way out.
+    Postbag postbag;
+    Buffer encoded;    // An answer on its way out.
     Buffer reply;      // The running handler's, to a client.
     Buffer error;      // The running handler's exception.
     Buffer letter;     // The local letter being delivered, which its handler's sends must not move.
@@ -63,8 +64,9 @@ struct Turn {
     Workspace& workspace;
     Buffer* outputs = nullptr;  // Null unless leading.
     std::span<const event::Park> parks;
-    std::uint32_t steps = 0;  // Taken so far in this entry.
-    std::int64_t budget = 0;  // How many more pieces of local work it may do.
+    std::uint32_t steps = 0;        // Taken so far in this entry.
+    std::int64_t budget = 0;        // How many more pieces of local work it may do.
+    std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
     bool ticked = false;
     bool killed = false;
     std::optional<Pace> new_pace;  // For the primary to propose.
@@ -89,10 +91,7 @@ struct Turn {
     template <class Letter>
     void post(const Letter& letter, ShardId to) {
         if (to == shard.id) return wire::put_frame<letter::Any>(shard.local.letters, letter);
-        workspace.encoded.clear();
-        wire::put_frame<letter::Any>(workspace.encoded, letter);
-        const ByteView frame = shard.outbox.add(to, workspace.encoded.view());
-        if (outputs != nullptr) outputs->append(frame);
+        workspace.postbag.add(to, letter);
     }
     template <class Letter>
     void post(const Letter& letter) {

@@ -1,9 +1,19 @@
 // Code that could differ from copy to copy is refused, and what the check cannot see is found while all is well.
+#include <fstream>
+
 #include "fixture.hpp"
 #include "os/file.hpp"
 
 namespace tandem::containment {
 namespace {
+
+std::uint64_t stack_of(pid_t process) {
+    constexpr int fields_before = 27;
+    std::ifstream fields(fmt::format("/proc/{}/stat", process));
+    std::string field;
+    for (int place = 0; place <= fields_before; ++place) fields >> field;
+    return std::stoull(field);
+}
 
 class Divergence : public Contained {
 protected:
@@ -75,6 +85,29 @@ TEST_F(Divergence, ACrashOnSomeCopiesOnlyEndsWithTheEventWhollyDoneOrUndone) {
     cluster.wait_healthy();
     EXPECT_EQ(client.ask<Total>("account/witness", Add{0}).total, done);
     EXPECT_EQ(failovers(), 0);
+}
+
+TEST_F(Divergence, ACrashThatComesOnlyOnReplayCostsTheNeighboursNoMessage) {
+    const std::string witness = "account/witness";
+    const ShardId apart = (shard(witness) + 1) % cluster.config(0).shards;
+    const std::string fickle = name_on(cluster, apart, "account/fickle");
+    const std::string neighbour = name_on(cluster, apart, "account/neighbour");
+    client.call(fickle, Add{0});
+    OnlyOn these_nodes;
+    for (const BoxId box : cluster.boxes_of(fickle)) {
+        for (const pid_t node : nodes_of(box)) these_nodes.stacks.push_back(stack_of(node));
+    }
+    client.call(fickle, these_nodes);
+    client.call(neighbour, Relay{witness, {}, Add{10}});
+    ASSERT_TRUE(eventually([&] { return client.ask<Total>(witness, Add{0}).total == 1 + 10; }));
+
+    for (const BoxId box : cluster.boxes()) cluster.kill(box);
+    cluster.start_all();
+    EXPECT_THAT(await_parking(fickle), HasSubstr("OnlyOn"));
+    client.call(neighbour, Relay{witness, {}, Add{100}});
+    client.call(neighbour, Relay{witness, {}, Add{1000}});
+    EXPECT_TRUE(eventually([&] { return total_of(witness) > 1000; }));
+    EXPECT_EQ(total_of(witness), 1 + 10 + 100 + 1000);
 }
 
 TEST_F(Divergence, ANameStaysTextInTheAlertAndTheLogs) {

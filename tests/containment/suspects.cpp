@@ -53,6 +53,16 @@ struct Account {
         ctx.send(relay.to, relay.add);
     }
 
+    void on(tandem::Context& ctx, const OnlyOn& only) {
+        ctx.send("account/witness", Add{1});
+        const volatile std::int64_t zero = 0;
+        const auto here = reinterpret_cast<std::uint64_t>(&zero);
+        for (const std::uint64_t stack : only.stacks) {
+            if (stack - here < mib / 8) return;
+        }
+        total = *reinterpret_cast<volatile std::int64_t*>(zero);
+    }
+
     // It first changes its state, emits and sends, so that a test can see whether the event was undone.
     void on(tandem::Context& ctx, const Misbehave& order) {
         total += 1000;
@@ -137,6 +147,6 @@ TANDEM_FIELDS(Flooder, traffic, flood, end, last_from, result)
 
 TANDEM_MODULE(types) {
     using namespace suspects;
-    types.process<Account, Add, Total, Grow, Text, Say, Relay, Misbehave>("account");
+    types.process<Account, Add, Total, Grow, Text, Say, Relay, OnlyOn, Misbehave>("account");
     types.process<Flooder, Flood, Due, Parcel, Spin>("flooder");
 }

@@ -38,6 +38,12 @@ struct Misbehave {
 };
 TANDEM_FIELDS(Misbehave, way, words)
 
+// Sends to the witness, and then crashes unless its node's stack starts at one of these addresses.
+struct OnlyOn {
+    std::vector<std::uint64_t> stacks;
+};
+TANDEM_FIELDS(OnlyOn, stacks)
+
 // Asks for a message to be passed on, so that it comes from a process and not from a client.
 struct Relay {
     std::string to;

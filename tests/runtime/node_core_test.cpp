@@ -150,7 +150,7 @@ TEST_F(Node, ASnapshotWithAnyByteFlippedIsRefused) {
         damaged[place] ^= 0x10;
         ASSERT_THAT(complaint_about(damaged), HasSubstr("checksum"));
     }
-    EXPECT_THAT(complaint_about(with_checksum("\x02")), HasSubstr("format 2"));
+    EXPECT_THAT(complaint_about(with_checksum("\x03")), HasSubstr("format 3"));
 }
 
 TEST_F(Node, AMutatedSnapshotWithAGoodChecksumIsRefusedOrReadSafely) {

@@ -11,7 +11,7 @@ TEST_F(Processes, AMessageCarriesItsSenderWithinAndBetweenShards) {
     EXPECT_THAT(rig.records(a), ElementsAre(Report{now, ""}));
     EXPECT_THAT(rig.records(beside_a), ElementsAre(Report{now, a}));
     EXPECT_THAT(rig.records(b), ElementsAre(Report{now, beside_a}));
-    EXPECT_EQ(rig.shards[0].last_sent, 1);
+    EXPECT_THAT(rig.shards[0].last_sent_to, SizeIs(1));
 }
 
 TEST_F(Processes, AReplyGoesToTheSendingProcess) {
@@ -35,6 +35,14 @@ TEST_F(Processes, RandomValuesDifferAndBackupsDrawTheSame) {
     EXPECT_EQ(rig.records(a), drawn);
 }
 
+TEST_F(Processes, EventsOfOneEntryDrawDifferentValuesEvenAcrossAnExit) {
+    rig.run(a, {{send_each, 2, b}, {emit_random}});
+    rig.run(a, {{send_each, 3, b}, {emit_random}, {exit}});
+    std::set<std::int64_t> drawn;
+    for (const Report& report : rig.records(b)) drawn.insert(report.number);
+    EXPECT_THAT(drawn, SizeIs(5));
+}
+
 TEST_F(Processes, ANewPrimarySendsWhatIsUnconfirmedAndNoMore) {
     rig.stopped = {1};
     rig.run(a, {{send_each, 3, b}, {add, 1}});
@@ -42,7 +50,7 @@ TEST_F(Processes, ANewPrimarySendsWhatIsUnconfirmedAndNoMore) {
     rig.pass(100ms);
     rig.run(a, {{send, 0, c}, {add, 1}});
     restart_from_snapshots();
-    EXPECT_EQ(rig.shards[0].sends_when_leading, 3 + 1);
+    EXPECT_EQ(rig.shards[0].sends_when_leading, 2);
     rig.stopped.clear();
     rig.pass(100ms);
     EXPECT_EQ(rig.state(b).total, 3);
@@ -54,7 +62,49 @@ TEST_F(Processes, ANewPrimarySendsWhatIsUnconfirmedAndNoMore) {
 TEST_F(Processes, SendNumbersJumpAfterALoss) {
     rig.log(0, event::Begin{{}, true});
     rig.run(a, {{send, 0, b}});
-    EXPECT_EQ(rig.shards[0].last_sent, (SendNumber{1} << 40U) + 1);
+    EXPECT_EQ(rig.shards[0].last_sent >> 40U, 1);
+}
+
+TEST_F(Processes, AnEntrysLettersToOneShardTravelTogetherAndInOrder) {
+    rig.stopped = {1, 2};
+    for (std::int64_t turn = 0; turn < 40; ++turn) {
+        rig.run(a, {{after, 10}, {send, 0, turn % 2 == 0 ? b : c}, {emit, 1, std::to_string(turn / 2)}});
+    }
+    rig.pass(10ms);
+    EXPECT_THAT(rig.shards[0].undelivered, SizeIs(2));
+    rig.stopped.clear();
+    rig.pass(10ms);
+    std::vector<Report> expected(20);
+    for (std::size_t turn = 0; turn < expected.size(); ++turn) expected[turn].text = std::to_string(turn);
+    EXPECT_EQ(rig.records(b), expected);
+    EXPECT_EQ(rig.records(c), expected);
+}
+
+TEST_F(Processes, AnEntryWithMoreParcelsThanNumbersLosesNothingOfItsOwnOrOfTheNext) {
+    rig.run(a, {{send_each, 40, b}, {add, 1, std::string(1'000'000, 'x')}});
+    restart_from_snapshots();
+    for (int entry = 0; entry < 4; ++entry) rig.run(a, {{send, 0, b}, {add, 100}});
+    EXPECT_EQ(rig.state(b).total, 440);
+}
+
+TEST_F(Processes, ALogOfFormat1KeepsItsNumbersAndDrawsUntilTheNextEpoch) {
+    Rig old(first_version, /*in_format_1=*/true);
+    old.run(a, {{emit_random}, {send_each, 3, b}, {add, 1}});
+    old.reload_backup(0);
+    old.restart(0);
+    old.stopped = {1};
+    old.run(beside_a, {{emit_random}, {send_each, 2, b}, {add, 1}});
+    EXPECT_THAT(old.shards[0].undelivered, ElementsAre(testing::Key(std::pair(4, 1)), testing::Key(std::pair(5, 1))));
+    // The first two values of SplitMix64 from the seed zero.
+    EXPECT_EQ(static_cast<std::uint64_t>(old.records(a).at(0).number), 0xE220A8397B1DCDAFU);
+    EXPECT_EQ(static_cast<std::uint64_t>(old.records(beside_a).at(0).number), 0x6E789E6AA1B965F4U);
+
+    old.fail_over();
+    old.run(a, {{send_each, 3, b}, {add, 1}});
+    EXPECT_THAT(old.shards[0].undelivered, SizeIs(5 + 1));
+    old.stopped.clear();
+    old.pass(100ms);
+    EXPECT_EQ(old.state(b).total, 8);
 }
 
 TEST_F(Processes, OneThatMessagesItselfForEverStarvesNobody) {
@@ -116,8 +166,8 @@ TEST_F(Processes, AnExitLeavesNoRecordBehind) {
         for (int nth = first; nth < last; ++nth) rig.run(a, {{send, 0, name_on(1, nth)}, {exit}});
         return rig.snapshot_of(1, true).size();
     };
-    const std::size_t size = start_and_exit(0, 1);
-    EXPECT_EQ(start_and_exit(1, 50), size);
+    const std::size_t size = start_and_exit(0, 10);  // By now the send numbers take two bytes.
+    EXPECT_EQ(start_and_exit(10, 50), size);
 }
 
 TEST_F(Processes, AWatcherHearsOfAnExitOnce) {

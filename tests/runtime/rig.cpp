@@ -32,13 +32,17 @@ void Rig::order(NodeCore& node, const Order& order) {
     hear(reports.view(), &node == primary_.get());
 }
 
-Rig::Rig(ModuleHash first_module) {
+Rig::Rig(ModuleHash first_module, bool in_format_1) {
     const NodeOptions options{shard_count, first_module, test_module, handler_clock};
     primary_ = std::make_unique<NodeCore>(options);
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
         replay(shard);
-        begin_epoch(shard);
+        if (in_format_1) {
+            log(shard, event::BeginFormat1{});
+        } else {
+            begin_epoch(shard);
+        }
     }
 }
 
@@ -51,6 +55,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [&](const from_node::Leading& leading) {
             Shard& shard = shards[leading.shard];
             shard.undelivered.clear();
+            shard.last_sent_to.clear();
             shard.taken.clear();
             for (const auto& [from, highest] : leading.taken) shard.taken[from] = highest;
             take_outputs(leading.shard, leading.outputs);
@@ -77,8 +82,9 @@ void Rig::take_outputs(ShardId from, ByteView outputs) {
     Shard& shard = shards[from];
     const wire::Overloaded on_output{
         [&](const output::Send& send) {
-            TANDEM_CHECK(shard.undelivered.empty() || shard.undelivered.rbegin()->first < send.number);
-            shard.undelivered[send.number] = {send.to, std::string(send.payload)};
+            TANDEM_CHECK(shard.last_sent_to[send.to] < send.number);
+            shard.last_sent_to[send.to] = send.number;
+            shard.undelivered[{send.number, send.to}] = send.payload;
             shard.last_sent = std::max(shard.last_sent, send.number);
             shard.needs_confirmation = true;
         },
@@ -95,7 +101,18 @@ void Rig::append(ShardId id, ByteView events) {
     shard.entries.push_back(wire::encode(Entry{id, shard.position, shard.position.epoch, now, events}));
     order(*primary_, to_node::Execute{shard.entries.back()});
     order(*backup_, to_node::Execute{shard.entries.back()});
+    park_after_faults(id);
+}
+
+void Rig::restart(ShardId id) {
+    replay(id);
+    park_after_faults(id);
+    settle();
+}
+
+void Rig::park_after_faults(ShardId id) {
     while (fault_) {
+        Shard& shard = shards[id];
         faults.push_back(fault_->second.reason);
         shard.parks.push_back(std::exchange(fault_, std::nullopt)->second);
         replay(id);
@@ -121,14 +138,14 @@ bool Rig::deliver_one() {
     for (ShardId from = 0; from < shard_count; ++from) {
         auto& undelivered = shards[from].undelivered;
         const auto send =
-            std::ranges::find_if(undelivered, [&](auto& any) { return !stopped.contains(any.second.first); });
+            std::ranges::find_if(undelivered, [&](auto& any) { return !stopped.contains(any.first.second); });
         if (send == undelivered.end()) continue;
         const auto taken = undelivered.extract(send);
-        const auto& [to, payload] = taken.mapped();
-        if (taken.key() <= shards[to].taken[from]) return true;
-        shards[to].taken[from] = taken.key();
+        const auto [number, to] = taken.key();
+        if (number <= shards[to].taken[from]) return true;
+        shards[to].taken[from] = number;
         Buffer events;
-        wire::put_frame<event::Any>(events, event::Message{from, taken.key(), payload});
+        wire::put_frame<event::Any>(events, event::Message{from, number, taken.mapped()});
         append(to, events.view());
         return true;
     }
@@ -150,8 +167,9 @@ void Rig::confirm(ShardId id) {
     Shard& shard = shards[id];
     event::Confirmed confirmed{shard.last_sent, {}};
     std::set<ShardId> listed;
-    for (const auto& [number, send] : shard.undelivered) {
-        if (listed.insert(send.first).second) confirmed.lagging.push_back({send.first, number});
+    for (const auto& [send, payload] : shard.undelivered) {
+        const auto [number, to] = send;
+        if (listed.insert(to).second) confirmed.lagging.push_back({to, number});
     }
     shard.needs_confirmation = !listed.empty();
     log(id, confirmed);

@@ -29,15 +29,16 @@ public:
         std::vector<std::string> entries;  // Since the snapshot.
         std::vector<event::Park> parks;
         std::optional<WallTime> wake;
-        std::map<SendNumber, std::pair<ShardId, std::string>> undelivered;
+        std::map<std::pair<SendNumber, ShardId>, std::string> undelivered;  // By number and receiver.
         SendNumber last_sent = 0;
+        std::map<ShardId, SendNumber> last_sent_to;
         bool needs_confirmation = false;
         std::map<ShardId, SendNumber> taken;
         std::vector<from_node::Census::OfType> census;
         std::size_t sends_when_leading = 0;
     };
 
-    explicit Rig(ModuleHash first_module = first_version);
+    explicit Rig(ModuleHash first_module = first_version, bool in_format_1 = false);
 
     // Logs the request and whatever follows from it at once. Returns its first answer, which lasts as long as the rig.
     template <class Request>
@@ -90,6 +91,8 @@ public:
     // The backup's snapshot replaces the backup, and is where any replay begins.
     void reload_backup(ShardId id);
     void fail_over();
+    // Both copies are loaded again and replay the log, as after a power cut.
+    void restart(ShardId id);
     std::string snapshot_of(ShardId shard, bool primary);
 
     WallTime now{std::chrono::hours(500'000)};
@@ -110,6 +113,7 @@ private:
     void append(ShardId id, ByteView events);
     void begin_epoch(ShardId shard);
     void replay(ShardId id);
+    void park_after_faults(ShardId id);
     bool deliver_one();
     void confirm(ShardId id);
     void settle();

@@ -15,6 +15,10 @@ std::int64_t unsteady() {
     return ++calls;
 }
 
+std::int64_t draw(Context& context) {
+    return static_cast<std::int64_t>(context.random());
+}
+
 // False if the action has passed on the rest of the script.
 bool perform(Worker& worker, Context& context, const Action& action, const Script& rest) {
     switch (action.verb) {
@@ -40,7 +44,7 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             context.emit(Report{context.now().time_since_epoch().count(), std::string(context.sender())});
             break;
         case Verb::emit_random:
-            context.emit(Report{static_cast<std::int64_t>(context.random()), ""});
+            context.emit(Report{draw(context), ""});
             break;
         case Verb::emit_unsteady:
             context.emit(Report{unsteady(), ""});
@@ -75,6 +79,14 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
         case Verb::grow:
             worker.ballast.append(static_cast<std::size_t>(action.number), 'x');
             break;
+        case Verb::follow_whim:
+            if (whim() < 0) throw std::runtime_error("on a whim");
+            for (std::int64_t i = 0; i < whim(); ++i) context.send(action.text, Report{draw(context), ""});
+            break;
+        case Verb::send_random:
+            worker.total = draw(context);
+            context.send(action.text, Report{worker.total, ""});
+            break;
     }
     return true;
 }
@@ -105,6 +117,11 @@ void Worker::on(Context& context, const Script& script) {
 
 Instant handler_clock() {
     return toiled();
+}
+
+std::int64_t& whim() {
+    static std::int64_t value = 0;
+    return value;
 }
 
 std::shared_ptr<const Module> test_module(ModuleHash hash) {

@@ -27,6 +27,8 @@ enum class Verb : std::uint8_t {
     fail_while_small,  // Throws unless the total is at least `number`.
     toil,              // Takes `number` microseconds by the handler clock.
     grow,              // The state, by `number` bytes.
+    follow_whim,       // Throws if whim() is negative. Otherwise it draws and sends to `text` that many times.
+    send_random,       // A report of a random number, to `text`.
 };
 
 struct Action {
@@ -121,5 +123,8 @@ std::shared_ptr<const Module> test_module(ModuleHash hash);
 
 // Moves only when a worker toils.
 Instant handler_clock();
+
+// What a handler should not depend on. A test changes it to make a replay differ from the first run.
+std::int64_t& whim();
 
 }  // namespace tandem::rig
