@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "os/cpu_clock.hpp"
+#include "pipe/shelf_memory.hpp"
 #include "protocol/gateway_frames.hpp"
 
 namespace tandem {
@@ -10,16 +12,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void await_readable(int descriptor, Instant deadline) {
+bool await_readable(int descriptor, Instant deadline) {
     pollfd wanted{descriptor, POLLIN, 0};
     const timespec limit{0, std::chrono::nanoseconds(std::max(deadline - steady_now(), Duration{})).count()};
-    ::ppoll(&wanted, 1, &limit, nullptr);
-}
-
-Duration thread_cpu_time() {
-    timespec used{};
-    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return std::chrono::seconds(used.tv_sec) + Duration{used.tv_nsec / 1000};
+    return ::ppoll(&wanted, 1, &limit, nullptr) > 0;
 }
 
 NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
@@ -64,8 +60,9 @@ void LaneThread::run(const std::stop_token& stop) {
             } else {
                 cycle_freely();
             }
-            const Duration cpu_time = thread_cpu_time();
-            pace_.note_cycle(wakeups() - wakeups_before, cpu_time - std::exchange(cpu_time_, cpu_time));
+            const auto cpu_time = os::cpu_time();
+            pace_.note_cycle(wakeups() - wakeups_before,
+                             std::chrono::floor<Duration>(cpu_time - std::exchange(cpu_time_, cpu_time)));
             report();
             if (nodes_.launching()) nodes_.launch_next();
         }
@@ -90,7 +87,7 @@ void LaneThread::cycle_on_the_beat() {
     const Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
 
     std::this_thread::sleep_until(beat.start);
-    turn(ready_sources(Duration{}) & ~gateway_source, Lane::Entries::close);  // Messages become entries.
+    turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);  // Messages become entries.
     log_links_.flush(partners_);
     flush_gateway();
 
@@ -103,16 +100,29 @@ void LaneThread::cycle_on_the_beat() {
         log_links_.flush(partners_);  // They are on disk.
         take_entries();               // A partner that was late still makes this beat.
     }
-    bulk_links_.flush();
+    copy_state_until(beat.release_step - 1ms);
 
     std::this_thread::sleep_until(beat.release_step);
-    turn(ready_sources(Duration{}), Lane::Entries::leave_open);  // They are committed, and their outputs leave.
+    turn(ready_sources(Duration{}) & ~bulk_source,
+         Lane::Entries::leave_open);  // They are committed, and their outputs leave.
     flush_links();
 }
 
 void LaneThread::take_entries() {
-    turn(ready_sources(Duration{}) & ~gateway_source, Lane::Entries::leave_open);
+    turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::leave_open);
     store_.flush();
+}
+
+// Copying fills what is left of the beat, so it neither delays a commit nor counts as work that should slow the pace.
+void LaneThread::copy_state_until(Instant deadline) {
+    bulk_links_.flush();
+    if (!await_readable(bulk_links_.fd(), lane_.is_copying() ? deadline : Instant{})) return;
+    const auto cpu_before = os::cpu_time();
+    do {
+        turn(bulk_source, Lane::Entries::leave_open);
+        bulk_links_.flush();
+    } while (steady_now() < deadline && await_readable(bulk_links_.fd(), deadline));
+    cpu_time_ += os::cpu_time() - cpu_before;
 }
 
 void LaneThread::flush_links() {
@@ -190,7 +200,7 @@ void LaneThread::adopt_maps() {
         nodes_.start({"/proc/self/exe",
                       {"node", "--shards", std::to_string(map->shards.size()), "--modules", control_.module_folder(),
                        "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
-                      {{doorbell_.fd(), lane_doorbell_fd}}});
+                      {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
     }
     lane_.on_map(map);
     partners_ = lane_.partners();

@@ -11,6 +11,7 @@
 #include "host/scheduling.hpp"
 #include "net/links.hpp"
 #include "os/mailbox.hpp"
+#include "pipe/host_shelf.hpp"
 #include "replication/lane.hpp"
 #include "storage/disk_store.hpp"
 
@@ -36,11 +37,13 @@ private:
     };
 
     static constexpr unsigned gateway_source = 1U << from_doorbell;
+    static constexpr unsigned bulk_source = 1U << from_bulk_links;
 
     void run(const std::stop_token& stop);
     void cycle_freely();
     void cycle_on_the_beat();
     void take_entries();
+    void copy_state_until(Instant deadline);
     unsigned ready_sources(Duration longest_wait);
     unsigned await_input();
     void turn(unsigned ready, Lane::Entries entries);
@@ -57,6 +60,7 @@ private:
     }
     Buffer& node_outbox(NodeId node) override { return nodes_.outbox(node); }
     Buffer& gateway_outbox() override { return to_gateway_; }
+    Shelf& shelf() override { return shelf_; }
     std::uint64_t random_seed() override { return std::uniform_int_distribution<std::uint64_t>()(entropy_); }
     void on_packet(Endpoint from, ByteView packet) override { lane_.on_packet(from, packet); }
     void on_link_fault(Endpoint peer, net::LinkFault fault) override;
@@ -64,6 +68,7 @@ private:
     LaneId id_;
     Control& control_;
     std::random_device entropy_;
+    HostShelf shelf_;
     storage::DiskStore store_;
     net::Links log_links_;
     net::Links bulk_links_;
@@ -79,7 +84,7 @@ private:
     Instant now_;
     bool orders_wait_ = false;
     Pace pace_;
-    Duration cpu_time_{};
+    std::chrono::nanoseconds cpu_time_{};
     std::vector<Endpoint> partners_;
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;

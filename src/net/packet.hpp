@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "net/shrinker.hpp"
+#include "base/shrinker.hpp"
 
 namespace tandem::net {
 

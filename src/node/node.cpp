@@ -7,6 +7,7 @@
 
 #include "node/guard.hpp"
 #include "pipe/node_pipe.hpp"
+#include "pipe/shelf_memory.hpp"
 #include "runtime/module_folder.hpp"
 
 namespace tandem {
@@ -43,6 +44,8 @@ int run_node(int argc, char** argv) {
     options.first_module = parse_module_hash(first_module);
     options.modules = modules_in(modules);
     options.clock = steady_now;
+    InheritedShelf shelf;
+    options.shelf = &shelf;
 
     std::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and the host needs its nodes to drain.
     ::prctl(PR_SET_NAME, "tandem-node");

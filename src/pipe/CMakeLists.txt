@@ -1,1 +1,1 @@
-tandem_library(pipe tandem_os)
+tandem_library(pipe tandem_os tandem_protocol)

@@ -1,6 +1,7 @@
 // The host's end of the stream to one node. No call blocks.
 #pragma once
 
+#include "base/shrinker.hpp"
 #include "os/fd.hpp"
 #include "pipe/pipe_memory.hpp"
 
@@ -20,8 +21,7 @@ public:
         const bool any = memory_->from_node.read([&](ByteView bytes) {
             if (unfinished_.empty()) return unfinished_.append(take(bytes));
             unfinished_.append(bytes);
-            unfinished_.consume(unfinished_.size() - take(unfinished_.view()).size());
-            if (unfinished_.empty()) unfinished_ = Buffer{};  // It may have held a huge snapshot.
+            unfinished_shrinker_.consume(unfinished_, unfinished_.size() - take(unfinished_.view()).size());
         });
         if (any) memory_->wake_node(PipeMemory::awaits_room);
     }
@@ -36,7 +36,9 @@ private:
     os::Fd fd_;
     MappedPipe memory_;
     Buffer outbox_;
+    Shrinker outbox_shrinker_;
     Buffer unfinished_;
+    Shrinker unfinished_shrinker_;
 };
 
 }  // namespace tandem

@@ -1,6 +1,6 @@
 // Bytes from one writer to one reader through shared memory, without a system call.
 // It is not a ring: the writer starts again at the beginning whenever the reader has caught up, so light traffic keeps
-// to the same few cache lines while a snapshot still fits in one go.
+// to the same few cache lines while a burst still fits in one go.
 #pragma once
 
 #include <algorithm>

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/entry.hpp"
+#include "protocol/shelf.hpp"
 
 namespace tandem {
 
@@ -37,7 +38,7 @@ struct Load {
     ShardId shard = 0;
     Generation generation = 0;
     Position position;
-    ByteView snapshot;               // Empty for a shard's beginning.
+    Shelved snapshot;                // Empty for a shard's beginning.
     std::vector<event::Park> parks;  // Steps in the entries to come that must park in place of running.
 };
 
@@ -57,6 +58,7 @@ struct Follow {
 
 struct TakeSnapshot {
     ShardId shard = 0;
+    BinNumber bin = 0;
 };
 
 struct Drop {
@@ -108,7 +110,12 @@ struct Snapshot {
     ShardId shard = 0;
     Generation generation = 0;
     Position position;
-    ByteView state;
+    Shelved state;
+};
+
+// The last word on each order that names a bin, whatever came of it: the node will not touch the bin again.
+struct BinReturned {
+    BinNumber bin = 0;
 };
 
 // A handler threw, crashed or ran over a limit. The node ignores the shard until the next Load, or exits.
@@ -141,7 +148,7 @@ struct Census {
     std::vector<OfType> types;
 };
 
-using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, Faulted, Diverged, Census>;
+using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, BinReturned, Faulted, Diverged, Census>;
 
 }  // namespace from_node
 }  // namespace tandem

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/entry.hpp"
+#include "protocol/shelf.hpp"
 
 namespace tandem {
 
@@ -28,7 +29,7 @@ public:
     // The entry is kept until its shard has a snapshot at or beyond its position, or is dropped.
     virtual WriteNumber append(ShardId shard, Position position, ByteView entry) = 0;
     // Atomically replaces the shard's snapshot.
-    virtual void save_snapshot(ShardId shard, Position position, Blob state) = 0;
+    virtual void save_snapshot(ShardId shard, Position position, BinPtr state) = 0;
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <queue>
 #include <string>
 #include <vector>
@@ -46,6 +47,10 @@ struct LaneContext {
         WriteNumber write = 0;
         ShardId shard = 0;
     };
+    struct LentBin {
+        NodeId node = 0;
+        BinPtr bin;
+    };
     using Alarm = std::pair<WallTime, ShardId>;
 
     LaneContext(Endpoint self, Ports& ports, Store& store, const Tuning& tuning)
@@ -78,6 +83,13 @@ struct LaneContext {
         wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
     }
 
+    // For an order. The bin is held until the node returns it or has ended.
+    BinNumber lend(NodeId node, BinPtr bin) {
+        const BinNumber number = bin->number();
+        lent_bins[number] = {node, std::move(bin)};
+        return number;
+    }
+
     const Endpoint self;
     Ports& ports;
     Store& store;
@@ -92,6 +104,8 @@ struct LaneContext {
     Buffer scratch;
     SpareBuffers spare_buffers;
     PeerWatch peers;
+    std::map<BinNumber, LentBin> lent_bins;
+    std::size_t downloads = 0;  // Under way.
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;

@@ -116,9 +116,9 @@ struct Chunk {
     Epoch epoch{};
     Position position;
     std::uint64_t total = 0;
-    wire::Fixed64 checksum{};  // Of the whole.
+    wire::Fixed64 upload{};  // Drawn at random for the whole, so that chunks of two are never mixed.
     std::uint64_t offset = 0;
-    wire::Fixed64 own_checksum{};  // So that damage costs one chunk, and a large copy still ends.
+    wire::Fixed64 checksum{};  // Of this chunk, so that damage costs one chunk, and a large copy still ends.
     ByteView bytes;
 };
 

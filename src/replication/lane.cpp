@@ -157,14 +157,15 @@ NodeId Lane::choose_node(ShardId shard, std::size_t copies_in_all) {
 // Shards that are down to one complete copy go first.
 void Lane::start_fetches() {
     std::vector<Membership*> waiting;
-    std::size_t fetching = 0;
+    lane_.downloads = 0;
     for (Membership* membership : memberships_) {
-        if (membership->is_fetching()) ++fetching;
+        if (membership->is_fetching()) ++lane_.downloads;
         if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
     }
     std::ranges::stable_sort(waiting, {}, [](const Membership* each) { return each->plan().complete_count(); });
     for (Membership* membership : waiting) {
-        if (fetching++ >= lane_.tuning.copies_at_once) break;
+        if (lane_.downloads >= lane_.tuning.copies_at_once) break;
+        ++lane_.downloads;
         membership->start_fetching();
     }
 }
@@ -243,7 +244,9 @@ void Lane::on_gateway_frames(ByteView frames) {
 }
 
 ByteView Lane::on_node_frames(ByteView frames) {
-    return wire::for_each_frame<from_node::Any>(frames, [&](const auto& frame) { handle_node(frame); });
+    return wire::for_each_frame<from_node::Any>(
+        frames, wire::Overloaded{[&](const from_node::BinReturned& returned) { lane_.lent_bins.erase(returned.bin); },
+                                 [&](const auto& frame) { handle_node(frame); }});
 }
 
 template <class Frame>
@@ -267,6 +270,7 @@ void Lane::handle_node(const Frame& frame) {
 
 void Lane::on_node_restarted(NodeId node) {
     ++lane_.figures.nodes[node].restarts;
+    std::erase_if(lane_.lent_bins, [&](const auto& lent) { return lent.second.node == node; });
     for (Membership* membership : memberships_) {
         // A faulted copy would only crash the node again. It is loaded once the verdict is committed.
         Replica& replica = membership->replica;

@@ -5,6 +5,7 @@
 
 #include "base/buffer.hpp"
 #include "base/ids.hpp"
+#include "protocol/shelf.hpp"
 
 namespace tandem {
 
@@ -21,6 +22,7 @@ public:
     virtual Buffer& node_outbox(NodeId node) = 0;
     // Frames of to_gateway::Any.
     virtual Buffer& gateway_outbox() = 0;
+    virtual Shelf& shelf() = 0;
     virtual std::uint64_t random_seed() = 0;
 };
 

@@ -21,7 +21,7 @@ void Recovery::on(BoxId from, const peer::Chunk& chunk) {
     const auto download = std::ranges::find(downloads_, from, &Download::source);
     if (download == downloads_.end()) return;
     const auto whole = download->on(from, chunk);
-    auto holdings = whole ? wire::decode<Holdings>(*whole->state) : std::nullopt;
+    auto holdings = whole ? wire::decode<Holdings>(whole->state->view()) : std::nullopt;
     if (!holdings) return;
     disks_.push_back(std::move(*holdings));
     downloads_.erase(download);
@@ -43,7 +43,7 @@ void Recovery::rebuild() {
     TANDEM_RARE("shard recovered from disks");
     // The entries stay uncommitted, so they reach the joiners' disks before anything that they cause is let out.
     replica_.start_log_after(chain.start);
-    replica_.install({chain.start, std::make_shared<const std::string>(chain.snapshot)});
+    replica_.install({chain.start, lane_.ports.shelf().shelve(chain.snapshot)});
     for (const ByteView bytes : chain.entries) replica_.append(wire::Reader(bytes).get<Entry>(), bytes);
 }
 

@@ -69,12 +69,17 @@ void Replica::execute_ahead(bool ahead) {
     catch_up();
 }
 
-void Replica::load(Position position, ByteView snapshot) {
+void Replica::load(Position position, const BinPtr& snapshot) {
     state_ = State::live;
     load_generation_ = ++lane_.last_generation;
     fed_ = executed_ = position.index;
     awaited_.clear();
-    lane_.order(node_, to_node::Load{shard_, load_generation_, position, snapshot, verdicts_});
+    Shelved shelved;
+    if (snapshot && !snapshot->view().empty()) {
+        shelved = snapshot->contents();
+        lane_.lend(node_, snapshot);
+    }
+    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, verdicts_});
 }
 
 void Replica::feed() {
@@ -120,7 +125,7 @@ void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {
     const bool snapshot_reaches_log = holdings.snapshot_position.index >= log_.base().index;
     const auto chain = chain_to({&holdings, 1}, snapshot_reaches_log ? holdings.snapshot_position : log_.base());
     if (!chain || chain->end.index > log_.committed()) return mark_damaged("its snapshot or journal is damaged");
-    load(chain->start, chain->snapshot);
+    load(chain->start, lane_.ports.shelf().shelve(chain->snapshot));
     for (const ByteView entry : chain->entries) lane_.order(node_, to_node::Execute{entry});
     fed_ = chain->end.index;
     feed();
@@ -157,7 +162,7 @@ void Replica::install(const ShardSnapshot& snapshot) {
         state_ = State::reading;
         return reload();
     }
-    load(snapshot.position, *snapshot.state);
+    load(snapshot.position, snapshot.state);
     feed();
     log_.forget_committed();
 }
@@ -175,11 +180,15 @@ void Replica::on_snapshot_saved(Position position) {
 void Replica::request_snapshot(bool to_save) {
     if (state_ != State::live) return;
     snapshot_to_save_ |= to_save;
-    if (!std::exchange(snapshot_requested_, true)) lane_.order(node_, to_node::TakeSnapshot{shard_});
+    if (std::exchange(snapshot_requested_, true)) return;
+    lane_.order(node_, to_node::TakeSnapshot{shard_, lane_.lend(node_, lane_.ports.shelf().take_bin())});
 }
 
 void Replica::on(const from_node::Snapshot& snapshot) {
-    taken_ = ShardSnapshot{snapshot.position, std::make_shared<const std::string>(snapshot.state)};
+    const auto lent = lane_.lent_bins.find(snapshot.state.bin);
+    if (lent == lane_.lent_bins.end()) return;
+    lent->second.bin->open(snapshot.state.size);
+    taken_ = ShardSnapshot{snapshot.position, lent->second.bin};
 }
 
 ShardSnapshot Replica::take_snapshot() {

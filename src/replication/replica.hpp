@@ -14,7 +14,7 @@ namespace tandem {
 
 struct ShardSnapshot {
     Position position;
-    Blob state;
+    BinPtr state;
 };
 
 class Replica {
@@ -83,7 +83,7 @@ private:
         Instant since;
     };
 
-    void load(Position position, ByteView snapshot);
+    void load(Position position, const BinPtr& snapshot);
     void feed();
 
     LaneContext& lane_;

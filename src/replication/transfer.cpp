@@ -6,46 +6,50 @@
 namespace tandem {
 namespace {
 
-// Growing by doubling would hold up the lane while it copies all that has come. The bound is against a wrong total.
-constexpr std::uint64_t most_reserved = std::uint64_t{1} << 30U;
+wire::Fixed64 checksum_of(peer::Chunk chunk) {
+    chunk.checksum = wire::Fixed64{hash64(std::exchange(chunk.bytes, {}))};
+    return wire::Fixed64{hash64(wire::encode(chunk))};
+}
 
 }  // namespace
 
+// Downloads share one chunk's worth, which bounds what a turn spends on them.
 void Download::fetch(Duration patience) {
     patience_ = std::min(patience, lane_.tuning.longest_retry);
     retry_at_ = lane_.now + patience_;
-    lane_.send(source_, peer::Fetch{shard_, epoch_, received_.size(), length_}, Traffic::bulk);
+    const std::uint64_t share = length_ / std::max<std::size_t>(1, lane_.downloads) + 1;
+    lane_.send(source_, peer::Fetch{shard_, epoch_, received_, share}, Traffic::bulk);
 }
 
 void Download::retry_if_overdue() {
     if (lane_.now < retry_at_) return;
-    length_ = std::max(length_ / 2, lane_.tuning.chunk_bytes / 32 + 1);
+    length_ = std::max(length_ / 2, lane_.tuning.chunk_bytes / 8);
     fetch(2 * patience_);
 }
 
 std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) {
     if (from != source_ || chunk.epoch != epoch_) return std::nullopt;
-    if (std::exchange(checksum_, chunk.checksum) != chunk.checksum) received_.clear();
-    if (chunk.offset != received_.size()) return std::nullopt;
-    if (wire::Fixed64{hash64(chunk.bytes)} != chunk.own_checksum) {
+    if (checksum_of(chunk) != chunk.checksum) {
         TANDEM_RARE("transfer failed its checksum");
         fetch(patience_);
         return std::nullopt;
     }
-    if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
-    received_.reserve(std::min(chunk.total, most_reserved));
-    received_.append(chunk.bytes);
-    lane_.figures.bytes_copied += chunk.bytes.size();
-
-    if (received_.size() >= chunk.total) {
-        if (wire::Fixed64{hash64(received_)} == checksum_) {
-            lane_.send(source_, peer::Fetched{shard_, epoch_}, Traffic::bulk);
-            return ShardSnapshot{chunk.position, std::make_shared<const std::string>(std::move(received_))};
-        }
-        received_.clear();
+    if (!whole_ || upload_ != chunk.upload) {
+        if (!whole_) whole_ = lane_.ports.shelf().take_bin();
+        memory_ = whole_->open(chunk.total);
+        upload_ = chunk.upload;
+        received_ = 0;
     }
-    fetch(lane_.tuning.fetch_retry_after);
-    return std::nullopt;
+    if (chunk.offset != received_) return std::nullopt;
+    if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
+    received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
+    lane_.figures.bytes_copied += chunk.bytes.size();
+    if (received_ < chunk.total) {
+        fetch(lane_.tuning.fetch_retry_after);
+        return std::nullopt;
+    }
+    lane_.send(source_, peer::Fetched{shard_, epoch_}, Traffic::bulk);
+    return ShardSnapshot{chunk.position, std::move(whole_)};
 }
 
 void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica* replica) {
@@ -77,24 +81,23 @@ void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
 void Uploads::on_read(std::uint64_t ticket, const Holdings& holdings) {
     for (auto& [key, upload] : uploads_) {
         if (upload.read_ticket != ticket) continue;
-        begin(key, upload, {Position{}, std::make_shared<const std::string>(wire::encode(holdings))});
+        begin(key, upload, {Position{}, lane_.ports.shelf().shelve(wire::encode(holdings))});
     }
 }
 
 void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
     upload.content = content;
-    upload.checksum = wire::Fixed64{hash64(*content.state)};
+    upload.id = wire::Fixed64{lane_.ports.random_seed()};
     send_chunk(key, upload, 0);
 }
 
 void Uploads::send_chunk(Key key, const Upload& upload, std::uint64_t offset) {
-    const ByteView whole = *upload.content.state;
+    const ByteView whole = upload.content.state->view();
     if (offset > whole.size()) offset = 0;
-    const ByteView bytes = whole.substr(offset, upload.length);
-    lane_.send(key.second,
-               peer::Chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.checksum, offset,
-                           wire::Fixed64{hash64(bytes)}, bytes},
-               Traffic::bulk);
+    peer::Chunk chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.id, offset};
+    chunk.bytes = whole.substr(offset, upload.length);
+    chunk.checksum = checksum_of(chunk);
+    lane_.send(key.second, chunk, Traffic::bulk);
 }
 
 void Uploads::forget_stale() {

@@ -1,5 +1,5 @@
 // Moves something large from one box to another in chunks. The receiver asks for each, which paces the sender,
-// carries on after a broken link or a damaged chunk, and starts again if the whole fails its checksum.
+// carries on after a broken link or a damaged chunk, and starts again if the sender has.
 #pragma once
 
 #include <map>
@@ -28,8 +28,10 @@ private:
     Epoch epoch_;
     BoxId source_;
     std::uint64_t length_;  // Shrinks on a slow link, so that a chunk comes before it is asked for again.
-    std::string received_;
-    wire::Fixed64 checksum_{};
+    BinPtr whole_;
+    char* memory_ = nullptr;
+    std::uint64_t received_ = 0;
+    wire::Fixed64 upload_{};
     Duration patience_{};
     Instant retry_at_;
 };
@@ -45,6 +47,7 @@ public:
     void offer(ShardId shard, const ShardSnapshot& snapshot);
     void on_read(std::uint64_t ticket, const Holdings& holdings);
     void forget_stale();
+    [[nodiscard]] bool empty() const { return uploads_.empty(); }
 
 private:
     using Key = std::pair<ShardId, BoxId>;
@@ -54,7 +57,7 @@ private:
         std::uint64_t length = 0;
         std::uint64_t read_ticket = 0;
         ShardSnapshot content;  // Its state is null until it is ready.
-        wire::Fixed64 checksum{};
+        wire::Fixed64 id{};
     };
 
     void begin(Key key, Upload& upload, const ShardSnapshot& content);

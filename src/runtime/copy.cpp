@@ -44,13 +44,13 @@ void Reports::flush(Buffer& out) {
     whole_ = 0;
 }
 
-Copy::Copy(const to_node::Load& load, Workspace& workspace, Reports& reports, Buffer& out)
+Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out)
     : workspace_(workspace), reports_(reports), generation_(load.generation), parks_(load.parks) {
     reports_.flush(out);
     state_.id = load.shard;
     state_.position = load.position;
     try {
-        load_snapshot(state_, load.snapshot, workspace_);
+        load_snapshot(state_, snapshot, workspace_);
     } catch (const std::runtime_error& error) {
         stop_diverged(error.what(), out);
     }
@@ -100,11 +100,10 @@ void Copy::lead(Generation generation, Buffer& out) {
     report_as_primary(out);
 }
 
-void Copy::take_snapshot(Buffer& out) {
+void Copy::take_snapshot(NodeShelf& shelf, BinNumber bin, Buffer& out) {
     if (stopped_) return;
-    reports_.put(out, from_node::Snapshot{state_.id, generation_, state_.position, {}});
-    out.truncate(out.size() - 1);  // The empty state's length, so that megabytes need not be copied in.
-    put_in_place(out, [&] { save_snapshot(state_, out); });
+    const Shelved saved = shelf.write(bin, [&](Buffer& bytes) { save_snapshot(state_, bytes); });
+    reports_.put(out, from_node::Snapshot{state_.id, generation_, state_.position, saved});
 }
 
 void Copy::prefetch_head() const {

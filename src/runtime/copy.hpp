@@ -31,13 +31,13 @@ inline constexpr std::size_t page_size = 4096;
 
 class alignas(page_size) Copy {
 public:
-    Copy(const to_node::Load& load, Workspace& workspace, Reports& reports, Buffer& out);
+    Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out);
 
     // Returns how many steps the entry took.
     std::uint32_t execute(const Entry& entry, Buffer& out);
     void lead(Generation generation, Buffer& out);
     void follow() { leading_ = false; }
-    void take_snapshot(Buffer& out);
+    void take_snapshot(NodeShelf& shelf, BinNumber bin, Buffer& out);
 
     // Starts to load what every entry touches, without waiting for any of it.
     void prefetch_head() const;

@@ -24,7 +24,7 @@ ShardId shard_in(const auto& order) {
 
 class NodeCore::Shards {
 public:
-    explicit Shards(const NodeOptions& options) : workspace_(options) {}
+    explicit Shards(const NodeOptions& options) : workspace_(options), shelf_(options.shelf) {}
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
@@ -103,7 +103,12 @@ private:
 
     void obey(Slot& slot, const to_node::Load& load, Buffer& out) {
         slot.copy.reset();  // First, so that the node never holds the shard twice.
-        slot.copy = std::make_unique<runtime::Copy>(load, workspace_, reports_, out);
+        const auto load_from = [&](ByteView snapshot) {
+            slot.copy = std::make_unique<runtime::Copy>(load, snapshot, workspace_, reports_, out);
+        };
+        if (load.snapshot.size == 0) return load_from({});
+        shelf_->read(load.snapshot, load_from);
+        reports_.put(out, from_node::BinReturned{load.snapshot.bin});
     }
     static void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
         // A malformed entry decodes as index zero, which the copy reports as out of order.
@@ -116,12 +121,14 @@ private:
     static void obey(Slot& slot, const to_node::Follow& /*follow*/, Buffer& /*out*/) {
         if (slot.copy) slot.copy->follow();
     }
-    static void obey(Slot& slot, const to_node::TakeSnapshot& /*take*/, Buffer& out) {
-        if (slot.copy) slot.copy->take_snapshot(out);
+    void obey(Slot& slot, const to_node::TakeSnapshot& take, Buffer& out) {
+        if (slot.copy) slot.copy->take_snapshot(*shelf_, take.bin, out);
+        reports_.put(out, from_node::BinReturned{take.bin});
     }
     static void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& /*out*/) { slot.copy.reset(); }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
+    NodeShelf* shelf_;
     runtime::Reports reports_;
     std::uint64_t round_ = 0;
     boost::unordered_flat_map<ShardId, Slot> slots_;

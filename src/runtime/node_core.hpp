@@ -21,6 +21,7 @@ struct NodeOptions {
     ModuleHash first_module{};  // What every shard runs until a deploy. Zero: no code, so inputs are refused.
     ModuleSource modules;
     Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
+    NodeShelf* shelf = nullptr;
 };
 
 // Whose code the node is running, for signal handlers. The other fields hold only while `serial` is odd.

@@ -16,11 +16,11 @@ WriteNumber SimStore::append(ShardId shard, Position position, ByteView entry) {
     return open_number_;
 }
 
-void SimStore::save_snapshot(ShardId shard, Position position, Blob state) {
+void SimStore::save_snapshot(ShardId shard, Position position, BinPtr state) {
     operations_.emplace_back([this, shard, position, state = std::move(state)] {
         Disk::Files& files = disk_.shards[shard];
         files.snapshot_position = position;
-        files.snapshot = state;
+        files.snapshot = std::make_shared<const std::string>(state->view());
         std::erase_if(files.entries, [&](const Disk::StoredEntry& entry) { return entry.position <= position; });
         listener_.on_snapshot_saved(shard, position);
     });

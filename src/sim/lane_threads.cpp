@@ -18,11 +18,12 @@ std::string take_all(Buffer& buffer) {
     return bytes;
 }
 
-NodeOptions node_options(const Options& options) {
+NodeOptions node_options(const Options& options, NodeShelf& shelf) {
     const auto source = [&options](ModuleHash hash) {
         return hash == Options::first_module ? options.module : options.modules_to_deploy.at(hash);
     };
-    return {options.shards, options.module ? Options::first_module : ModuleHash{}, source, options.handler_clock};
+    return {options.shards, options.module ? Options::first_module : ModuleHash{}, source, options.handler_clock,
+            &shelf};
 }
 
 }  // namespace
@@ -52,7 +53,7 @@ Instant GatewayThread::end_turn() {
 }
 
 NodeThread::NodeThread(const Site& site, LaneThread& lane)
-    : Thread(site.world), lane_(lane), core_(std::make_unique<NodeCore>(node_options(site.options))) {}
+    : Thread(site.world), lane_(lane), core_(std::make_unique<NodeCore>(node_options(site.options, lane.shelf()))) {}
 
 void NodeThread::take(std::string orders) {
     post_soon([this, orders = std::move(orders)] {

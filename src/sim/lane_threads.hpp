@@ -3,6 +3,7 @@
 
 #include "cluster/agent.hpp"
 #include "dispatch/dispatcher.hpp"
+#include "protocol/heap_shelf.hpp"
 #include "replication/lane.hpp"
 #include "runtime/node_core.hpp"
 #include "sim/disk.hpp"
@@ -89,6 +90,7 @@ public:
 
     GatewayThread& gateway() { return gateway_; }
     NodeThread& node(NodeId id) { return *nodes_[id]; }
+    HeapShelf& shelf() override { return shelf_; }
     SimStore& store() { return store_; }
     LaneFigures figures() { return lane_.take_figures(); }
 
@@ -108,6 +110,7 @@ private:
     Endpoint self_;
     Thread& control_;
     Agent& agent_;
+    HeapShelf shelf_;
     SimStore store_;
     Lane lane_;
     GatewayThread gateway_;

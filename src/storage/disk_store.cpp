@@ -51,12 +51,12 @@ public:
         return journal_.next_write();
     }
 
-    void save_snapshot(ShardId shard, Position position, Blob state) {
+    void save_snapshot(ShardId shard, Position position, BinPtr state) {
         if (reads_.tickets.contains(shard)) dispatch_reads();
-        const std::uint64_t bytes = state->size();
+        const std::uint64_t bytes = state->view().size();
         unsaved_bytes_ += bytes;
         keeper_.post([=, this, state = std::move(state), stamp = retention_.begin_save(shard)] {
-            snapshots_.save(shard, position, *state);
+            snapshots_.save(shard, position, state->view());
             reader_.post([=, this] { finder_.note_snapshot(shard, position); });
             completions_.post([=, this](StoreListener& listener) {
                 unsaved_bytes_ -= bytes;
@@ -282,7 +282,7 @@ WriteNumber DiskStore::append(ShardId shard, Position position, ByteView entry) 
     return parts_->append(shard, position, entry);
 }
 
-void DiskStore::save_snapshot(ShardId shard, Position position, Blob state) {
+void DiskStore::save_snapshot(ShardId shard, Position position, BinPtr state) {
     parts_->save_snapshot(shard, position, std::move(state));
 }
 

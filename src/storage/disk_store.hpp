@@ -35,7 +35,7 @@ public:
     ~DiskStore() override;
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
-    void save_snapshot(ShardId shard, Position position, Blob state) override;
+    void save_snapshot(ShardId shard, Position position, BinPtr state) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
 

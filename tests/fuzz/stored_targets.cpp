@@ -74,23 +74,26 @@ Seeds snapshot_file_seeds() {
     return {wire::encode(storage::SnapshotSummary{0, {}, 5, wire::Fixed64{hash64("state")}})};
 }
 
-// The snapshot that a node takes after these orders, unless it gives up on the shard.
-std::optional<std::string> snapshot_after(const std::string& orders, const ModuleSource& modules) {
-    NodeCore node({rig::shard_count, rig::first_version, modules});
+// The snapshot that a node takes after loading `start` and obeying the orders, unless it gives up on the shard.
+std::optional<std::string> snapshot_after(ByteView start, const std::string& orders, const ModuleSource& modules) {
+    HeapShelf shelf;
+    const BinPtr loaded = shelf.shelve(start);
+    const BinPtr saved = shelf.take_bin();
+    NodeCore node({rig::shard_count, rig::first_version, modules, nullptr, &shelf});
     Buffer reports;
-    node.receive(orders + frames_of<to_node::Any>(to_node::TakeSnapshot{}), reports);
+    node.receive(frames_of<to_node::Any>(to_node::Load{.snapshot = loaded->contents()}) + orders +
+                     frames_of<to_node::Any>(to_node::TakeSnapshot{.bin = saved->number()}),
+                 reports);
     while (node.has_backlog()) node.work(reports);
     std::optional<std::string> snapshot;
-    const auto keep = [&](const from_node::Snapshot& taken) { snapshot = taken.state; };
+    const auto keep = [&](const from_node::Snapshot&) { snapshot = saved->view(); };
     wire::for_each_frame<from_node::Any>(reports.view(), wire::Overloaded{keep, [](const auto&) {}});
     return snapshot;
 }
 
 // The input lacks the checksum. A state that loads can be saved, and that loads again.
 bool snapshot(ByteView input) {
-    const auto reload = [](ByteView state) {
-        return snapshot_after(frames_of<to_node::Any>(to_node::Load{.snapshot = state}), rig::test_module);
-    };
+    const auto reload = [](ByteView state) { return snapshot_after(state, "", rig::test_module); };
     const auto saved = reload(std::string(input) + wire::encode(wire::Fixed64{hash64(input)}));
     TANDEM_CHECK(!saved || reload(*saved));
     return saved.has_value();
@@ -139,11 +142,10 @@ bool requests(ByteView input) {
     for (std::uint64_t id = 1; !reader.done(); ++id) {
         events += frames_of<event::Any>(event::Request{{}, id, reader.get<ByteView>()}, event::Tick{});
     }
-    const std::string load = frames_of<to_node::Any>(to_node::Load{});
     const std::string execute = frames_of<to_node::Any>(to_node::Execute{entry_of(1, events)});
-    const auto state = snapshot_after(load + frames_of<to_node::Any>(to_node::Lead{}) + execute, modules);
-    TANDEM_CHECK(state == snapshot_after(load + execute, modules));
-    TANDEM_CHECK(!state || snapshot_after(frames_of<to_node::Any>(to_node::Load{.snapshot = *state}), modules));
+    const auto state = snapshot_after("", frames_of<to_node::Any>(to_node::Lead{}) + execute, modules);
+    TANDEM_CHECK(state == snapshot_after("", execute, modules));
+    TANDEM_CHECK(!state || snapshot_after(*state, "", modules));
     return state && reader.ok();
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/gateway_frames.hpp"
+#include "protocol/heap_shelf.hpp"
 #include "replication/lane.hpp"
 
 namespace tandem::stepped {
@@ -18,15 +19,16 @@ public:
     Buffer& peer_outbox(Endpoint peer, Traffic /*traffic*/) override { return outboxes[peer.box]; }
     Buffer& node_outbox(NodeId /*node*/) override { return orders_; }
     Buffer& gateway_outbox() override { return to_gateway_; }
+    Shelf& shelf() override { return shelf_; }
     std::uint64_t random_seed() override { return 7; }
 
     WriteNumber append(ShardId /*shard*/, Position /*position*/, ByteView entry) override {
         unsynced_ += entry;
         return writes_ + 1;
     }
-    void save_snapshot(ShardId /*shard*/, Position position, Blob state) override {
+    void save_snapshot(ShardId /*shard*/, Position position, BinPtr state) override {
         disk.snapshot_position = position;
-        disk.snapshot = *state;
+        disk.snapshot = state->view();
         saved_.push_back(position);
     }
     void read(ShardId /*shard*/, std::uint64_t ticket) override { reads_.push_back(ticket); }
@@ -77,7 +79,9 @@ private:
         wire::for_each_frame<to_node::Any>(
             std::exchange(orders_, {}).view(),
             wire::Overloaded{[&](const to_node::Load& load) {
-                                 state = load.snapshot;
+                                 state.clear();
+                                 if (load.snapshot.size != 0)
+                                     shelf_.read(load.snapshot, [&](ByteView bytes) { state = bytes; });
                                  position_ = load.position;
                                  generation_ = load.generation;
                              },
@@ -89,8 +93,10 @@ private:
                                  const Buffer outputs = run(wire::Reader(execute.entry).get<Entry>());
                                  report(from_node::Executed{0, generation_, position_.index, outputs.view()});
                              },
-                             [&](const to_node::TakeSnapshot&) {
-                                 report(from_node::Snapshot{0, generation_, position_, state});
+                             [&](const to_node::TakeSnapshot& take) {
+                                 const Shelved saved =
+                                     shelf_.write(take.bin, [&](Buffer& bytes) { bytes.append(state); });
+                                 report(from_node::Snapshot{0, generation_, position_, saved});
                              },
                              [](const auto&) {}});
         lane.on_node_frames(reports.view());
@@ -108,6 +114,7 @@ private:
         return outputs;
     }
 
+    HeapShelf shelf_;
     Buffer orders_;
     Buffer to_gateway_;
     std::string unsynced_;

@@ -10,6 +10,7 @@
 
 #include "module/module.hpp"
 #include "os/cpu_clock.hpp"
+#include "protocol/heap_shelf.hpp"
 #include "runtime/letters.hpp"
 #include "runtime/node_core.hpp"
 
@@ -163,6 +164,8 @@ public:
         wire::for_each_frame<from_node::Any>(reports(), wire::Overloaded{keep, [](const auto&) {}});
     }
 
+    HeapShelf shelf;
+
 private:
     static constexpr std::uint32_t shard_count = 2000;
 
@@ -195,7 +198,8 @@ private:
         events_.clear();
     }
 
-    NodeCore core_{{shard_count, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); }}};
+    NodeCore core_{{shard_count, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); },
+                    nullptr, &shelf}};
     std::vector<Shard> shards_;
     std::mt19937 random_{1};
     Buffer events_;
@@ -259,11 +263,12 @@ BENCHMARK(grouped)->Arg(1)->Arg(16)->UseManualTime()->Iterations(5000);
 // The arguments are the processes, and the bytes of each.
 void snapshot(benchmark::State& state) {
     LoadedNode node({1, static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1))});
+    const BinPtr bin = node.shelf.take_bin();
     for ([[maybe_unused]] auto round : state) {
-        node.order(to_node::TakeSnapshot{});
+        node.order(to_node::TakeSnapshot{.bin = bin->number()});
         node.run();
     }
-    state.counters["bytes"] = static_cast<double>(node.reports().size());
+    state.counters["bytes"] = static_cast<double>(bin->view().size());
 }
 BENCHMARK(snapshot)->Args({75, 16'384})->Args({2500, 100})->Unit(benchmark::kMicrosecond);
 

@@ -37,7 +37,8 @@ protected:
     }
 
     std::string complaint_about(ByteView snapshot) {
-        queue(to_node::Load{.snapshot = snapshot});
+        const BinPtr bin = shelf.shelve(snapshot);
+        queue(to_node::Load{.snapshot = bin->contents()});
         flush();
         const auto diverged = reports<from_node::Diverged>();
         return diverged.empty() ? "" : std::string(diverged.front().detail);
@@ -58,7 +59,8 @@ protected:
         return body + wire::encode(wire::Fixed64{hash64(body)});
     }
 
-    NodeCore core{{shard_count, first_version, test_module}};
+    HeapShelf shelf;
+    NodeCore core{{shard_count, first_version, test_module, nullptr, &shelf}};
     Buffer orders;
     Buffer out;
 };
@@ -67,7 +69,8 @@ TEST_F(Node, AShardWithABacklogDoesNotHoldUpAnother) {
     queue(to_node::Load{.shard = 0});
     queue(to_node::Load{.shard = 1});
     for (std::uint64_t index = 1; index <= 1000; ++index) queue_input(0, index, {});
-    queue(to_node::TakeSnapshot{0});
+    const BinPtr bin = shelf.take_bin();
+    queue(to_node::TakeSnapshot{0, bin->number()});
     queue_input(1, 1, {});
     flush();
     const auto executed = reports<from_node::Executed>();

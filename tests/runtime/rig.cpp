@@ -33,7 +33,7 @@ void Rig::order(NodeCore& node, const Order& order) {
 }
 
 Rig::Rig(ModuleHash first_module, bool in_format_1) {
-    const NodeOptions options{shard_count, first_module, test_module, handler_clock};
+    const NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     primary_ = std::make_unique<NodeCore>(options);
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
@@ -68,7 +68,10 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [&](const from_node::Propose& propose) {
             if (!drops_notes) proposals_.emplace_back(propose.shard, propose.payload);
         },
-        [&](const from_node::Snapshot& snapshot) { last_snapshot_ = snapshot.state; },
+        [&](const from_node::Snapshot& snapshot) {
+            shelf_.read(snapshot.state, [&](ByteView state) { last_snapshot_ = state; });
+        },
+        [](const from_node::BinReturned&) {},
         [&](const from_node::Faulted& faulted) {
             fault_ = {faulted.shard, {faulted.step, std::string(faulted.reason)}};
         },
@@ -122,7 +125,8 @@ void Rig::park_after_faults(ShardId id) {
 void Rig::replay(ShardId id) {
     const Shard& shard = shards[id];
     for (NodeCore* const node : {primary_.get(), backup_.get()}) {
-        order(*node, to_node::Load{id, 0, shard.snapshot_position, shard.snapshot, shard.parks});
+        order(*node,
+              to_node::Load{id, 0, shard.snapshot_position, shelf_.shelve(shard.snapshot)->contents(), shard.parks});
         for (const std::string& entry : shard.entries) order(*node, to_node::Execute{entry});
     }
     order(*primary_, to_node::Lead{id, 0});
@@ -217,7 +221,7 @@ std::vector<Report> Rig::records(std::string_view process) {
 
 std::string Rig::snapshot_of(ShardId shard, bool primary) {
     last_snapshot_.clear();
-    order(primary ? *primary_ : *backup_, to_node::TakeSnapshot{shard});
+    order(primary ? *primary_ : *backup_, to_node::TakeSnapshot{shard, shelf_.take_bin()->number()});
     return last_snapshot_;
 }
 
@@ -227,7 +231,7 @@ void Rig::reload_backup(ShardId id) {
     shard.snapshot_position = shard.position;
     shard.entries.clear();
     shard.parks.clear();
-    order(*backup_, to_node::Load{id, 0, shard.position, shard.snapshot, {}});
+    order(*backup_, to_node::Load{id, 0, shard.position, shelf_.shelve(shard.snapshot)->contents(), {}});
 }
 
 void Rig::fail_over() {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/heap_shelf.hpp"
 #include "runtime/workers.hpp"
 
 namespace tandem::rig {
@@ -118,6 +119,7 @@ private:
     void confirm(ShardId id);
     void settle();
 
+    HeapShelf shelf_;
     std::unique_ptr<NodeCore> primary_;
     std::unique_ptr<NodeCore> backup_;
     std::deque<std::pair<ShardId, std::string>> proposals_;

@@ -9,6 +9,7 @@
 #include <random>
 #include <set>
 
+#include "protocol/heap_shelf.hpp"
 #include "storage/disk_store.hpp"
 #include "storage/folder.hpp"
 #include "support/temp_folder.hpp"
@@ -66,7 +67,7 @@ protected:
 
     void save(ShardId shard, std::uint64_t index, std::string state) {
         ++saves_pending;
-        store->save_snapshot(shard, at(index), std::make_shared<std::string>(std::move(state)));
+        store->save_snapshot(shard, at(index), HeapShelf().shelve(state));
     }
 
     void run_until(const std::function<bool()>& done) {

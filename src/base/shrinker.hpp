@@ -6,7 +6,7 @@
 
 #include "base/buffer.hpp"
 
-namespace tandem::net {
+namespace tandem {
 
 class Shrinker {
 public:
@@ -30,4 +30,4 @@ private:
     unsigned small_uses_ = 0;
 };
 
-}  // namespace tandem::net
+}  // namespace tandem

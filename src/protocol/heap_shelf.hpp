@@ -1,0 +1,54 @@
+// Both sides of a shelf, for a lane and nodes that run on one thread, as in the simulator.
+#pragma once
+
+#include <map>
+
+#include "protocol/shelf.hpp"
+
+namespace tandem {
+
+class HeapShelf final : public Shelf, public NodeShelf {
+public:
+    BinPtr take_bin() override {
+        std::erase_if(bins_, [](const auto& bin) { return bin.second.expired(); });
+        const auto bin = std::make_shared<HeapBin>(++last_number_);
+        bins_[last_number_] = bin;
+        return bin;
+    }
+
+    void read(Shelved shelved, const std::function<void(ByteView)>& use) override {
+        use(held(shelved.bin)->view().substr(0, shelved.size));
+    }
+
+    Shelved write(BinNumber bin, const std::function<void(Buffer&)>& fill) override {
+        Buffer bytes;
+        fill(bytes);
+        bytes.view().copy(held(bin)->open(bytes.size()), bytes.size());
+        return {bin, bytes.size()};
+    }
+
+private:
+    class HeapBin final : public Bin {
+    public:
+        explicit HeapBin(BinNumber number) : number_(number) {}
+
+        [[nodiscard]] BinNumber number() const override { return number_; }
+        char* open(std::uint64_t size) override {
+            bytes_.resize(size);
+            return bytes_.data();
+        }
+        [[nodiscard]] ByteView view() const override { return bytes_; }
+
+    private:
+        BinNumber number_;
+        std::string bytes_;
+    };
+
+    // Throws if the lane has let go of a bin that a node still uses.
+    [[nodiscard]] BinPtr held(BinNumber number) const { return BinPtr(bins_.at(number)); }
+
+    std::map<BinNumber, std::weak_ptr<Bin>> bins_;
+    BinNumber last_number_ = 0;
+};
+
+}  // namespace tandem
