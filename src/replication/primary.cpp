@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "protocol/parcel.hpp"
 #include "protocol/requests.hpp"
 #include "replication/verdict.hpp"
 
@@ -130,7 +131,9 @@ void Primary::on(Endpoint from, const peer::Message& message) {
     highest = message.number;
     log(event::Message{message.from, message.number, message.payload});
     serving->gate.hold(replica_.log().last() + 1, Gate::Confirmation{message.from, message.number});
-    ++lane_.figures.messages_taken;
+    const std::uint64_t letters = Parcel::open(message.payload).count;
+    lane_.figures.messages_taken += letters;
+    lane_.figures.events_logged += letters - 1;
 }
 
 void Primary::confirm_highest(Service& service, ShardId sender) {

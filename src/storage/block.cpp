@@ -84,7 +84,7 @@ std::optional<Block> parse_any_block(ByteView bytes) {
 
 std::optional<Block> parse_block(ByteView bytes, BlockPlace place) {
     const BlockHeader header = header_of(bytes);
-    if (header.place != place || header.format != disk_format) return std::nullopt;
+    if (header.place != place || !is_readable(header.format)) return std::nullopt;
     return parse_any_block(bytes);
 }
 

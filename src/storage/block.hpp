@@ -11,7 +11,11 @@
 namespace tandem::storage {
 
 // Covers the encoding of entries too.
-constexpr std::uint32_t disk_format = 1;
+constexpr std::uint32_t disk_format = 2;
+
+constexpr bool is_readable(std::uint32_t format) {
+    return format >= 1 && format <= disk_format;
+}
 
 struct BlockPlace {
     std::uint64_t cluster = 0;
@@ -47,7 +51,7 @@ ByteView plain_payload(const Block& block, Buffer& scratch);
 
 // The intact block that `bytes` starts with, of whatever place and format.
 std::optional<Block> parse_any_block(ByteView bytes);
-// The same, but only if it was written for that place, in this format.
+// The same, but only if it was written for that place, in a format that is readable.
 std::optional<Block> parse_block(ByteView bytes, BlockPlace place);
 
 // Calls `handle` with each valid block of a file. Returns how many damaged stretches it passed over to reach one.

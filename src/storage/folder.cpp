@@ -22,6 +22,19 @@ std::uint64_t last_number(std::string_view name) {
     return number;
 }
 
+std::optional<BlockHeader> read_identity(const fs::path& folder) {
+    if (!fs::exists(folder / identity_name)) return std::nullopt;
+    const std::string contents = os::read_file(folder / identity_name);
+    const auto identity = parse_any_block(contents);
+    if (!identity) return std::nullopt;
+    if (!is_readable(identity->header.format)) {
+        throw std::runtime_error(
+            fmt::format("{} is in disk format {}, but this version of Tandem reads formats 1 to {}", folder.native(),
+                        identity->header.format, disk_format));
+    }
+    return identity->header;
+}
+
 }  // namespace
 
 fs::path Folder::segment(Serial serial) const {
@@ -45,12 +58,14 @@ Listing Folder::list() const {
 }
 
 void Folder::claim() const {
-    if (const auto owner = cluster_of(path)) {
-        if (*owner == cluster) return;
+    const std::optional<BlockHeader> found = read_identity(path);
+    if (found && found->place.cluster != cluster) {
         throw std::runtime_error(fmt::format(
             "{} holds the data of another cluster; use that cluster's configuration, or an empty data folder",
             path.native()));
     }
+    // Before any new block, which an earlier version would take for damage if it did not refuse the folder.
+    if (found && found->format == disk_format) return;
     Pages identity;
     begin_block(identity);
     seal_block(identity, {.cluster = cluster});
@@ -58,15 +73,8 @@ void Folder::claim() const {
 }
 
 std::optional<std::uint64_t> cluster_of(const fs::path& folder) {
-    if (!fs::exists(folder / identity_name)) return std::nullopt;
-    const std::string contents = os::read_file(folder / identity_name);
-    const auto identity = parse_any_block(contents);
-    if (!identity) return std::nullopt;
-    if (identity->header.format != disk_format) {
-        throw std::runtime_error(fmt::format("{} is in disk format {}, but this version of Tandem reads format {}",
-                                             folder.native(), identity->header.format, disk_format));
-    }
-    return identity->header.place.cluster;
+    const std::optional<BlockHeader> identity = read_identity(folder);
+    return identity ? std::optional(identity->place.cluster) : std::nullopt;
 }
 
 }  // namespace tandem::storage

@@ -27,11 +27,11 @@ struct Folder {
     [[nodiscard]] std::filesystem::path segment(Serial serial) const;
     [[nodiscard]] std::filesystem::path snapshot(ShardId shard, Serial serial) const;
     [[nodiscard]] Listing list() const;
-    // Marks the folder as this cluster's. Throws if it is another's, or of another format.
+    // Marks the folder as this cluster's. Throws if it is another's, or of a later format.
     void claim() const;
 };
 
-// Empty if the folder's identity file is missing or damaged. Throws if it is of another format.
+// Empty if the folder's identity file is missing or damaged. Throws if it is of a later format.
 std::optional<std::uint64_t> cluster_of(const std::filesystem::path& folder);
 
 }  // namespace tandem::storage

@@ -4,6 +4,7 @@
 #include "control/map_journal.hpp"
 #include "os/child.hpp"
 #include "os/file.hpp"
+#include "storage/block.hpp"
 #include "storage/folder.hpp"
 #include "storage/offline.hpp"
 #include "support/eventually.hpp"
@@ -108,6 +109,10 @@ TEST_P(SavedFolders, OpenWhole) {
     constexpr std::int64_t kept_mail = 7;
     EXPECT_TRUE(
         eventually([&] { return inspect("ledger/sum").at("state").at("total") == 4 * (total + 1) + kept_mail; }));
+    for (const BoxId box : cluster().boxes()) {
+        const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");
+        EXPECT_EQ(storage::parse_any_block(identity).value().header.format, storage::disk_format);
+    }
     for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
 }
 
