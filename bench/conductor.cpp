@@ -4,6 +4,8 @@
 
 #include <boost/json.hpp>
 
+#include "bench/figure_format.hpp"
+#include "bench/promotion_probe.hpp"
 #include "bench/stage.hpp"
 #include "rest/client.hpp"
 
@@ -25,6 +27,15 @@ std::uint64_t snapshots_on(const json::value& box) {
     return figures == nullptr ? 0 : figures->at("snapshots_saved").to_number<std::uint64_t>();
 }
 
+Footprint footprint_of(const std::vector<BoxId>& victims, std::size_t boxes, const Placement& placement) {
+    Footprint footprint{.boxes = std::vector<bool>(boxes)};
+    for (const BoxId box : victims) footprint.boxes[box] = true;
+    for (const Placement::Holders& holders : placement.shards) {
+        footprint.shards.push_back(std::ranges::find_first_of(holders, victims) != holders.end());
+    }
+    return footprint;
+}
+
 class Conductor {
 public:
     Conductor(const Options& options, const ClusterFile& cluster, Testbed* testbed)
@@ -33,7 +44,7 @@ public:
           http_(cluster, options.patience),
           first_status_(status()),
           watch_(cluster),
-          stage_(options, cluster, testbed == nullptr ? nullptr : &testbed->cluster()) {}
+          stage_(options, cluster, testbed == nullptr ? nullptr : &testbed->cluster(), fetch_placement(http_)) {}
 
     Results run() {
         stage_.say(fmt::format("Filling the state of {} processes", options_.processes));
@@ -44,8 +55,11 @@ public:
         results_.from = stage_.start_measuring();
         results_.to = Timeline(results_.from).align(results_.from + options_.length);
         if (testbed_ != nullptr && options_.fault != Fault::none) {
-            stage_.pass(std::max<Duration>(options_.length / 3, 1s));
-            for (std::uint32_t turn = 0; turn < options_.kills; ++turn) strike(turn, testbed_->cluster());
+            for (std::uint32_t turn = 0; turn < options_.kills; ++turn) {
+                stage_.pass_until(time_of_fault(turn));
+                results_.episodes.push_back(strike(turn, testbed_->cluster()));
+                tell_of(results_.episodes.back());
+            }
         }
         stage_.finish(results_);
         results_.failovers = watch_.failovers();
@@ -77,42 +91,41 @@ private:
                                              json::serialize(status().at("advice"))));
     }
 
-    // The holders of each shard, primary first.
-    std::vector<std::vector<std::string>> placement() {
-        return json::value_to<std::vector<std::vector<std::string>>>(http_.get("/v1/shards").at("shards"));
+    // Each fault has an equal part of the run, and comes a third of the way into it.
+    [[nodiscard]] Instant time_of_fault(std::uint32_t turn) const {
+        const Instant steady_since = turn == 0 ? results_.from : results_.episodes.back().settled;
+        return std::max(results_.from + options_.length * (3 * turn + 1) / (3 * options_.kills), steady_since + 1s);
     }
 
-    Episode choose_victims(std::uint32_t turn, const std::vector<std::vector<std::string>>& shards) {
+    Episode choose_victims(std::uint32_t turn, const Placement& placement) {
         LocalCluster& cluster = testbed_->cluster();
-        if (options_.fault == Fault::disk) return {{cluster.name(Testbed::box_with_loop_disk)}, "a box"};
+        const auto name = [&](std::size_t box) { return cluster.name(static_cast<BoxId>(box)); };
+        if (const auto box = testbed_->prepared_victim()) return {{name(*box)}, "a box"};
         const json::value now = status();
         const std::lock_guard lock(stage_.signals().mutex);
-        const auto& busiest =
-            shards[shard_of(stage_.signals().busiest_process, static_cast<std::uint32_t>(shards.size()))];
+        const Placement::Holders& busiest = placement.holders_of(stage_.signals().busiest_process);
         if (options_.fault == Fault::kill_two)
-            return {{busiest.at(0), busiest.at(1)}, "two of the busiest process's boxes"};
+            return {{name(busiest.at(0)), name(busiest.at(1))}, "two of the busiest process's boxes"};
         const json::string* const coordinator = now.at("coordinator").if_string();
         const json::string* const leader = now.at("etcd").at("leader").if_string();
         constexpr std::uint32_t roles = 4;
-        if (turn % roles == 0) return {{busiest.at(0)}, "the busiest process's box"};
+        if (turn % roles == 0) return {{name(busiest.at(0))}, "the busiest process's box"};
         if (turn % roles == 1 && coordinator != nullptr) return {{coordinator->c_str()}, "the coordinator's box"};
         if (turn % roles == 2 && leader != nullptr) return {{leader->c_str()}, "etcd's leader"};
         const std::vector<std::size_t>& in_use = stage_.signals().client_boxes;
         const std::size_t most_used =
             std::ranges::max(in_use, {}, [&](auto box) { return std::ranges::count(in_use, box); });
-        return {{cluster.name(static_cast<BoxId>(most_used))}, "the box with the most clients"};
+        return {{name(most_used)}, "the box with the most clients"};
     }
 
-    void strike(std::uint32_t turn, LocalCluster& cluster) {
-        const auto shards = placement();
-        Episode episode = choose_victims(turn, shards);
+    Episode strike(std::uint32_t turn, LocalCluster& cluster) {
+        const Placement placement = fetch_placement(http_);
+        Episode episode = choose_victims(turn, placement);
         std::vector<BoxId> victims;
-        Footprint footprint{.boxes = std::vector<bool>(cluster.size())};
-        for (const std::string& name : episode.boxes)
-            footprint.boxes[victims.emplace_back(cluster.box_named(name))] = true;
-        for (const auto& holders : shards) {
-            footprint.shards.push_back(std::ranges::find_first_of(holders, episode.boxes) != holders.end());
-        }
+        victims.reserve(episode.boxes.size());
+        for (const std::string& name : episode.boxes) victims.push_back(cluster.box_named(name));
+        Footprint footprint = footprint_of(victims, cluster.size(), placement);
+        PromotionProbe probe(stage_.access(), placement, footprint.boxes);
         watch_.avoid(victims);
         stage_.pass(50ms);
 
@@ -121,17 +134,40 @@ private:
         footprint.at = episode.began = steady_now();
         stage_.announce(std::move(footprint));
         for (const BoxId box : victims) testbed_->harm(box);
-        if (ends_in_kill(options_.fault)) {
-            await("three complete copies of every shard", 20ms, [&] { return is_repaired(episode); });
-            stage_.say(">>> Every shard has three complete copies again");
-            stage_.pass_until(episode.began + time_to_settle);  // A reset would help clients that have not yet moved.
-        } else {
-            stage_.pass(options_.fault_length);
-            stage_.say(">>> The fault ends");
-        }
+        probe.start();
+        outlast(episode);
+        note_moves(episode);
         for (const BoxId box : victims) testbed_->release(box);
-        recover(episode, victims, options_.fault == Fault::rejoin || turn + 1 < options_.kills);
-        results_.episodes.push_back(std::move(episode));
+        episode.promoted = probe.finish();
+        recover(episode, victims.front());
+        return episode;
+    }
+
+    void outlast(const Episode& episode) {
+        if (!ends_in_kill(options_.fault)) {
+            stage_.pass(options_.fault_length);
+            return stage_.say(">>> The fault ends");
+        }
+        await("three complete copies of every shard", 20ms, [&] { return is_repaired(episode); });
+        stage_.say(">>> Every shard has three complete copies again");
+        stage_.pass_until(episode.began + time_to_settle);  // A reset would help clients that have not yet moved.
+    }
+
+    void note_moves(Episode& episode) {
+        Signals& signals = stage_.signals();
+        const std::lock_guard lock(signals.mutex);
+        if (signals.last_client_move > episode.began) episode.clients_moved = signals.last_client_move;
+        if (signals.last_console_move > episode.began) episode.consoles_moved = signals.last_console_move;
+    }
+
+    // At once, because a long run that fails later has no figures.
+    void tell_of(const Episode& episode) {
+        if (options_.demo) return;
+        const std::vector<Failover> failovers = watch_.failovers();
+        std::unique_lock lock(stage_.signals().mutex);
+        const Aftermath aftermath = aftermath_of(episode, failovers, stage_.signals().timeline);
+        lock.unlock();
+        stage_.say(">>> Not yet audited: " + show(figures_of(episode, aftermath, results_.from)));
     }
 
     bool is_repaired(const Episode& episode) const {
@@ -143,20 +179,33 @@ private:
         });
     }
 
-    void recover(Episode& episode, const std::vector<BoxId>& victims, bool restart) {
+    void recover(Episode& episode, BoxId victim) {
         LocalCluster& cluster = testbed_->cluster();
+        const bool restart = options_.fault == Fault::rejoin || options_.kills > 1;
+        const bool comes_back = restart || !ends_in_kill(options_.fault);
         stage_.pass(time_to_settle);
+        stage_.withdraw_footprint();
         if (restart) {
-            stage_.say(fmt::format(">>> Restarting {}", cluster.name(victims.front())));
+            stage_.say(fmt::format(">>> Restarting {}", cluster.name(victim)));
             episode.rejoin_began = steady_now();
-            cluster.start(victims.front());
+            cluster.start(victim);
         }
-        await("a healthy cluster", 500ms, [&] { return is_healthy(restart || !ends_in_kill(options_.fault)); });
+        await("a healthy cluster", 500ms, [&] { return is_healthy(comes_back); });
         episode.ended = episode.rejoin_began.value_or(steady_now());
         watch_.avoid({});
         // Killing a box that holds next to nothing, or whose partners hold little, would be too easy.
-        if (restart) await("the box's share of the shards", 500ms, [&] { return has_share(victims.front()); });
-        if (restart || !ends_in_kill(options_.fault)) stage_.pass(time_to_settle);
+        if (restart) await("the box's share of the shards", 500ms, [&] { return has_share(victim); });
+        if (comes_back) await_quiet_map();
+        stage_.publish(fetch_placement(http_));
+        episode.settled = steady_now();
+        episode.usage = stage_.latest_usage();
+    }
+
+    // Moves that go on for longer than the benchmark's patience are counted as part of the steady state.
+    void await_quiet_map() {
+        const Instant began = steady_now();
+        stage_.pass_until([&] { return steady_now() - std::max(began, watch_.last_change()) >= time_to_settle; }, 100ms,
+                          options_.patience);
     }
 
     bool is_healthy(bool with_all_boxes) {

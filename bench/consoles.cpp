@@ -17,8 +17,12 @@ Consoles::Consoles(const Access& access, OnEvent on_event)
 }
 
 void Consoles::add(std::string_view process) {
-    const std::string path = rest::process_path(process) + "/output";
-    homeless_.push_back(&consoles_.emplace_back(Console{.number = consoles_.size(), .path = path}));
+    homeless_.push_back(&consoles_.emplace_back(Console{.number = consoles_.size(), .process = std::string(process)}));
+}
+
+void Consoles::follow(std::shared_ptr<const Placement> placement) {
+    if (placement != placement_) reviewed_ = 0;
+    placement_ = std::move(placement);
 }
 
 void Consoles::poll(Instant now) {
@@ -27,6 +31,7 @@ void Consoles::poll(Instant now) {
         next_check_ = now + check_interval;
         for (std::size_t place = 0; place < boxes_.size(); ++place) check(place, now);
         rehouse();
+        bring_one_home();
     }
     std::array<epoll_event, 4096> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): the kernel fills it.
     const int count = ::epoll_wait(descriptor(), events.data(), events.size(), 0);
@@ -64,13 +69,39 @@ void Consoles::rehouse() {
     // Otherwise all would crowd onto the box that happened to answer first.
     const auto is_untried = [](const Box& box) { return !box.is_alive && box.next_attempt == Instant{}; };
     if (std::ranges::any_of(boxes_, is_untried) || std::ranges::none_of(boxes_, &Box::is_alive)) return;
-    for (int count = 0; count < most_at_once && !homeless_.empty();) {
-        next_box_ = (next_box_ + 1) % boxes_.size();
-        if (!boxes_[next_box_].is_alive) continue;
-        connect(*homeless_.front(), next_box_);
+    for (int count = 0; count < most_at_once && !homeless_.empty(); ++count) {
+        Console& console = *homeless_.front();
         homeless_.pop_front();
-        ++count;
+        // A box that has just turned the console away may do so again.
+        const std::optional<std::size_t> nearest = nearest_box(console);
+        connect(console, nearest && !(console.is_displaced && nearest == console.box) ? *nearest : next_live_box());
     }
+}
+
+void Consoles::bring_one_home() {
+    while (placement_ && reviewed_ < consoles_.size()) {
+        Console& console = consoles_[reviewed_++];
+        const std::optional<std::size_t> nearest = nearest_box(console);
+        if (!console.since || !nearest || nearest == console.box) continue;
+        disconnect(console);
+        return connect(console, *nearest);
+    }
+}
+
+// When a primary has died, a backup is about to take its place.
+std::optional<std::size_t> Consoles::nearest_box(const Console& console) const {
+    if (!placement_) return std::nullopt;
+    for (const std::size_t box : placement_->holders_of(console.process)) {
+        if (box < boxes_.size() && boxes_[box].is_alive) return box;
+    }
+    return std::nullopt;
+}
+
+std::size_t Consoles::next_live_box() {
+    do {
+        next_box_ = (next_box_ + 1) % boxes_.size();
+    } while (!boxes_[next_box_].is_alive);
+    return next_box_;
 }
 
 void Consoles::connect(Console& console, std::size_t box) {
@@ -79,8 +110,8 @@ void Consoles::connect(Console& console, std::size_t box) {
     console.box = box;
     if (!socket.failure().empty()) return evict(console, socket.failure());
     socket.outgoing().append(
-        fmt::format("GET {}?after={}&keepalive=15000 HTTP/1.0\r\nHost: {}\r\nAuthorization: Bearer {}\r\n\r\n",
-                    console.path, console.after, target.host, token_));
+        fmt::format("GET {}/output?after={}&keepalive=15000 HTTP/1.0\r\nHost: {}\r\nAuthorization: Bearer {}\r\n\r\n",
+                    rest::process_path(console.process), console.after, target.host, token_));
     console.awaits_writable = true;
     epoll_event event{.events = EPOLLIN | EPOLLOUT, .data = {.u64 = console.number}};
     os::checked(::epoll_ctl(descriptor(), EPOLL_CTL_ADD, socket.fd(), &event), "cannot watch a console");
@@ -116,18 +147,22 @@ bool Consoles::take_header(Console& console) {
     if (console.unread.find(" 200 ") != std::string_view("HTTP/1.0").size()) return false;
     console.unread.erase(0, end + blank_line.size());
     console.since = steady_now();
+    if (std::exchange(console.is_displaced, false)) last_move_ = *console.since;
     ++attached_;
     return true;
 }
 
-void Consoles::evict(Console& console, std::string_view why) {
-    trouble_ = fmt::format("{}: {}", boxes_[console.box].target.url, why);
-    if (std::exchange(console.since, std::nullopt)) {
-        --attached_;
-        ++moves_;
-    }
+void Consoles::disconnect(Console& console) {
+    if (std::exchange(console.since, std::nullopt)) --attached_;
     console.socket.reset();
     console.unread.clear();
+}
+
+void Consoles::evict(Console& console, std::string_view why) {
+    trouble_ = fmt::format("{}: {}", boxes_[console.box].target.url, why);
+    if (console.since) ++moves_;
+    console.is_displaced = true;
+    disconnect(console);
     homeless_.push_back(&console);
 }
 

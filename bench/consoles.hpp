@@ -2,12 +2,15 @@
 //
 // A keepalive on every stream, frequent enough to notice a death in 200 ms, would cost more than the records do. So
 // the consoles share one heartbeat from each box, as the screens of one control room could.
+//
+// Given the placement, each console reads from the box of its process's primary, which saves its records a hop.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <random>
 
+#include "bench/placement.hpp"
 #include "client/connection.hpp"
 #include "rest/output_reader.hpp"
 
@@ -22,23 +25,28 @@ public:
 
     // Consoles are numbered from zero as they are added. Each reads from the process's first record.
     void add(std::string_view process);
+    // Consoles that are not on their primary's box then go there, one at a time.
+    void follow(std::shared_ptr<const Placement> placement);
     // Call when `descriptor` is readable, and at least every `check_interval`.
     void poll(Instant now);
 
     static constexpr Duration check_interval{10'000};
     [[nodiscard]] int descriptor() const { return epoll_.get(); }
     [[nodiscard]] std::size_t unattached() const { return consoles_.size() - attached_; }
+    // How often a console has lost its box, and when such a one last had another.
     [[nodiscard]] std::uint64_t moves() const { return moves_; }
+    [[nodiscard]] Instant last_move() const { return last_move_; }
     [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
 private:
     struct Console {
         std::size_t number = 0;
-        std::string path;
+        std::string process;
         std::uint64_t after = 0;
         std::size_t box = 0;
         std::optional<client::Socket> socket;
         bool awaits_writable = false;
+        bool is_displaced = false;
         std::optional<Instant> since;  // Empty until the response has begun.
         std::string unread;
     };
@@ -52,7 +60,11 @@ private:
 
     void check(std::size_t place, Instant now);
     void rehouse();
+    void bring_one_home();
+    [[nodiscard]] std::optional<std::size_t> nearest_box(const Console& console) const;
+    std::size_t next_live_box();
     void connect(Console& console, std::size_t box);
+    void disconnect(Console& console);
     void serve(Console& console, client::Socket& socket);
     bool take_header(Console& console);
     void evict(Console& console, std::string_view why);
@@ -62,12 +74,15 @@ private:
     std::deque<Box> boxes_;
     std::deque<Console> consoles_;
     std::deque<Console*> homeless_;
+    std::shared_ptr<const Placement> placement_;
+    std::size_t reviewed_ = 0;  // The consoles before this one have been held against the placement.
     os::Fd epoll_;
     Buffer arrived_;
     Instant next_check_;
     std::size_t next_box_ = std::random_device{}();
     std::size_t attached_ = 0;
     std::uint64_t moves_ = 0;
+    Instant last_move_;
     std::string trouble_;
 };
 

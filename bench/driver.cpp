@@ -31,6 +31,12 @@ Driver::Driver(const Options& options, const Access& access, Signals& signals, s
     }
 }
 
+Consoles& Driver::open_consoles(Consoles::OnEvent on_event) {
+    Consoles& consoles = consoles_.emplace(access_, std::move(on_event));
+    publish();
+    return consoles;
+}
+
 void Driver::name_busiest(std::string process) {
     const std::lock_guard lock(signals_.mutex);
     signals_.busiest_process = std::move(process);
@@ -45,7 +51,9 @@ void Driver::poll() {
     if (signals_.abort) throw std::runtime_error("the run was given up");
     for (Client& client : clients_) {
         now_ = steady_now();
+        const std::uint64_t moves = client.moves();
         client.poll();
+        if (client.moves() != moves) last_client_move_ = now_;
     }
     if (consoles_) consoles_->poll(now_);
     if (now_ >= next_publication_) publish();
@@ -60,6 +68,12 @@ void Driver::publish() {
     signals_.longest_lately = std::max(signals_.longest_lately.load(), std::exchange(longest_, {}));
     std::size_t place = share(static_cast<std::uint32_t>(signals_.client_boxes.size())).first;
     for (const Client& client : clients_) signals_.client_boxes[place++] = client.endpoint();
+    signals_.timeline.merge(recent_);
+    recent_.clear();
+    signals_.last_client_move = std::max(signals_.last_client_move, last_client_move_);
+    if (!consoles_) return;
+    signals_.last_console_move = std::max(signals_.last_console_move, consoles_->last_move());
+    consoles_->follow(signals_.placement);
 }
 
 // Until something arrives.
@@ -68,6 +82,17 @@ void Driver::rest(Instant until) {
     for (const Client& client : clients_) descriptors_.push_back({.fd = client.descriptor(), .events = POLLIN});
     if (consoles_) descriptors_.push_back({.fd = consoles_->descriptor(), .events = POLLIN});
     client::wait_for(descriptors_, std::min(until - steady_now(), Consoles::check_interval));
+}
+
+// Looking now and then costs a box nothing, where waiting on the sockets would have it wake this thread for each
+// record.
+void Driver::read_consoles_until(Instant until) {
+    constexpr Duration interval = 500us;
+    for (Instant next = steady_now() + interval; consoles_ && next < until; next = steady_now() + interval) {
+        std::this_thread::sleep_until(next);
+        consoles_->poll(next);
+    }
+    std::this_thread::sleep_until(until);
 }
 
 void Driver::await(const std::function<std::uint64_t()>& missing, const std::function<std::string()>& describe) {
@@ -121,7 +146,7 @@ Instant Driver::await_start() {
           [&] { return "consoles cannot connect; " + (consoles_ ? consoles_->trouble() : ""); });
     ++signals_.ready;
     for (poll(); signals_.start.load() > now_; poll()) rest(signals_.start);
-    measured_.timeline = Timeline(signals_.start);
+    recent_ = Timeline(signals_.start);
     return signals_.start;
 }
 
@@ -138,14 +163,14 @@ void Driver::drive(const std::function<Instant(Instant)>& offer) {
         const bool is_busy = room - budget_ > 2;
         if (budget_ != room || next > began) last_offer = began;
         poll();
-        if (began >= stop && (next >= stop || options_.rate == 0)) return;
-        if (began - (options_.rate == 0 ? last_offer : next) > options_.patience) {
+        if (began >= stop && (next >= stop || is_closed_loop(options_))) return;
+        if (began - options_.patience > (is_closed_loop(options_) ? last_offer : next)) {
             throw std::runtime_error(fmt::format("the cluster is {} s behind the load, with {} inputs unacknowledged",
                                                  in_seconds(options_.patience), pending()));
         }
         if (budget_ == 0 && room > 0) continue;
         if (is_busy || next <= began) {
-            std::this_thread::sleep_until(began + options_.tick);
+            read_consoles_until(began + options_.tick);
         } else {
             rest(std::min(next, stop));
         }
@@ -164,14 +189,14 @@ void Driver::drain(const std::function<std::uint64_t()>& awaited, const std::fun
 
 void Driver::acknowledge(const Outcome& outcome, Instant due) {
     if (!outcome.saved()) throw WrongAnswer("an input was not saved: {}", outcome.detail);
-    Duration& longest = measured_.timeline.at(due).longest_acknowledgement;
+    Duration& longest = recent_.at(due).longest_acknowledgement;
     longest = std::max(longest, now_ - due);
     ++saved_;
 }
 
 void Driver::note_record(Instant due, bool is_bystander) {
     const Duration wait = steady_now() - due;
-    Slot& slot = measured_.timeline.at(due);
+    Slot& slot = recent_.at(due);
     slot.waits.add(wait);
     if (is_bystander) slot.bystanders.add(wait);
     longest_ = std::max(longest_, wait);
@@ -181,7 +206,7 @@ void Driver::note_record(Instant due, bool is_bystander) {
 Measurements Driver::finish() {
     for (const Client& client : clients_) measured_.client_moves += client.moves();
     if (consoles_) measured_.console_moves = consoles_->moves();
-    return std::move(measured_);
+    return measured_;
 }
 
 }  // namespace tandem::bench

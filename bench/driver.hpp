@@ -39,12 +39,16 @@ struct Signals {
     std::atomic<Duration> longest_lately{};  // The conductor clears it.
 
     std::mutex mutex;
+    Timeline timeline;
+    Instant last_client_move;
+    Instant last_console_move;
+    std::shared_ptr<const Placement>
+        placement;  // For the consoles. Null if they are to be spread without regard to it.
     std::string busiest_process;
     std::vector<std::size_t> client_boxes;  // Where each client that carries inputs is attached.
 };
 
 struct Measurements {
-    Timeline timeline;
     Instant drained;  // When the last acknowledgement and the last record had arrived.
     std::uint64_t client_moves = 0;
     std::uint64_t console_moves = 0;
@@ -59,7 +63,7 @@ public:
     std::mt19937_64& random() { return random_; }
     // Inputs to one process must always use the same key.
     Client& client(std::size_t key) { return clients_[key % clients_.size()]; }
-    Consoles& open_consoles(Consoles::OnEvent on_event) { return consoles_.emplace(access_, std::move(on_event)); }
+    Consoles& open_consoles(Consoles::OnEvent on_event);
     void name_busiest(std::string process);
 
     // Outside the timed load: calls `send(0)` to `send(count - 1)`, a few thousand at a time, and awaits the outcomes.
@@ -79,7 +83,7 @@ public:
     template <class Message>
     void send(Client& through, std::string_view process, const Message& message, Instant due, std::uint64_t messages) {
         through.send(process, message, [this, due](const Outcome& outcome) { acknowledge(outcome, due); });
-        Slot& slot = measured_.timeline.at(due);
+        Slot& slot = recent_.at(due);
         ++slot.inputs;
         slot.messages += messages;
         ++sent_;
@@ -98,6 +102,7 @@ private:
     void acknowledge(const Outcome& outcome, Instant due);
     void poll();
     void rest(Instant until);
+    void read_consoles_until(Instant until);
     void publish();
     void await(const std::function<std::uint64_t()>& missing, const std::function<std::string()>& describe);
     [[nodiscard]] std::uint64_t pending() const;
@@ -112,8 +117,10 @@ private:
     std::optional<Consoles> consoles_;
     std::vector<pollfd> descriptors_;
     Measurements measured_;
+    Timeline recent_;  // Since the last publication.
     Instant now_;
     Instant next_publication_;
+    Instant last_client_move_;
     std::int64_t budget_ = 0;  // Inputs that may still be sent in this turn.
     std::uint64_t sent_ = 0;   // These four count from the last publication.
     std::uint64_t saved_ = 0;

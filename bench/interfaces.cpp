@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "bench/figure_format.hpp"
 #include "bench/relay/messages.hpp"
 #include "bench/stage.hpp"
 #include "bench/wrong_answer.hpp"

@@ -6,6 +6,22 @@ namespace tandem::bench {
 
 using namespace std::chrono_literals;
 
+Placement fetch_placement(rest::Client& http) {
+    constexpr Duration expected = 500ms;
+    const boost::json::value shards = http.ask({.target = "/v1/shards"}, expected);
+    const boost::json::value map = http.ask({.target = "/v1/map"}, expected);
+    std::map<std::string_view, std::size_t> places;
+    for (const boost::json::value& box : map.at("boxes").as_array()) {
+        places.emplace(box.at("name").as_string(), places.size());
+    }
+    Placement placement;
+    for (const boost::json::value& names : shards.at("shards").as_array()) {
+        Placement::Holders& holders = placement.shards.emplace_back();
+        for (const boost::json::value& name : names.as_array()) holders.push_back(places.at(name.as_string()));
+    }
+    return placement;
+}
+
 MapWatch::MapWatch(ClusterFile cluster)
     : cluster_(std::move(cluster)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -19,6 +35,12 @@ bool MapWatch::is_avoided(std::size_t box) const {
     return std::ranges::find(avoided_, box) != avoided_.end();
 }
 
+// A fault that is expected is timed closely.
+Duration MapWatch::interval() const {
+    const std::lock_guard lock(mutex_);
+    return avoided_.empty() ? 20ms : 5ms;
+}
+
 std::vector<Failover> MapWatch::failovers() const {
     const std::lock_guard lock(mutex_);
     return failovers_;
@@ -26,17 +48,16 @@ std::vector<Failover> MapWatch::failovers() const {
 
 void MapWatch::run(const std::stop_token& stop) {
     constexpr Duration timeout = 300ms;
-    constexpr Duration interval = 20ms;
     for (std::size_t box = 0; !stop.stop_requested(); box = (box + 1) % cluster_.endpoints.size()) {
         if (is_avoided(box)) continue;
         try {
             rest::Connection connection(cluster_, cluster_.endpoints[box], timeout);
             while (!stop.stop_requested() && !is_avoided(box)) {
                 note(connection.call({.target = "/v1/map"}, timeout).json());
-                std::this_thread::sleep_for(interval);
+                std::this_thread::sleep_for(interval());
             }
         } catch (const std::exception&) {
-            std::this_thread::sleep_for(interval);  // That box is dead or out of touch; the next may not be.
+            std::this_thread::sleep_for(interval());  // That box is dead or out of touch; the next may not be.
         }
     }
 }
@@ -46,6 +67,7 @@ void MapWatch::note(const boost::json::value& map) {
     if (version <= version_) return;
     version_ = version;
     const Instant now = steady_now();
+    last_change_ = now;
     const std::lock_guard lock(mutex_);
     for (const boost::json::value& box : map.at("boxes").as_array()) {
         const std::string name(box.at("name").as_string());

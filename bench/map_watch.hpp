@@ -1,13 +1,15 @@
 // Follows the cluster's map from outside, on a thread of its own, and notes when boxes fall and shards are whole again.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <set>
 #include <thread>
 #include <vector>
 
-#include "rest/connection.hpp"
+#include "bench/placement.hpp"
+#include "rest/client.hpp"
 
 namespace tandem::bench {
 
@@ -17,6 +19,8 @@ struct Failover {
     std::optional<Instant> repaired;  // When every shard next had three complete copies.
 };
 
+Placement fetch_placement(rest::Client& http);
+
 class MapWatch {
 public:
     explicit MapWatch(ClusterFile cluster);
@@ -24,15 +28,18 @@ public:
     // Asks these boxes no more, since they are about to fall silent.
     void avoid(std::vector<BoxId> boxes);
     [[nodiscard]] std::vector<Failover> failovers() const;
+    [[nodiscard]] Instant last_change() const { return last_change_; }
 
 private:
     void run(const std::stop_token& stop);
     bool is_avoided(std::size_t box) const;
+    Duration interval() const;
     void note(const boost::json::value& map);
 
     ClusterFile cluster_;
     std::uint64_t version_ = 0;
     std::set<std::string> serving_;
+    std::atomic<Instant> last_change_{};
     mutable std::mutex mutex_;
     std::vector<BoxId> avoided_;
     std::vector<Failover> failovers_;

@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 const std::vector<std::string>& load_names() {
-    static const std::vector<std::string> names{"grid", "relay", "pairs", "hot", "fan-out", "interfaces"};
+    static const std::vector<std::string> names{"grid", "relay", "pairs", "hot", "fan-out", "idle", "interfaces"};
     return names;
 }
 
@@ -79,6 +79,8 @@ void add_load_flags(CLI::App& app, Options& options) {
         ->default_str("");
     app.add_option("--consoles", options.consoles, "Event streams: four to a substation, at most 12,000")
         ->default_str("");
+    app.add_flag("--near-consoles,!--no-near-consoles", options.near_consoles,
+                 "Each console reads from its substation's primary box; otherwise from any");
     app.add_option("--commands", options.commands, "Commands a second: one for 200 messages, at most 1,000")
         ->check(CLI::Range(0.0, 1e6))
         ->default_str("");
@@ -96,7 +98,7 @@ void add_run_flags(CLI::App& app, Options& options) {
         ->check(CLI::PositiveNumber);
     add_time(app, "--warm-up", options.warm_up, 1s, "Seconds of load before measuring");
     add_choice(app, "--fault", options.fault, fault_names(), "cut, one-way, loss and disk need root");
-    app.add_option("--kills", options.kills, "Kill so many boxes in turn, with a rejoin between them")
+    app.add_option("--kills", options.kills, "So many kills, each with a rejoin, spread over --seconds")
         ->check(CLI::Range(1, 1000));
     add_time(app, "--fault-seconds", options.fault_length, 1s, "How long a pause, cut, loss or stuck disk lasts");
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
@@ -127,6 +129,7 @@ void choose_size(const CLI::App& app, Options& options) {
         by_default("--processes", options.processes, 20'000);
         by_default("--rate", options.rate, 400'000);
     }
+    if (options.load == Load::idle) options.rate = 0;
     by_default("--large", options.large, options.processes / 10'000);
     by_default("--large-bytes", options.large_bytes, 256 * std::min(options.state_bytes, 16U << 10U));
     by_default("--consoles", options.consoles, std::min(4 * substations_of(options), 12'000U));
@@ -144,7 +147,7 @@ void choose_threads(Options& options) {
     constexpr std::uint32_t threads_for_closed_loop = 6;
     const double for_inputs = std::ceil(options.rate / messages_per_input(options) / inputs_for_one_thread);
     const std::uint32_t for_processes = std::min(1 + options.processes / 100'000, 4U);
-    if (options.threads == 0 && options.rate == 0) options.threads = threads_for_closed_loop;
+    if (options.threads == 0 && is_closed_loop(options)) options.threads = threads_for_closed_loop;
     if (options.threads == 0) options.threads = std::max(static_cast<std::uint32_t>(for_inputs), for_processes);
     options.threads = options.load == Load::fan_out ? 1 : std::min(options.threads, substations_of(options));
 }
@@ -173,6 +176,10 @@ std::string_view name_of(Load load) {
 
 std::string_view name_of(Fault fault) {
     return fault_names()[static_cast<std::size_t>(fault)];
+}
+
+bool is_closed_loop(const Options& options) {
+    return options.rate == 0 && options.load != Load::idle;
 }
 
 std::uint32_t substations_of(const Options& options) {

@@ -9,7 +9,7 @@
 
 namespace tandem::bench {
 
-enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, interfaces };
+enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces };
 enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk };
 
 struct Options {
@@ -26,13 +26,14 @@ struct Options {
     // The load.
     Load load = Load::grid;
     std::uint32_t processes = 3000;
-    double rate = 20'000;  // Messages a second. Zero means a closed loop.
+    double rate = 20'000;  // Messages a second. Zero means a closed loop, or none at all when idle.
     std::uint32_t window = 131'072;
     double skew = 0.99;
     std::uint32_t state_bytes = 16U << 10U;
     std::uint32_t large = 0;
     std::uint32_t large_bytes = 0;
     std::uint32_t consoles = 0;
+    bool near_consoles = true;
     double commands = 0;
     std::uint32_t devices = 1000;
     bool grouped = false;
@@ -65,6 +66,7 @@ std::variant<Options, int> parse_options(int argc, char** argv);
 
 std::string_view name_of(Load load);
 std::string_view name_of(Fault fault);
+bool is_closed_loop(const Options& options);
 std::uint32_t substations_of(const Options& options);
 double messages_per_input(const Options& options);
 

@@ -30,7 +30,7 @@ public:
     }
 
     void run() {
-        for (std::size_t place = 0; place < sinks_.size(); ++place) {
+        for (std::size_t place = 0; place < sinks_.size() && options_.load != Load::idle; ++place) {
             driver_.client(place).follow(sinks_[place].name, 0,
                                          [this, place](const Record& record) { on_record(sinks_[place], record); });
         }
@@ -68,7 +68,7 @@ private:
         Schedule inputs(start, options_.rate / messages_per_input(options_) * popularity_.share());
         const double window = options_.window * popularity_.share() / updates_per_record;
         driver_.drive([&](Instant limit) {
-            if (options_.rate == 0) {
+            if (is_closed_loop(options_)) {
                 while (static_cast<double>(awaited_) < window && driver_.has_room()) send_input(limit);
                 return limit;
             }

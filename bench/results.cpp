@@ -6,145 +6,118 @@
 #include <boost/json.hpp>
 #include <cmath>
 
+#include "bench/figure_format.hpp"
+
 namespace tandem::bench {
 namespace {
 
 namespace json = boost::json;
 using namespace std::chrono_literals;
 
-// An input that was due just before a fault can be caught by it too.
-constexpr Duration reach_back = 500ms;
-constexpr double bytes_per_mib = 1 << 20;
-
-json::value milliseconds(std::optional<Duration> time) {
-    return time ? json::value(rounded(in_milliseconds(*time))) : json::value();
-}
-
-json::value quantile(const Histogram& histogram, double fraction) {
-    return histogram.count() == 0 ? json::value() : milliseconds(histogram.quantile(fraction));
-}
-
-bool explains(const Episode& episode, const Failover& failover) {
-    return std::ranges::find(episode.boxes, failover.box) != episode.boxes.end() && failover.seen >= episode.began &&
-           failover.seen <= episode.ended;
-}
-
 // On a cluster that is not the benchmark's own, the first boxes to fall are taken to be the announced fault. When it
-// struck is unknown, so its repair counts from the failover.
+// struck is unknown, so its repair counts from the failover, and it lasts until the next.
 std::vector<Episode> episodes_of(const Options& options, const Results& results) {
     if (options.cluster.empty() || options.fault == Fault::none) return results.episodes;
     const std::size_t expected = options.fault == Fault::kill_two ? 2 : options.kills;
     std::vector<Episode> episodes;
     for (const Failover& failover : results.failovers) {
-        if (episodes.size() < expected) episodes.push_back({{failover.box}, "outside", failover.seen, failover.seen});
+        if (episodes.size() == expected) break;
+        const Episode next{{failover.box}, "outside", failover.seen, failover.seen, results.to};
+        if (!episodes.empty()) episodes.back().settled = next.felt_from();
+        episodes.push_back(next);
     }
     return episodes;
 }
 
-struct Aftermath {
-    std::optional<Duration> detection;
-    std::optional<Duration> repair;
-    Histogram bystanders;
+struct Stretch {
+    Instant from;
+    Instant to;
 };
 
-Aftermath aftermath_of(const Episode& episode, const Results& results) {
-    Aftermath aftermath;
-    for (const Failover& failover : results.failovers) {
-        if (!explains(episode, failover)) continue;
-        aftermath.detection = aftermath.detection.value_or(failover.seen - episode.began);
-        if (failover.repaired) aftermath.repair = *failover.repaired - episode.began;
+std::vector<Stretch> steady_stretches(const Results& results, const std::vector<Episode>& episodes) {
+    std::vector<Stretch> stretches{{results.from, results.to}};
+    for (const Episode& episode : episodes) {
+        stretches.back().to = episode.felt_from();
+        stretches.push_back({episode.settled, results.to});
     }
-    const Instant repaired = aftermath.repair ? episode.began + *aftermath.repair : episode.ended;
-    aftermath.bystanders = results.measured.timeline.between(episode.began, repaired).bystanders;
-    return aftermath;
+    std::erase_if(stretches, [](const Stretch& stretch) { return stretch.to <= stretch.from; });
+    return stretches;
 }
 
-void add_faults(const Options& options, const Results& results, json::object& figures) {
-    const Timeline& timeline = results.measured.timeline;
-    const std::vector<Episode> episodes = episodes_of(options, results);
-    json::array faults;
-    std::optional<Duration> longest_repair;
-    Histogram bystanders;
-    for (std::size_t place = 0; place < episodes.size(); ++place) {
-        const Episode& episode = episodes[place];
-        const Instant next = place + 1 < episodes.size() ? episodes[place + 1].began - reach_back : results.to;
-        const Slot during = timeline.between(episode.began - reach_back, episode.rejoin_began.value_or(next));
-        const Aftermath aftermath = aftermath_of(episode, results);
-        longest_repair = std::max(longest_repair, aftermath.repair);
-        bystanders.merge(aftermath.bystanders);
-        faults.push_back(
-            json::object{{"boxes", json::value_from(episode.boxes)},
-                         {"role", episode.role},
-                         {"at_s", rounded(in_seconds(episode.began - results.from))},
-                         {"longest_wait_ms", quantile(during.waits, 1)},
-                         {"failover_ms", milliseconds(aftermath.detection)},
-                         {"repair_ms", milliseconds(aftermath.repair)},
-                         {"longest_ack_ms", milliseconds(during.longest_acknowledgement)},
-                         {"bystander_p99_ms", quantile(aftermath.bystanders, 0.99)},
-                         {"rejoin_longest_wait_ms",
-                          quantile(timeline.between(episode.rejoin_began.value_or(next), next).waits, 1)}});
+void add_steady_waits(const Results& results, const std::vector<Stretch>& stretches, json::object& figures) {
+    Histogram waits;
+    Duration length{};
+    for (const Stretch& stretch : stretches) {
+        waits.merge(results.timeline.between(stretch.from, stretch.to).waits);
+        length += stretch.to - stretch.from;
     }
-    const Slot steady = timeline.between(results.from, episodes.empty() ? results.to : episodes[0].began - reach_back);
-    figures["p50_ms"] = quantile(steady.waits, 0.5);
-    figures["p99_ms"] = quantile(steady.waits, 0.99);
-    figures["repair_ms"] = milliseconds(longest_repair.value_or(Duration{}));
+    figures["steady_seconds"] = rounded(in_seconds(length));
+    figures["p50_ms"] = quantile(waits, 0.5);
+    figures["p99_ms"] = quantile(waits, 0.99);
+    figures["steady_longest_wait_ms"] = quantile(waits, 1);
+}
+
+void add_faults(const Results& results, const std::vector<Episode>& episodes, json::object& figures) {
+    json::array faults;
+    Duration longest_repair{};
+    Histogram bystanders;
+    for (const Episode& episode : episodes) {
+        const Aftermath aftermath = aftermath_of(episode, results.failovers, results.timeline);
+        longest_repair = std::max(longest_repair, aftermath.repair.value_or(Duration{}));
+        bystanders.merge(aftermath.bystanders);
+        faults.push_back(figures_of(episode, aftermath, results.from));
+    }
+    figures["repair_ms"] = milliseconds(longest_repair);
     figures["bystander_p99_ms"] = quantile(bystanders, 0.99);
     figures["needless_failovers"] = std::ranges::count_if(results.failovers, [&](const Failover& failover) {
-        return std::ranges::none_of(episodes, [&](const Episode& episode) { return explains(episode, failover); });
+        return std::ranges::none_of(episodes, [&](const Episode& episode) { return episode.explains(failover); });
     });
     figures["faults"] = std::move(faults);
+}
+
+// A sample belongs to the stretch that holds its middle.
+json::value cores_during(const std::vector<Stretch>& stretches, const std::vector<Usage>& usage) {
+    CoreCount count;
+    for (std::size_t place = 1; place < usage.size(); ++place) {
+        const Instant middle = usage[place].at - (usage[place].at - usage[place - 1].at) / 2;
+        const auto holds_it = [&](const Stretch& stretch) { return stretch.from <= middle && middle < stretch.to; };
+        if (std::ranges::any_of(stretches, holds_it)) count.add(usage[place - 1], usage[place]);
+    }
+    return count.empty() ? json::value() : json::value(rounded(count.cores().cluster()));
+}
+
+json::object course_of(std::uint64_t Usage::*bytes, const std::vector<Usage>& usage) {
+    return {{"first", mebibytes(usage.front().*bytes)},
+            {"peak", mebibytes(std::ranges::max(usage, {}, bytes).*bytes)},
+            {"last", mebibytes(usage.back().*bytes)}};
 }
 
 void add_usage(const Options& options, const Results& results, double messages_per_second, json::object& figures) {
     const Processors cores = cores_between(results.usage.front(), results.usage.back());
     figures["generator_cores"] = rounded(cores.generator);
+    figures["generator_mib"] = course_of(&Usage::generator_bytes, results.usage);
     figures["machine_cores"] = rounded(cores.machine);
     figures["cores"] = nullptr;
     if (!options.cluster.empty()) return;
     figures["cores"] = rounded(cores.cluster());
+    figures["steady_cores"] = cores_during(steady_stretches(results, results.episodes), results.usage);
     figures["host_cores"] = rounded(cores.hosts);
+    figures["gateway_cores"] = rounded(cores.gateways);
     figures["node_cores"] = rounded(cores.nodes);
     figures["etcd_cores"] = rounded(cores.etcd);
     figures["messages_per_core_second"] = std::llround(messages_per_second / std::max(cores.cluster(), 0.01));
-    const auto course = [&](std::uint64_t Usage::*bytes) {
-        const auto mib = [&](const Usage& usage) {
-            return std::llround(static_cast<double>(usage.*bytes) / bytes_per_mib);
-        };
-        return json::object{{"first", mib(results.usage.front())},
-                            {"peak", mib(std::ranges::max(results.usage, {}, bytes))},
-                            {"last", mib(results.usage.back())}};
-    };
-    figures["memory_mib"] = course(&Usage::memory_bytes);
+    figures["memory_mib"] = course_of(&Usage::memory_bytes, results.usage);
     figures["memory_bytes_per_copy"] = results.usage.back().memory_bytes / (3 * std::uint64_t{options.processes});
-    figures["disk_mib"] = course(&Usage::disk_bytes);
-}
-
-std::string show(const json::value& value) {
-    if (value.is_null()) return "-";
-    if (value.is_double()) return fmt::format("{}", value.get_double());
-    if (value.is_string()) return std::string(value.get_string());
-    std::vector<std::string> parts;
-    if (const json::array* const items = value.if_array()) {
-        for (const json::value& item : *items) parts.push_back(show(item));
-    } else if (const json::object* const fields = value.if_object()) {
-        for (const auto& field : *fields) parts.push_back(std::string(field.key()) + " " + show(field.value()));
-    } else {
-        return json::serialize(value);
-    }
-    return fmt::format("{}", fmt::join(parts, ", "));
+    figures["disk_mib"] = course_of(&Usage::disk_bytes, results.usage);
 }
 
 }  // namespace
-
-double rounded(double value) {
-    return std::round(value * 100) / 100;
-}
 
 json::object figures_of(const Options& options, const Results& results) {
     // A backlog at the stop was offered but not carried, so the time that it takes beyond a normal wait counts too.
     constexpr Duration normal_wait = 250ms;
     const Duration overrun = std::max(results.measured.drained - results.to - normal_wait, Duration{});
-    const Slot all = results.measured.timeline.between(results.from, results.to);
+    const Slot all = results.timeline.between(results.from, results.to);
     const double rate = static_cast<double>(all.messages) / in_seconds(results.to - results.from + overrun);
     json::object figures{{"ok", true},
                          {"hardware", describe_hardware()},
@@ -161,7 +134,10 @@ json::object figures_of(const Options& options, const Results& results) {
                          {"longest_wait_ms", quantile(all.waits, 1)},
                          {"longest_ack_ms", milliseconds(all.longest_acknowledgement)}};
     if (options.cluster.empty()) figures.insert({{"boxes", options.boxes}, {"nodes", options.nodes}});
-    add_faults(options, results, figures);
+    if (options.load == Load::grid) figures["near_consoles"] = options.near_consoles;
+    const std::vector<Episode> episodes = episodes_of(options, results);
+    add_steady_waits(results, steady_stretches(results, episodes), figures);
+    add_faults(results, episodes, figures);
     figures["client_moves"] = results.measured.client_moves;
     figures["console_moves"] = results.measured.console_moves;
     add_usage(options, results, rate, figures);
@@ -199,7 +175,7 @@ void write_timeline(const Results& results, const std::filesystem::path& file) {
             if (is_now(failover.repaired)) events.emplace_back("repaired");
         }
         while (usage->at < to && usage + 1 != results.usage.end()) ++usage;
-        const Slot slot = results.measured.timeline.between(from, to);
+        const Slot slot = results.timeline.between(from, to);
         out.print("{:.1f},{},{},{:.2f},{:.2f},{:.2f},{:.2f},{:.2f},{:.2f},{},{},{}\n", in_seconds(from - results.from),
                   slot.inputs, slot.waits.count(), in_milliseconds(slot.waits.quantile(0.5)),
                   in_milliseconds(slot.waits.quantile(0.99)), in_milliseconds(slot.waits.longest()),

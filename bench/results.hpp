@@ -4,23 +4,14 @@
 #include <boost/json/object.hpp>
 
 #include "bench/driver.hpp"
-#include "bench/map_watch.hpp"
-#include "bench/usage.hpp"
+#include "bench/episode.hpp"
 
 namespace tandem::bench {
-
-// One fault that the benchmark injected.
-struct Episode {
-    std::vector<std::string> boxes;
-    std::string role;  // Why those boxes were chosen.
-    Instant began;
-    Instant ended;  // When the boxes had been killed, or had come back.
-    std::optional<Instant> rejoin_began;
-};
 
 struct Results {
     Instant from;  // Inputs due in this stretch were measured.
     Instant to;
+    Timeline timeline;
     Measurements measured;
     std::vector<Episode> episodes;
     std::vector<Failover> failovers;
@@ -31,8 +22,5 @@ struct Results {
 boost::json::object figures_of(const Options& options, const Results& results);
 void print_figures(const boost::json::object& figures);
 void write_timeline(const Results& results, const std::filesystem::path& file);
-
-// To two decimals.
-double rounded(double value);
 
 }  // namespace tandem::bench

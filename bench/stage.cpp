@@ -29,17 +29,24 @@ bool is_interrupted() {
     return interrupted;
 }
 
-Stage::Stage(const Options& options, const ClusterFile& file, const LocalCluster* cluster)
+Stage::Stage(const Options& options, const ClusterFile& file, const LocalCluster* cluster, Placement placement)
     : options_(options),
       access_{file.endpoints, file.token, file.ca},
       cluster_(cluster),
       latest_(meter_.sample(cluster)) {
+    publish(std::move(placement));
     const std::size_t clients = options.clients == 0 ? file.endpoints.size() : options.clients;
     signals_.client_boxes.resize(std::max<std::size_t>(clients, options.threads));
     for (std::uint32_t index = 0; index < options.threads; ++index) {
         generators_.push_back(
             std::async(std::launch::async, [this, index] { return generate(options_, access_, signals_, index); }));
     }
+}
+
+void Stage::publish(Placement placement) {
+    if (!options_.near_consoles) return;
+    const std::lock_guard lock(signals_.mutex);
+    signals_.placement = std::make_shared<const Placement>(std::move(placement));
 }
 
 void Stage::say(std::string_view news) const {
@@ -100,7 +107,9 @@ bool Stage::pass_until(const std::function<bool()>& is_done, Duration interval, 
 void Stage::start_load() {
     pass_until([this] { return signals_.ready == options_.threads; }, 20ms, Duration::max());
     latest_ = meter_.sample(cluster_);
+    const std::lock_guard lock(signals_.mutex);
     signals_.start = steady_now() + 20ms;
+    signals_.timeline = Timeline(signals_.start);
 }
 
 Instant Stage::start_measuring() {
@@ -120,10 +129,9 @@ void Stage::finish(Results& results) {
     say("Waiting for the last records, then auditing every process");
     pass_until([this] { return finished_.size() == options_.threads; }, 20ms, Duration::max());
 
+    results.timeline = std::move(signals_.timeline);
     Measurements& sum = results.measured;
-    sum.timeline = Timeline(signals_.start);
     for (const Measurements& part : finished_) {
-        sum.timeline.merge(part.timeline);
         sum.drained = std::max(sum.drained, part.drained);
         sum.client_moves += part.client_moves;
         sum.console_moves += part.console_moves;

@@ -15,13 +15,17 @@ bool is_interrupted();
 class Stage {
 public:
     // `cluster` is null unless it is the benchmark's own.
-    Stage(const Options& options, const ClusterFile& file, const LocalCluster* cluster);
+    Stage(const Options& options, const ClusterFile& file, const LocalCluster* cluster, Placement placement);
     Stage(const Stage&) = delete;
     Stage& operator=(const Stage&) = delete;
     ~Stage() { signals_.abort = true; }
 
+    [[nodiscard]] const Access& access() const { return access_; }
     Signals& signals() { return signals_; }
     void announce(Footprint footprint) { signals_.footprint = &footprints_.emplace_back(std::move(footprint)); }
+    void withdraw_footprint() { signals_.footprint = nullptr; }
+    void publish(Placement placement);
+    [[nodiscard]] const Usage& latest_usage() const { return latest_; }
     void say(std::string_view news) const;
 
     void pass_until(Instant moment);

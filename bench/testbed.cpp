@@ -8,6 +8,8 @@
 namespace tandem::bench {
 namespace {
 
+constexpr BoxId box_with_loop_disk = 0;
+
 bool is_in_network(Fault fault) {
     return fault == Fault::cut || fault == Fault::one_way || fault == Fault::loss;
 }
@@ -59,11 +61,17 @@ LocalCluster::Options Testbed::plan(const Options& options) {
                  .module = options.load == Load::grid ? grid_module() : grid_module().replace_filename("relay.so")};
     if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;
     if (network_) {
+        // With addresses of their own, the boxes would each be given the lanes of a whole machine.
+        if (options.lanes == 0) plan.spec.lanes = choose_lanes(plan.spec);
         for (BoxId box = 0; box < options.boxes; ++box) plan.spec.boxes[box].address = Network::address(box);
         plan.prefix = [this](BoxId box) { return network_->enter(box); };
     }
     plan.share_out_cores = options.pin;
     return plan;
+}
+
+std::optional<BoxId> Testbed::prepared_victim() const {
+    return disk_ ? std::optional(box_with_loop_disk) : std::nullopt;
 }
 
 void Testbed::harm(BoxId box) {

@@ -18,7 +18,8 @@ public:
     ~Testbed();
 
     LocalCluster& cluster() { return cluster_; }
-    static constexpr BoxId box_with_loop_disk = 0;
+    // The one box that the fault can strike, if it needs preparing before the box starts.
+    [[nodiscard]] std::optional<BoxId> prepared_victim() const;
 
     // Starts the options' fault. One that ends in a kill starts as a freeze, so that the box says no last words.
     void harm(BoxId box);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace tandem::bench {
 namespace {
@@ -25,17 +26,26 @@ Duration top_of(std::size_t bin) {
 
 }  // namespace
 
+void Histogram::cover(std::size_t bin) {
+    if (bins_.empty()) first_bin_ = bin;
+    if (bin < first_bin_) bins_.insert(bins_.begin(), std::exchange(first_bin_, bin) - bin, 0);
+    if (bin - first_bin_ >= bins_.size()) bins_.resize(bin - first_bin_ + 1);
+}
+
 void Histogram::add(Duration value) {
     const std::size_t bin = bin_of(std::max(value, Duration{}));
-    if (bin >= bins_.size()) bins_.resize(bin + 1);
-    ++bins_[bin];
+    cover(bin);
+    ++bins_[bin - first_bin_];
     ++count_;
     longest_ = std::max(longest_, value);
 }
 
 void Histogram::merge(const Histogram& other) {
-    bins_.resize(std::max(bins_.size(), other.bins_.size()));
-    for (std::size_t bin = 0; bin < other.bins_.size(); ++bin) bins_[bin] += other.bins_[bin];
+    if (other.bins_.empty()) return;
+    cover(other.first_bin_);
+    cover(other.first_bin_ + other.bins_.size() - 1);
+    const std::size_t offset = other.first_bin_ - first_bin_;
+    for (std::size_t bin = 0; bin < other.bins_.size(); ++bin) bins_[offset + bin] += other.bins_[bin];
     count_ += other.count_;
     longest_ = std::max(longest_, other.longest_);
 }
@@ -45,7 +55,7 @@ Duration Histogram::quantile(double fraction) const {
     std::uint64_t passed = 0;
     for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
         passed += bins_[bin];
-        if (passed >= wanted) return std::min(top_of(bin), longest_);
+        if (passed >= wanted) return std::min(top_of(first_bin_ + bin), longest_);
     }
     return longest_;
 }
@@ -67,20 +77,19 @@ Instant Timeline::align(Instant moment) const {
 }
 
 Slot& Timeline::at(Instant due) {
-    const std::size_t place = place_of(due);
-    if (place >= slots_.size()) slots_.resize(place + 1);
-    return slots_[place];
+    return slots_[place_of(due)];
 }
 
 void Timeline::merge(const Timeline& other) {
-    slots_.resize(std::max(slots_.size(), other.slots_.size()));
-    for (std::size_t place = 0; place < other.slots_.size(); ++place) slots_[place].merge(other.slots_[place]);
+    for (const auto& [place, slot] : other.slots_) slots_[place].merge(slot);
 }
 
 Slot Timeline::between(Instant from, Instant to) const {
     Slot sum;
-    const std::size_t end = std::min(place_of(align(to)), slots_.size());
-    for (std::size_t place = place_of(align(from)); place < end; ++place) sum.merge(slots_[place]);
+    const std::size_t end = place_of(align(to));
+    for (auto slot = slots_.lower_bound(place_of(align(from))); slot != slots_.end() && slot->first < end; ++slot) {
+        sum.merge(slot->second);
+    }
     return sum;
 }
 

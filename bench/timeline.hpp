@@ -2,6 +2,7 @@
 // summary of some stretch of it.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -19,6 +20,9 @@ public:
     [[nodiscard]] Duration quantile(double fraction) const;
 
 private:
+    void cover(std::size_t bin);
+
+    std::size_t first_bin_ = 0;  // Only the bins in use are kept, since a long run has thousands of histograms.
     std::vector<std::uint32_t> bins_;
     std::uint64_t count_ = 0;
     Duration longest_{};
@@ -42,6 +46,7 @@ public:
 
     Slot& at(Instant due);
     void merge(const Timeline& other);
+    void clear() { slots_.clear(); }
     // The slots that begin at or after `from`, and before `to`.
     [[nodiscard]] Slot between(Instant from, Instant to) const;
     // The first moment, from `moment` on, at which a slot begins.
@@ -51,7 +56,7 @@ private:
     [[nodiscard]] std::size_t place_of(Instant moment) const;
 
     Instant start_;
-    std::vector<Slot> slots_;
+    std::map<std::size_t, Slot> slots_;
 };
 
 inline double in_milliseconds(Duration time) {

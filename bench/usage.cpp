@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -16,6 +17,14 @@ namespace tandem::bench {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr std::array parts{&Processors::hosts, &Processors::gateways,  &Processors::nodes,
+                           &Processors::etcd,  &Processors::generator, &Processors::machine};
+
+// Places in a process's `stat` file, as in proc(5) but counted from the field after the name.
+constexpr std::size_t group_place = 2;
+constexpr std::size_t user_time_place = 11;
+constexpr std::size_t system_time_place = 12;
 
 // Empty if the file has gone, as that of a process does when it ends.
 std::vector<std::string> words_in_first_line(const std::filesystem::path& file) {
@@ -35,6 +44,15 @@ std::uint64_t bytes_in_pages(std::int64_t pages) {
     return static_cast<std::uint64_t>(pages * ::sysconf(_SC_PAGESIZE));
 }
 
+std::uint64_t memory_of(const std::filesystem::path& process) {
+    const auto pages = words_in_first_line(process / "statm");
+    return pages.size() > 2 ? bytes_in_pages(std::stol(pages[1]) - std::stol(pages[2])) : 0;
+}
+
+bool is_named(const std::filesystem::path& process, const std::string& name) {
+    return words_in_first_line(process / "comm") == std::vector{name};
+}
+
 std::uint64_t disk_used(const std::filesystem::path& folder) {
     constexpr std::uint64_t block_size = 512;
     std::uint64_t bytes = 0;
@@ -50,33 +68,55 @@ std::uint64_t disk_used(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Processors cores_between(const Usage& earlier, const Usage& later) {
+void CoreCount::add(const Usage& earlier, const Usage& later) {
+    for (const auto part : parts) seconds_.*part += later.seconds.*part - earlier.seconds.*part;
+    time_ += later.at - earlier.at;
+}
+
+Processors CoreCount::cores() const {
     Processors cores;
-    for (const auto part :
-         {&Processors::hosts, &Processors::nodes, &Processors::etcd, &Processors::generator, &Processors::machine}) {
-        cores.*part = (later.seconds.*part - earlier.seconds.*part) / in_seconds(later.at - earlier.at);
-    }
+    for (const auto part : parts) cores.*part = seconds_.*part / in_seconds(time_);
     return cores;
 }
 
-// The places are those of proc(5), counted from the field after the name.
+Processors cores_between(const Usage& earlier, const Usage& later) {
+    CoreCount count;
+    count.add(earlier, later);
+    return count.cores();
+}
+
+double UsageMeter::seconds_since_last_sample(const std::filesystem::path& folder,
+                                             const std::vector<std::string>& facts) {
+    if (facts.size() <= system_time_place) return 0;
+    const double seconds = seconds_in(facts, {user_time_place, system_time_place});
+    const double before = std::exchange(seconds_by_folder_[folder], seconds);
+    return seconds >= before ? seconds - before : seconds;  // Ids are reused.
+}
+
 void UsageMeter::add_process(const std::filesystem::path& folder, const std::vector<pid_t>& groups) {
     const std::vector<std::string> facts = words_in_first_line(folder / "stat");
-    if (facts.size() < 13 || std::ranges::find(groups, std::stoi(facts[2])) == groups.end()) return;
-    const pid_t pid = std::stoi(folder.filename());
-    const bool is_etcd = words_in_first_line(folder / "comm") == std::vector<std::string>{"etcd"};
-    double& part = pid == std::stoi(facts[2]) ? usage_.seconds.hosts : usage_.seconds.nodes;
-    const double seconds = seconds_in(facts, {11, 12});
-    const double before = std::exchange(seconds_by_process_[pid], seconds);
-    (is_etcd ? usage_.seconds.etcd : part) += seconds >= before ? seconds - before : seconds;  // Ids are reused.
-    if (const auto pages = words_in_first_line(folder / "statm"); pages.size() > 2) {
-        usage_.memory_bytes += bytes_in_pages(std::stol(pages[1]) - std::stol(pages[2]));
+    if (facts.size() <= group_place || std::ranges::find(groups, std::stoi(facts[group_place])) == groups.end()) return;
+    const bool is_host = folder.filename() == facts[group_place];
+    Processors& seconds = usage_.seconds;
+    double& part = is_host ? seconds.hosts : seconds.nodes;
+    (is_named(folder, "etcd") ? seconds.etcd : part) += seconds_since_last_sample(folder, facts);
+    usage_.memory_bytes += memory_of(folder);
+    if (is_host) add_gateways(folder);
+}
+
+void UsageMeter::add_gateways(const std::filesystem::path& host) {
+    std::error_code vanished;
+    for (std::filesystem::directory_iterator thread(host / "task", vanished), end; thread != end;
+         thread.increment(vanished)) {
+        if (!is_named(*thread, "gateway")) continue;
+        usage_.seconds.gateways += seconds_since_last_sample(*thread, words_in_first_line(thread->path() / "stat"));
     }
 }
 
 Usage UsageMeter::sample(const LocalCluster* cluster) {
     usage_.at = steady_now();
-    usage_.seconds.generator = seconds_in(words_in_first_line("/proc/self/stat"), {11, 12});
+    usage_.seconds.generator = seconds_in(words_in_first_line("/proc/self/stat"), {user_time_place, system_time_place});
+    usage_.generator_bytes = memory_of("/proc/self");
     usage_.seconds.machine = seconds_in(words_in_first_line("/proc/stat"), {1, 2, 3, 6, 7});
     if (cluster == nullptr) return usage_;
 

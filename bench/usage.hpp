@@ -10,6 +10,7 @@ namespace tandem::bench {
 // Seconds of processor time, user and system together, or cores.
 struct Processors {
     double hosts = 0;  // With their gateways.
+    double gateways = 0;
     double nodes = 0;
     double etcd = 0;
     double generator = 0;
@@ -23,6 +24,19 @@ struct Usage {
     Processors seconds;
     std::uint64_t memory_bytes = 0;  // Resident, less what is mapped from files.
     std::uint64_t disk_bytes = 0;
+    std::uint64_t generator_bytes = 0;
+};
+
+// Processor time over any number of stretches.
+class CoreCount {
+public:
+    void add(const Usage& earlier, const Usage& later);
+    [[nodiscard]] bool empty() const { return time_ == Duration{}; }
+    [[nodiscard]] Processors cores() const;
+
+private:
+    Processors seconds_;
+    Duration time_{};
 };
 
 Processors cores_between(const Usage& earlier, const Usage& later);
@@ -35,7 +49,10 @@ public:
 private:
     void add_process(const std::filesystem::path& folder, const std::vector<pid_t>& groups);
 
-    std::map<pid_t, double> seconds_by_process_;
+    void add_gateways(const std::filesystem::path& host);
+    double seconds_since_last_sample(const std::filesystem::path& folder, const std::vector<std::string>& facts);
+
+    std::map<std::string, double> seconds_by_folder_;
     Usage usage_;
     Instant next_disk_sample_;
 };

@@ -16,17 +16,6 @@ namespace {
 constexpr std::size_t fewest_boxes = 3;
 constexpr std::size_t most_chosen_lanes = 4;
 
-// A lane without a core of its own only splits batches, and it needs a node or two to feed.
-LaneId choose_lanes(const ClusterSpec& spec) {
-    const std::string& first = spec.boxes.front().address;
-    const auto sharing = std::ranges::count_if(spec.boxes, [&](const BoxAddress& box) {
-        return box.address == first || (is_loopback(box.address) && is_loopback(first));
-    });
-    const std::size_t cores = std::thread::hardware_concurrency() / static_cast<std::size_t>(sharing);
-    return static_cast<LaneId>(
-        std::clamp<std::size_t>(std::min<std::size_t>(cores * 2 / 3, spec.nodes / 2), 1, most_chosen_lanes));
-}
-
 // Each shard costs its lanes a little in every cycle, but the count is fixed for life, so a small cluster gets some
 // more for each node to leave it room to grow.
 std::uint32_t choose_shards(std::size_t nodes) {
@@ -56,6 +45,17 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
 }
 
 }  // namespace
+
+// A lane without a core of its own only splits batches, and it needs a node or two to feed.
+LaneId choose_lanes(const ClusterSpec& spec) {
+    const std::string& first = spec.boxes.front().address;
+    const auto sharing = std::ranges::count_if(spec.boxes, [&](const BoxAddress& box) {
+        return box.address == first || (is_loopback(box.address) && is_loopback(first));
+    });
+    const std::size_t cores = std::thread::hardware_concurrency() / static_cast<std::size_t>(sharing);
+    return static_cast<LaneId>(
+        std::clamp<std::size_t>(std::min<std::size_t>(cores * 2 / 3, spec.nodes / 2), 1, most_chosen_lanes));
+}
 
 std::vector<BoxAddress> loopback_boxes(std::size_t count, std::uint16_t first_port) {
     if (first_port + count * ports_per_box > std::size_t{std::numeric_limits<std::uint16_t>::max()} + 1) {

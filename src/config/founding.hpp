@@ -19,6 +19,9 @@ struct ClusterSpec {
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
 };
 
+// The default, which depends on how many of the boxes share a machine.
+LaneId choose_lanes(const ClusterSpec& spec);
+
 struct NewCluster {
     std::vector<BoxConfig> configs;  // By BoxId.
     ClusterFile cluster_file;

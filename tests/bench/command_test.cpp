@@ -24,6 +24,24 @@ TEST(Bench, GridIsRightThroughASilentKill) {
     EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
 }
 
+TEST(Bench, EachOfSeveralKillsIsFollowedByARejoin) {
+    const Outcome run = bench({"--nodes=1", "--processes=600", "--rate=4000", "--kills=2", "--no-after-trim"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::array faults = run.json().at("faults").as_array();
+    ASSERT_EQ(faults.size(), 2);
+    for (const boost::json::value& fault : faults) {
+        EXPECT_GT(fault.at("promoted_ms").to_number<double>(), 0) << fault;
+        EXPECT_GT(fault.at("rejoin_longest_wait_ms").to_number<double>(), 0) << fault;
+    }
+}
+
+TEST(Bench, AnIdleClusterIsSentNothing) {
+    const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=1500", "--load=idle"});
+    ASSERT_EQ(run.status, 0) << run;
+    EXPECT_EQ(run.json().at("inputs"), 0);
+    EXPECT_GT(run.json().at("cores").to_number<double>(), 0);
+}
+
 class Shape : public testing::TestWithParam<const char*> {};
 
 TEST_P(Shape, CountsAddUp) {

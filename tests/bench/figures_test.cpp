@@ -20,6 +20,19 @@ TEST(Histogram, NeverUnderstatesAQuantile) {
     }
 }
 
+TEST(Histogram, MergesThoseOfShorterAndLongerWaits) {
+    Histogram all;
+    for (const Duration value : {50ms, 1ms, 3000ms, 20ms}) {
+        Histogram one;
+        one.add(value);
+        all.merge(one);
+        all.merge({});
+    }
+    EXPECT_NEAR(in_milliseconds(all.quantile(0.25)), 1, 0.04);
+    EXPECT_NEAR(in_milliseconds(all.quantile(0.5)), 20, 0.7);
+    EXPECT_NEAR(in_milliseconds(all.quantile(0.75)), 50, 1.6);
+}
+
 TEST(Popularity, SharesOfTheGeneratorsMakeUpZipfsLaw) {
     constexpr std::uint32_t meters = 282'000;
     constexpr int draws = 100'000;
@@ -41,13 +54,13 @@ TEST(Popularity, SharesOfTheGeneratorsMakeUpZipfsLaw) {
 // Ten seconds of 1,000 messages a second. Box b1 dies at 5 s, and the records due just then wait 400 ms.
 Results run_with_a_kill() {
     const Instant start(100s);
-    Results results{.from = start, .to = start + 10s, .measured = {Timeline(start), start + 10s}};
+    Results results{.from = start, .to = start + 10s, .timeline = Timeline(start), .measured = {start + 10s}};
     for (Instant due = start; due < results.to; due += 100ms) {
-        Slot& slot = results.measured.timeline.at(due);
+        Slot& slot = results.timeline.at(due);
         slot.messages = 100;
         slot.waits.add(due == start + 5s ? 400ms : 10ms);
     }
-    results.episodes = {{{"b1"}, "a box", start + 5s, start + 8s}};
+    results.episodes = {{{"b1"}, "a box", start + 5s, start + 8s, start + 8s}};
     results.failovers = {{"b1", start + 5200ms, start + 6s}};
     results.usage = {{start}, {start + 10s, {.hosts = 20, .nodes = 10, .generator = 50}}};
     return results;
@@ -61,6 +74,35 @@ TEST(Figures, TellTheSteadyWaitFromTheFault) {
     EXPECT_EQ(figures.at("repair_ms"), 1000.0);
     EXPECT_EQ(figures.at("needless_failovers"), 0);
     EXPECT_EQ(figures.at("cores"), 3.0);
+}
+
+TEST(Figures, TakeTheSteadyStateFromBetweenTheFaultsToo) {
+    Results results = run_with_a_kill();
+    const Instant start = results.from;
+    results.timeline.at(start + 9s).waits.add(30ms);
+    results.usage = {
+        {start}, {start + 4s, {.hosts = 8}}, {start + 8s, {.hosts = 28}}, {start + 10s, {.hosts = 28, .nodes = 10}}};
+    const boost::json::object figures = figures_of({.fault = Fault::kill}, results);
+    EXPECT_EQ(figures.at("steady_seconds"), 6.5);
+    EXPECT_EQ(figures.at("steady_longest_wait_ms"), 30.0);
+    EXPECT_EQ(figures.at("steady_cores"), 3.0);
+    EXPECT_EQ(figures.at("cores"), 3.8);
+}
+
+TEST(Figures, BreakUpThePauseAndKeepTheRejoinApart) {
+    Results results = run_with_a_kill();
+    const Instant start = results.from;
+    results.episodes[0].promoted = start + 5300ms;
+    results.episodes[0].rejoin_began = start + 7s;
+    results.timeline.at(start + 5600ms).waits.add(25ms);
+    results.timeline.at(start + 7500ms).waits.add(700ms);
+    const boost::json::value fault = figures_of({.fault = Fault::kill}, results).at("faults").at(0);
+    EXPECT_EQ(fault.at("longest_wait_ms"), 400.0);
+    EXPECT_EQ(fault.at("failover_ms"), 200.0);
+    EXPECT_EQ(fault.at("promoted_ms"), 300.0);
+    EXPECT_EQ(fault.at("caught_up_ms"), 700.0);
+    EXPECT_EQ(fault.at("rejoin_longest_wait_ms"), 700.0);
+    EXPECT_TRUE(fault.at("clients_moved_ms").is_null());
 }
 
 TEST(Figures, CountEveryOtherFailoverAsNeedless) {

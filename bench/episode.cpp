@@ -1,0 +1,69 @@
+#include "bench/episode.hpp"
+
+#include <boost/json.hpp>
+
+#include "bench/figure_format.hpp"
+
+namespace tandem::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The end of the last slot in which the p99 was over twice what it had been before the fault.
+Instant end_of_backlog(const Episode& episode, const Timeline& timeline, Instant limit) {
+    const Duration usual = timeline.between(episode.felt_from() - 3s, episode.felt_from()).waits.quantile(0.99);
+    Instant end = timeline.align(limit);
+    for (; end > episode.began; end -= Timeline::slot_length) {
+        if (timeline.between(end - Timeline::slot_length, end).waits.quantile(0.99) > 2 * usual) return end;
+    }
+    return episode.began;
+}
+
+}  // namespace
+
+bool Episode::explains(const Failover& failover) const {
+    return std::ranges::find(boxes, failover.box) != boxes.end() && failover.seen >= began && failover.seen <= ended;
+}
+
+Aftermath aftermath_of(const Episode& episode, const std::vector<Failover>& failovers, const Timeline& timeline) {
+    Aftermath aftermath;
+    for (const Failover& failover : failovers) {
+        if (!episode.explains(failover)) continue;
+        aftermath.new_map = aftermath.new_map.value_or(failover.seen - episode.began);
+        if (failover.repaired) aftermath.repair = *failover.repaired - episode.began;
+    }
+    const Instant repaired = aftermath.repair ? episode.began + *aftermath.repair : episode.ended;
+    const Instant rejoin = episode.rejoin_began.value_or(episode.settled);
+    aftermath.caught_up = end_of_backlog(episode, timeline, rejoin) - episode.began;
+    aftermath.during = timeline.between(episode.felt_from(), rejoin);
+    aftermath.rejoin = timeline.between(rejoin, episode.settled);
+    aftermath.bystanders = timeline.between(episode.began, repaired).bystanders;
+    return aftermath;
+}
+
+boost::json::object figures_of(const Episode& episode, const Aftermath& aftermath, Instant start) {
+    const auto since_fault = [&](std::optional<Instant> moment) {
+        return milliseconds(moment ? std::optional(*moment - episode.began) : std::nullopt);
+    };
+    boost::json::object figures{{"boxes", boost::json::value_from(episode.boxes)},
+                                {"role", episode.role},
+                                {"at_s", rounded(in_seconds(episode.began - start))},
+                                {"longest_wait_ms", quantile(aftermath.during.waits, 1)},
+                                {"clients_moved_ms", since_fault(episode.clients_moved)},
+                                {"consoles_moved_ms", since_fault(episode.consoles_moved)},
+                                {"failover_ms", milliseconds(aftermath.new_map)},
+                                {"promoted_ms", since_fault(episode.promoted)},
+                                {"caught_up_ms", milliseconds(aftermath.caught_up)},
+                                {"repair_ms", milliseconds(aftermath.repair)},
+                                {"longest_ack_ms", milliseconds(aftermath.during.longest_acknowledgement)},
+                                {"bystander_p99_ms", quantile(aftermath.bystanders, 0.99)},
+                                {"rejoin_longest_wait_ms", quantile(aftermath.rejoin.waits, 1)},
+                                {"settled_s", rounded(in_seconds(episode.settled - episode.began))}};
+    if (episode.usage) {
+        figures["memory_mib"] = mebibytes(episode.usage->memory_bytes);
+        figures["disk_mib"] = mebibytes(episode.usage->disk_bytes);
+    }
+    return figures;
+}
+
+}  // namespace tandem::bench
