@@ -46,7 +46,7 @@ public:
 private:
     static constexpr Duration rest_per_wakeup{80};
     static constexpr Duration shortest_rest{250};
-    static constexpr Duration longest_rest{3000};
+    static constexpr Duration longest_rest{2000};
     static constexpr Duration beat{9000};
 
     Duration rest_{};

@@ -46,6 +46,7 @@ void ask_for_prompt_turns() {
 
 void give_way_to_host(pid_t node) {
     schedule(node, SCHED_BATCH, 0);
+    ::setpriority(PRIO_PROCESS, static_cast<id_t>(node), ::getpriority(PRIO_PROCESS, 0) + 12);
     // It has inherited its lane's one core, perhaps. The host's first thread has all of the box's.
     cpu_set_t cpus{};
     if (::sched_getaffinity(::getpid(), sizeof cpus, &cpus) == 0) ::sched_setaffinity(node, sizeof cpus, &cpus);

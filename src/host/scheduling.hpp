@@ -15,7 +15,7 @@ void restart_with_huge_pages(char** argv);
 // For this thread and those that it starts: when they wake, they go ahead of busy nodes.
 void ask_for_prompt_turns();
 
-// A woken node waits for its lane to finish the turn, and does not interrupt it.
+// A woken node waits for its lane to finish the turn, and a busy one takes little of a core that its lane wants.
 void give_way_to_host(pid_t node);
 
 // For the calling thread, and whatever it starts. An empty list changes nothing. Returns -1 on a refusal.

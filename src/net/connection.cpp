@@ -77,6 +77,7 @@ void Connection::enqueue(ByteView packet) {
     first_record.clear();
     put_packet_header(first_record, packet);
     first_record.append(head);
+    unsent_.reserve(packet.size() + packet.size() / 256);  // Growing record by record would touch four times as much.
     encrypt(first_record.view());
     if (head.size() < packet.size()) encrypt(packet.substr(head.size()));
 }
@@ -109,6 +110,7 @@ bool Connection::receive(std::span<char> scratch) {
 bool Connection::decrypt() {
     Buffer& plain = packets_.input();
     std::size_t room = undecrypted_.size();
+    plain.reserve(room);
     do {
         room = std::min<std::size_t>(std::max<std::size_t>(room, SSL_pending(tls_.get())), SSL3_RT_MAX_PLAIN_LENGTH);
         const int count = SSL_read(tls_.get(), plain.reserve(room), static_cast<int>(room));

@@ -163,11 +163,10 @@ void Lane::start_fetches() {
         if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
     }
     std::ranges::stable_sort(waiting, {}, [](const Membership* each) { return each->plan().complete_count(); });
-    for (Membership* membership : waiting) {
-        if (lane_.downloads >= lane_.tuning.copies_at_once) break;
-        ++lane_.downloads;
-        membership->start_fetching();
-    }
+    const std::size_t most = lane_.tuning.copies_at_once;
+    waiting.resize(std::min(waiting.size(), most - std::min(most, lane_.downloads)));
+    lane_.downloads += waiting.size();
+    for (Membership* membership : waiting) membership->start_fetching();
 }
 
 void Lane::on_packet(Endpoint from, ByteView packet) {
