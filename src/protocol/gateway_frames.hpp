@@ -38,7 +38,7 @@ struct LinkBroke {
     BoxId box = 0;
 };
 
-// The same hint for one shard, whose node has been loaded again.
+// The same hint for one shard, whose node has been loaded again, losing the answers to requests already logged.
 struct Reloaded {
     ShardId shard = 0;
 };

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "protocol/entry.hpp"
+#include "protocol/gateway_frames.hpp"
 
 namespace tandem::peer {
 
@@ -82,26 +83,11 @@ struct Resend {
     Instant stamp;
 };
 
-// A gateway's lane to a primary, and the two ways back.
-struct Request {
-    ShardId shard = 0;
-    std::uint64_t id = 0;
-    ByteView payload;
-};
-
-struct Answer {
-    std::uint64_t id = 0;
-    ByteView payload;
-};
-
-struct Busy {
-    std::uint64_t id = 0;
-};
-
-// The primary's node has been loaded again, so the answers to requests that were already logged are lost.
-struct Reloaded {
-    ShardId shard = 0;
-};
+// A gateway's request travels to the primary, and what comes back to the gateway, unchanged.
+using from_gateway::Request;
+using to_gateway::Answer;
+using to_gateway::Busy;
+using to_gateway::Reloaded;
 
 // Asks for the next chunk: of a snapshot if the shard is running, of all that a disk holds if it is recovering.
 struct Fetch {

@@ -212,12 +212,8 @@ void Lane::handle(Endpoint from, const Frame& frame) {
         if (frame.from < lane_.primaries.size() && lane_.primaries[frame.from] == from) to_primary(frame.to);
     } else if constexpr (is_one_of<Frame, peer::Confirm, peer::Resend>) {
         to_primary(frame.from);
-    } else if constexpr (std::is_same_v<Frame, peer::Answer>) {
-        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Answer{frame.id, frame.payload});
-    } else if constexpr (std::is_same_v<Frame, peer::Busy>) {
-        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Busy{frame.id});
-    } else if constexpr (std::is_same_v<Frame, peer::Reloaded>) {
-        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Reloaded{frame.shard});
+    } else if constexpr (is_one_of<Frame, peer::Answer, peer::Busy, peer::Reloaded>) {
+        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
     } else if constexpr (std::is_same_v<Frame, peer::Ping>) {
         lane_.send(from, peer::Pong{});
     } else if constexpr (std::is_same_v<Frame, peer::Pong>) {
@@ -238,7 +234,7 @@ void Lane::handle(Endpoint from, const Frame& frame) {
 void Lane::on_gateway_frames(ByteView frames) {
     wire::for_each_frame<from_gateway::Any>(frames, [&](const from_gateway::Request& request) {
         if (request.shard >= lane_.primaries.size()) return;
-        lane_.send_to_primary(request.shard, peer::Request{request.shard, request.id, request.payload});
+        lane_.send_to_primary(request.shard, request);
     });
 }
 

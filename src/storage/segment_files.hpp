@@ -1,5 +1,5 @@
-// Supplies the journal's files. Each is written from end to end before its first use, and then used again and again,
-// so a journal write changes nothing that the file system would have to sync as well.
+// Supplies the journal's files. They are used again and again, so that after the first lap
+// a journal write changes nothing that the file system would have to sync as well.
 #pragma once
 
 #include <memory>
