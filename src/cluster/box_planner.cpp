@@ -23,7 +23,7 @@ public:
             report->recorded == box(id).incarnation) {
             record_restart(id, report->incarnation);
         }
-        if (box(id).serves() && standing.fault != BoxFault::none) take_down(id, standing.fault);
+        if (box(id).serves() && standing.fault != BoxFault::none) take_down(id, standing.fault, standing.evidence);
         const bool ready = standing.well && report != nullptr && report->incarnation == box(id).incarnation;
         if (box(id).state == BoxState::down && ready && (standing.well_for >= probation(id) || is_needed(id))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
@@ -48,13 +48,13 @@ private:
         draft_.edit().boxes[id].incarnation = incarnation;
     }
 
-    void take_down(BoxId id, BoxFault fault) {
+    void take_down(BoxId id, BoxFault fault, std::string_view evidence = {}) {
         const int strikes = time_ - box(id).since > tuning_.forgiveness ? 0 : box(id).strikes;
         Box& edited = set_state(id, BoxState::down);
         edited.fault = fault;
         edited.strikes = static_cast<std::uint8_t>(std::min<int>(strikes + 1, most_strikes));
         ++draft_.edit().failovers;
-        draft_.note(fmt::format("box {} is down: {}", edited.name, word_for(fault)));
+        draft_.note(fmt::format("box {} is down: {}{}", edited.name, word_for(fault), evidence));
     }
 
     // A box that was merely absent once may return at once. One that was slow must show that this is over.

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t council_size = faulty_at_once + 1;
 constexpr std::size_t changes_per_swap = 8;
 constexpr std::size_t changes_remembered = 64;
+constexpr std::size_t tries_remembered = 64;
 constexpr Duration plan_gap = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -54,8 +55,8 @@ void Coordinator::on_request(BoxId from, const agent_frame::RequestChange& reque
 }
 
 void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
-    if (attempt_ && attempt_->proposal == map.proposal) {
-        for (const std::string& line : attempt_->notes) shell_.note(line);
+    if (attempt_ && attempt_->notes.contains(map.proposal)) {
+        for (const std::string& line : attempt_->notes[map.proposal]) shell_.note(line);
     }
     attempt_.reset();
     // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
@@ -128,17 +129,19 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Standing>& standin
     }
     // Placing a new cluster's shards before its last box is up would only mean moving them.
     const bool all_here = std::ranges::all_of(roster_.boxes(), [&](BoxId box) { return fit[box]; });
-    placement_.follow(draft.map());
+    const bool has_homes = placement_.follow(draft.map());
+    if (!has_homes) due_ = now + plan_gap;
     ShardPlanner planner(draft, placement_, fit);
-    planner.mend_all(all_here || now - in_touch_since_ > 2 * config_.tuning.out_of_touch);
+    planner.mend_all(has_homes && (all_here || now - in_touch_since_ > 2 * config_.tuning.out_of_touch));
     for (const BoxId box : roster_.boxes()) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || report->incarnation != draft.map().boxes[box].incarnation) continue;
         for (const Petition& petition : report->petitions) planner.grant(petition);
     }
-    if (leads && now - moved_ >= config_.tuning.move_gap && draft.map().failovers == draft.base().failovers) {
+    if (leads && has_homes && now - moved_ >= config_.tuning.move_gap &&
+        draft.map().failovers == draft.base().failovers) {
         std::vector<bool> rested(standings.size());
-        for (const BoxId box : roster_.boxes()) rested[box] = !standings[box].strained && copying_.has_rested(box, now);
+        for (const BoxId box : roster_.boxes()) rested[box] = copying_.has_rested(box, standings[box].strained, now);
         planner.move_some(config_.tuning.moves_per_box, rested);
     }
 }
@@ -206,7 +209,11 @@ void Coordinator::propose(Draft& draft, Instant now) {
     next.proposal = mix(config_.incarnation, ++proposals_);
     if (next.epoch_version == next.version) moved_ = now;
     swapped_ = now;
-    attempt_ = Attempt{attempt_ ? attempt_->first : now, now, next.failovers, next.proposal, draft.notes()};
+    if (!attempt_) attempt_ = Attempt{.first = now};
+    attempt_->last = now;
+    attempt_->failovers = next.failovers;
+    if (attempt_->notes.size() == tries_remembered) attempt_->notes.clear();
+    attempt_->notes[next.proposal] = draft.notes();
     due_ = std::min(due_, now + config_.tuning.swap_retry);
     shell_.try_swap(draft.base().version, next.version, std::make_shared<const std::string>(encode_map(next)));
 }

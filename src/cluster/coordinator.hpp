@@ -33,13 +33,12 @@ private:
         change::Any change;
         Instant received;
     };
-    // The latest swap, until a newer map is seen.
+    // The swaps tried, until a newer map is seen.
     struct Attempt {
         Instant first;
         Instant last;
         std::uint32_t failovers = 0;
-        std::uint64_t proposal = 0;
-        std::vector<std::string> notes;
+        std::map<std::uint64_t, std::vector<std::string>> notes;  // By proposal, since an early try may win late.
     };
 
     void plan(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time);

@@ -15,7 +15,8 @@ public:
     // Whether the box was copying at that time, or resting after it: a copy on disk has yet to be loaded and caught up.
     [[nodiscard]] bool covers(BoxId box, Instant time) const;
     // A rest is longer than the copying before it, so it grows with the shards and with the box's load.
-    [[nodiscard]] bool has_rested(BoxId box, Instant now) const;
+    // A `strained` box takes the longest, and no more: the moves may be what relieves it.
+    [[nodiscard]] bool has_rested(BoxId box, bool strained, Instant now) const;
 
 private:
     struct Spell {

@@ -51,6 +51,7 @@ struct Report {
     std::vector<Stall> stalls;
     Duration disk_stall{};
     Duration lane_stall{};
+    Duration node_lag{};
     std::optional<Duration> since_overwork;  // How long ago a lane was late because it was running, if lately.
     std::vector<Petition> petitions;
 };

@@ -1,5 +1,7 @@
 #include "cluster/jury.hpp"
 
+#include <fmt/core.h>
+
 #include <functional>
 
 #include "base/box_ids.hpp"
@@ -9,6 +11,7 @@ namespace {
 
 constexpr std::size_t fewest_accusers = 2;
 constexpr std::size_t enough_accusers = faulty_at_once + 1;
+constexpr std::size_t overloaded_one_in = 10;
 constexpr int reports_missed = 3;
 constexpr std::chrono::seconds stalls_remembered{10};
 
@@ -80,6 +83,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         if (now - witness.received <= reports_missed * tuning_.report) standings[box].report = &witness.report;
     }
     judge_silence(standings, now);
+    note_overload(standings, now);
     judge_slowness(map, standings, now);
     for (const BoxId box : roster_.boxes()) {
         Standing& standing = standings[box];
@@ -126,6 +130,15 @@ bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant 
     return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers);
 }
 
+void Jury::note_overload(std::vector<Standing>& standings, Instant now) {
+    std::size_t lagging = 0;
+    for (Standing& standing : standings) {
+        standing.strained = standing.report != nullptr && standing.report->node_lag >= tuning_.stall / 2;
+        lagging += standing.strained ? 1 : 0;
+    }
+    if (lagging > std::max(faulty_at_once, standings.size() / overloaded_one_in)) patience_.on_overload(now);
+}
+
 // A box that is silent or has restarted is about to be taken down, and explains every stall with it.
 std::vector<bool> Jury::find_at_work(const Map& map, const std::vector<Standing>& standings) const {
     std::vector<bool> at_work(standings.size());
@@ -157,10 +170,13 @@ std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings,
     return troubles;
 }
 
+Instant Jury::worked_in(const Trouble& trouble) const {
+    return std::max(witnesses_[trouble.waiting].worked, witnesses_[trouble.awaited].worked);
+}
+
 std::vector<Trouble> Jury::overdue(std::vector<Trouble> troubles, Duration usual, Instant now) const {
     std::erase_if(troubles, [&](const Trouble& trouble) {
-        const Instant worked = std::max(witnesses_[trouble.waiting].worked, witnesses_[trouble.awaited].worked);
-        return !patience_.has_run_out(trouble, usual, worked, now);
+        return !patience_.has_run_out(trouble, usual, worked_in(trouble), now);
     });
     return troubles;
 }
@@ -182,7 +198,8 @@ std::vector<Jury::Slow> Jury::find_unreachable(const Map& map, const std::vector
         std::optional<BoxId> culprit = likeliest_culprit(shared, 2, past, map);
         if (!culprit) culprit = likeliest_culprit(lone, 1, past, map);
         if (!culprit) break;
-        slow.push_back({*culprit, BoxFault::unreachable});
+        const auto involved = [&](const Trouble& trouble) { return trouble.involves(*culprit); };
+        slow.push_back({*culprit, *std::ranges::find_if(shared, involved)});
         forget_troubles_of(*culprit, shared);
         forget_troubles_of(*culprit, lone);
     }
@@ -207,11 +224,22 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     std::vector<Slow> slow = find_unreachable(map, troubles, at_work, now);
     const auto serving = static_cast<std::size_t>(std::ranges::count(at_work, true));
     if (2 * (stuck.size() + slow.size()) >= serving) return patience_.on_most_stuck(now);
-    for (const Trouble& trouble : overdue(stuck, own_limit(tuning_), now))
-        slow.push_back({trouble.waiting, trouble.fault});
+    for (const Trouble& trouble : overdue(stuck, own_limit(tuning_), now)) slow.push_back({trouble.waiting, trouble});
     // A slow box is better than too few.
     if (serving - slow.size() < copies_per_shard) return;
-    for (const Slow& found : slow) standings[found.box].fault = found.fault;
+    for (const auto& [box, trouble] : slow) {
+        standings[box].fault = trouble.fault;
+        standings[box].evidence = describe(trouble, map, now);
+    }
+}
+
+std::string Jury::describe(const Trouble& trouble, const Map& map, Instant now) const {
+    constexpr std::chrono::milliseconds ms{1};
+    const auto name = [&](BoxId box) { return map.boxes[box].name; };
+    return fmt::format(" ({}for {} ms{}; sound boxes waited {} ms)",
+                       trouble.is_own() ? "" : name(trouble.waiting) + " waited on " + name(trouble.awaited) + " ",
+                       trouble.length / ms, now - worked_in(trouble) < trouble.length ? ", though running" : "",
+                       patience_.common_stall() / ms);
 }
 
 }  // namespace tandem

@@ -14,9 +14,10 @@ namespace tandem {
 
 struct Standing {
     BoxFault fault = BoxFault::none;              // Why it should stop serving.
+    std::string evidence;                         // Of slowness, for the log.
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
     Duration well_for{};                          // How long that has been so.
-    bool strained = false;                        // It waits or is waited for, if only briefly.
+    bool strained = false;                        // It waits, is waited for or lags, if only briefly.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until the jury takes another.
 };
 
@@ -49,16 +50,19 @@ private:
     };
     struct Slow {
         BoxId box = 0;
-        BoxFault fault = BoxFault::none;
+        Trouble trouble;
     };
 
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
     void judge_silence(std::vector<Standing>& standings, Instant now);
+    void note_overload(std::vector<Standing>& standings, Instant now);
+    [[nodiscard]] std::string describe(const Trouble& trouble, const Map& map, Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<bool> find_at_work(const Map& map, const std::vector<Standing>& standings) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const std::vector<Standing>& standings,
                                                      const std::vector<bool>& at_work, Instant now) const;
+    [[nodiscard]] Instant worked_in(const Trouble& trouble) const;
     [[nodiscard]] std::vector<Trouble> overdue(std::vector<Trouble> troubles, Duration usual, Instant now) const;
     [[nodiscard]] std::vector<Slow> find_unreachable(const Map& map, const std::vector<Trouble>& troubles,
                                                      const std::vector<bool>& at_work, Instant now) const;

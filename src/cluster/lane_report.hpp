@@ -36,6 +36,7 @@ struct LaneReport {
     std::vector<Petition> petitions;
     std::vector<Stall> stalls;  // Only those over 100 ms.
     Duration disk_stall{};      // The age of the oldest journal write that is not yet synced.
+    Duration node_lag{};        // For how long the slowest node has owed work.
 };
 
 // For status and metrics, about once a second.

@@ -16,6 +16,7 @@ void Patience::on_new_map(const Map* before, const Map& map, Instant now) {
         fallen_.insert(box);
         last_fall_ = now;
     }
+    is_unborn_ = std::ranges::count(map.shards, Phase::unborn, &ShardPlan::phase) > 0;
     const auto is_whole = [](const ShardPlan& plan) { return plan.complete_count() >= copies_per_shard; };
     if (!fallen_.empty() && std::ranges::all_of(map.shards, is_whole)) fallen_.clear();
 }
@@ -34,7 +35,7 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     if (std::min(trouble.length, now - counted_from) >= tuning_.longest_stall) return true;
 
     const auto others_fallen = std::ranges::count_if(fallen_, [&](BoxId box) { return !trouble.involves(box); });
-    if (std::cmp_greater_equal(others_fallen, faulty_at_once)) return false;
+    if (std::cmp_greater_equal(others_fallen, faulty_at_once) || is_unborn_) return false;
     if (trouble.length < outlier_factor * common_stall()) return false;
 
     const Instant began = now - trouble.length;
@@ -42,7 +43,7 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     const Instant noticed = began + tuning_.stall / 4;
     const bool copied = copying_.covers(trouble.waiting, noticed) || copying_.covers(trouble.awaited, noticed);
     const Duration stopped_for = now - std::max(began, worked);
-    if (copied) return stopped_for >= tuning_.busy_stall;
+    if (copied || overloaded_at_ > began - tuning_.busy_stall) return stopped_for >= tuning_.busy_stall;
     return stopped_for >= usual || trouble.length >= tuning_.busy_stall;
 }
 

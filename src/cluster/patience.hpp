@@ -1,8 +1,9 @@
 // How long a trouble must last before a failover is its best cure. A failover helps when one box has stopped. When
 // boxes are merely overworked it adds to the work, so patience grows with each sign of that:
 //  - Others are slow too. Only two boxes are taken to be faulty, so the third worst shows what a sound one suffers.
-//  - The box's lane is running, or the box was copying shards when the trouble began.
-//  - Two other boxes have been taken down, and their repair is not over.
+//  - The box's lane is running.
+//  - The box was copying shards when the trouble began, or many boxes have more work than their nodes can do.
+//  - Two other boxes have been taken down, and their repair is not over. Or the cluster is still being born.
 // No patience is endless, so whatever has stopped for good is removed in the end.
 #pragma once
 
@@ -22,6 +23,7 @@ public:
     void on_new_map(const Map* before, const Map& map, Instant now);
     // All the troubles among boxes that are known to be alive.
     void observe(std::vector<Trouble> troubles, Instant now);
+    void on_overload(Instant now) { overloaded_at_ = now; }
     // Most boxes are stuck, so they share a cause, and time until now does not count towards the longest patience.
     void on_most_stuck(Instant now) { most_stuck_at_ = now; }
 
@@ -29,6 +31,8 @@ public:
     [[nodiscard]] bool has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const;
     // For how long a box's observers must go on calling it silent. Zero unless sound boxes are slow.
     [[nodiscard]] Duration with_silence() const;
+    // The third worst trouble of late.
+    [[nodiscard]] Duration common_stall() const { return common_.empty() ? Duration{} : common_.front().length; }
 
 private:
     struct Sample {
@@ -36,12 +40,12 @@ private:
         Duration length{};
     };
 
-    [[nodiscard]] Duration common_stall() const { return common_.empty() ? Duration{} : common_.front().length; }
-
     ClusterTuning tuning_;
     const CopySpells& copying_;
-    std::deque<Sample> common_;  // The third worst trouble of late: ever newer and ever shorter.
+    std::deque<Sample> common_;  // Ever newer and ever shorter.
     std::set<BoxId> fallen_;     // Since every shard last had three complete copies.
+    Instant overloaded_at_ = long_ago;
+    bool is_unborn_ = false;
     Instant last_fall_ = long_ago;
     Instant most_stuck_at_ = long_ago;
 };

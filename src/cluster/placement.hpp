@@ -4,6 +4,7 @@
 // others on each ring, and they all come home when it returns.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "cluster/map.hpp"
@@ -14,22 +15,26 @@ class Placement {
 public:
     explicit Placement(std::size_t scatter_width);
 
-    // Cheap unless a box has first joined or been removed, and then few shards get a new home.
-    void follow(const Map& map);
+    // When a box has first joined or been removed, few shards get a new home, but finding them costs shards times
+    // boxes. Each call does about a millisecond of that, and is true once it is done. Until then the old homes, if any,
+    // stand.
+    bool follow(const Map& map);
 
     // Offers the boxes to `take` in the shard's order of preference, until it returns false.
     template <class Take>
     void walk(ShardId shard, Take&& take) const {
-        if (boxes_.empty()) return;
-        const Start start = starts_[shard];
-        const std::vector<BoxId>& ring = rings_[start.ring];
+        if (homes_.starts.empty()) return;
+        const Start start = homes_.starts[shard];
+        const std::vector<BoxId>& ring = homes_.rings[start.ring];
         for (std::size_t step = 0; step < ring.size(); ++step) {
             const bool behind = start.turns_back && step >= copies_per_shard;
             const std::size_t ahead = behind ? ring.size() - (step - copies_per_shard + 1) : step;
             if (!take(ring[(start.place + ahead) % ring.size()])) return;
         }
     }
-    [[nodiscard]] BoxId home(ShardId shard) const { return rings_[starts_[shard].ring][starts_[shard].place]; }
+    [[nodiscard]] BoxId home(ShardId shard) const {
+        return homes_.rings[homes_.starts[shard].ring][homes_.starts[shard].place];
+    }
 
 private:
     struct Start {
@@ -38,11 +43,23 @@ private:
         bool turns_back = false;
     };
 
-    void assign_homes(const Map& map);
+    struct Homes {
+        std::vector<BoxId> boxes;
+        std::vector<std::vector<BoxId>> rings;
+        std::vector<Start> starts;  // By shard.
+    };
+    struct Unfinished {
+        Homes homes;
+        std::vector<std::size_t> load;                      // By BoxId.
+        std::vector<std::vector<std::size_t>> group_loads;  // Likewise, for each lane's part of each ring.
+    };
 
-    std::vector<BoxId> boxes_;
-    std::vector<std::vector<BoxId>> rings_;
-    std::vector<Start> starts_;
+    [[nodiscard]] Unfinished begin(std::vector<BoxId> boxes, const Map& map) const;
+    static void assign_next_home(Unfinished& next, const Map& map);
+
+    std::size_t ring_count_;
+    Homes homes_;
+    std::optional<Unfinished> next_;
 };
 
 }  // namespace tandem

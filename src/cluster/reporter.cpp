@@ -45,6 +45,7 @@ void Reporter::watch_lanes(agent_frame::Report& report, Instant now) {
     for (const auto& [id, lane] : lanes_) {
         report.disk_stall = std::max(report.disk_stall, lane.report.disk_stall);
         report.lane_stall = std::max(report.lane_stall, now - lane.received);
+        report.node_lag = std::max(report.node_lag, lane.report.node_lag);
         if (!may_look || now - lane.received < tuning.stall / 4) continue;
         lanes_looked_at_ = now;
         if (shell_.is_lane_running(id)) overworked_at_ = now;

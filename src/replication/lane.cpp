@@ -303,6 +303,7 @@ std::optional<LaneReport> Lane::take_report() {
     LaneReport report;
     for (const Membership* membership : memberships_) membership->add_to(report, awake_since_);
     lane_.peers.add_to(report, lane_.now, awake_since_);
+    for (const Duration lag : node_lags()) report.node_lag = std::max(report.node_lag, lag);
     return report;
 }
 

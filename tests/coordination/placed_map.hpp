@@ -16,7 +16,7 @@ Map after(const Map& map, Edit&& edit, const std::vector<Petition>& petitions = 
     std::vector<bool> fit;
     for (const Box& box : draft.map().boxes) fit.push_back(box.serves());
     Placement placement(scatter_width);
-    placement.follow(draft.map());
+    for (bool done = false; !done;) done = placement.follow(draft.map());
     ShardPlanner planner(draft, placement, fit);
     planner.mend_all(true);
     for (const Petition& petition : petitions) planner.grant(petition);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
 #include <set>
 
 #include "cluster/health.hpp"
@@ -40,6 +41,21 @@ TEST(Placement, SharesADeadBoxsWorkAmongMany) {
     EXPECT_LE(std::ranges::max(copies), 480 / 8);
     EXPECT_LE(count_triples(map), 4 * 24);
     for (const Health::OfBox& box : health_of(map).boxes) EXPECT_LE(box.primaries, 160 + 160 / 4);
+}
+
+TEST(Placement, FindsManyHomesInStepsAndKeepsTheOldOnesMeanwhile) {
+    const Map before = placed_map(400, 4000);
+    const Map grown = placed_map(401, 4000);
+    const auto is_placed_as = [](const Placement& placement, const Map& map) {
+        return std::ranges::all_of(std::views::iota(ShardId{0}, ShardId{4000}),
+                                   [&](ShardId shard) { return placement.home(shard) == map.shards[shard].primary(); });
+    };
+    Placement placement(16);
+    int steps = 1;
+    while (!placement.follow(before)) ++steps;
+    EXPECT_GT(steps, 4);
+    while (!placement.follow(grown)) EXPECT_TRUE(is_placed_as(placement, before));
+    EXPECT_TRUE(is_placed_as(placement, grown));
 }
 
 TEST(Placement, ANewBoxChangesFewHomes) {

@@ -68,6 +68,19 @@ TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
     story.finish();
 }
 
+TEST_F(Overload, WhileManyNodesLagALaneMayBlockForTwoSeconds) {
+    const auto slow_nodes = [&](Duration per_turn) {
+        for (BoxId box = 0; box < 12; ++box) cluster.host(box)->lane(0).node(0).slow_down(per_turn);
+    };
+    slow_nodes(450ms);
+    cluster.run_for(2s);
+    cluster.host(4)->lane(0).pause_until(world.now() + 2s);
+    cluster.run_for(3s);
+    slow_nodes({});
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    story.finish();
+}
+
 TEST_F(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
     for (const Duration length : {5s, 20s}) {
         for (BoxId box = 0; box < 12; ++box) cluster.set_disk_stuck(box, true);
@@ -144,7 +157,9 @@ TEST(Rebalancing, TwentyKillsAndRejoinsLeaveEveryShardWhereItBegan) {
         cluster.run_for(500ms);
         story.settle();
         cluster.start(box);
-        cluster.run_for(500ms);  // The next kill falls among the moves.
+        // A box that is killed again and again is on probation for long. The next kill falls among its moves.
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[box].serves(); }));
+        cluster.run_for(200ms);
         story.settle();
     }
     EXPECT_TRUE(cluster.run_until([&] { return is_placed_alike(first, cluster.map()); }, 10s));
