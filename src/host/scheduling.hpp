@@ -12,10 +12,11 @@ namespace tandem {
 // program starts, so this starts it again, unless the operator has set GLIBC_TUNABLES. Nodes inherit the setting.
 void restart_with_huge_pages(char** argv);
 
-// For this thread and those that it starts: when they wake, they go ahead of busy nodes.
+// For this thread and those that it starts: when they wake, they go ahead of busy nodes. With the right
+// to raise its priority, a host also keeps most of a core that it shares with one.
 void ask_for_prompt_turns();
 
-// A woken node waits for its lane to finish the turn, and a busy one takes little of a core that its lane wants.
+// A woken node waits for its lane to finish the turn, and does not inherit its priority.
 void give_way_to_host(pid_t node);
 
 // For the calling thread, and whatever it starts. An empty list changes nothing. Returns -1 on a refusal.

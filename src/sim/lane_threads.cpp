@@ -161,7 +161,8 @@ void LaneThread::begin_turn() {
 }
 
 Instant LaneThread::end_turn() {
-    lane_.end_turn();
+    // As on the beat, some turns leave their entries open.
+    lane_.end_turn(world().random().chance(0.2) ? Lane::Entries::leave_open : Lane::Entries::close);
     flush();
     if (std::optional<LaneReport> report = lane_.take_report()) {
         report->disk_stall = store_.stall();
