@@ -12,6 +12,11 @@ Duration faded(Duration length) {
 
 }  // namespace
 
+// One long gap may be an outage. Only lateness that comes again and again earns much patience.
+void Detector::learn_lateness(Duration& known, Duration seen) const {
+    known = std::clamp(seen, known, 2 * known + tuning_.heartbeat);
+}
+
 Detector::Link& Detector::link_to(BoxId box) {
     if (box >= links_.size()) links_.resize(std::size_t{box} + 1);
     return links_[box];
@@ -37,12 +42,12 @@ std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Hea
 // A much longer gap was an outage. Learning from it would only slow the detection of the next.
 void Detector::learn_noise(Link& link, Duration gap) const {
     link.noise = faded(link.noise);
-    if (gap < tuning_.out_of_touch) link.lateness = std::max(link.lateness, gap - tuning_.heartbeat);
+    learn_lateness(link.lateness, gap - tuning_.heartbeat);
     if (gap < tuning_.silence * 3 / 2) link.noise = std::max(link.noise, gap);
 }
 
 void Detector::excuse(Duration own_stall, Instant now) {
-    if (own_stall < tuning_.out_of_touch) own_lateness_ = std::max(own_lateness_, own_stall);
+    learn_lateness(own_lateness_, own_stall);
     for (Link& link : links_) {
         if (link.heard != long_ago) link.heard = std::min(now, link.heard + own_stall);
         if (link.echoed != long_ago) link.echoed = std::min(now, link.echoed + own_stall);

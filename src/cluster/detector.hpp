@@ -42,6 +42,7 @@ private:
     };
 
     Link& link_to(BoxId box);
+    void learn_lateness(Duration& known, Duration seen) const;
     void learn_noise(Link& link, Duration gap) const;
 
     ClusterTuning tuning_;

@@ -155,6 +155,7 @@ std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings,
     std::vector<Trouble> troubles;
     const auto add = [&](Trouble trouble, Instant explained) {
         trouble.length = std::min(trouble.length, now - std::max(explained, calm_since_));
+        trouble.awaits_the_living = now - witnesses_[trouble.awaited].received < trouble.length;
         if (trouble.length > tuning_.stall / 4) troubles.push_back(trouble);
     };
     for (const BoxId box : roster_.boxes()) {
@@ -214,7 +215,7 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     std::vector<Trouble> stuck;
     for (const Trouble& trouble : troubles) {
         standings[trouble.waiting].strained = standings[trouble.awaited].strained = true;
-        if (now - witnesses_[trouble.awaited].received < trouble.length) among_living.push_back(trouble);
+        if (trouble.awaits_the_living) among_living.push_back(trouble);
         if (trouble.is_own() && trouble.length >= own_limit(tuning_)) stuck.push_back(trouble);
     }
     patience_.observe(std::move(among_living), now);

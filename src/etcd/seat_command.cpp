@@ -66,8 +66,9 @@ os::Command prepare_seat(const BoxConfig& config, const SeatStart& start, const 
         "--initial-cluster=" + initial_cluster(start.seats),
         fmt::format("--initial-cluster-state={}", start.first_map ? "new" : "existing"),
         fmt::format("--initial-cluster-token=tandem-{:x}-{}", config.cluster_id, start.founding),
-        "--heartbeat-interval=20",
-        "--election-timeout=120",
+        // Even a split vote, which takes a second round, is over before a silent box is noticed.
+        "--heartbeat-interval=15",
+        "--election-timeout=75",
         "--pre-vote",
         // A seat never restarts from its disk, so a sync would buy nothing, and would wait behind the journals.
         "--unsafe-no-fsync",
@@ -85,7 +86,7 @@ os::Command prepare_seat(const BoxConfig& config, const SeatStart& start, const 
     };
     std::ranges::move(tls_arguments(config.keys, folder), std::back_inserter(arguments));
     // Nothing is inherited: etcd would obey ETCD_* and proxy settings. More threads only cost wake-ups.
-    return {.program = "etcd", .arguments = std::move(arguments), .environment = {{"GOMAXPROCS=2"}}};
+    return {.program = "etcd", .arguments = std::move(arguments), .environment = {{"GOMAXPROCS=1"}}};
 }
 
 }  // namespace tandem::etcd
