@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t shard_share = 4;
-constexpr std::size_t kept_payload_capacity = 256;
-constexpr RequestId attempt_mask = 7;
+constexpr unsigned attempt_bits = 3;
+constexpr RequestId attempt_mask = (1U << attempt_bits) - 1;
 constexpr std::uint32_t smallest_retry_window = 64;
 constexpr std::uint32_t largest_retry_window = 65536;
 constexpr Duration retry_interval = 20ms;
@@ -28,11 +28,7 @@ void encode(Buffer& out, const request::Any& request) {
 }  // namespace
 
 Calls::Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits)
-    : limits_(limits), next_id_(first_id & ~attempt_mask), shards_(shard_count) {}
-
-bool Calls::has_primary(ShardId shard) const {
-    return map_ && map_->shards[shard].has_primary();
-}
+    : limits_(limits), slots_(first_id >> attempt_bits), shards_(shard_count) {}
 
 bool Calls::in_touch(ShardId shard) const {
     return has_primary(shard) && shards_[shard].timeouts == 0;
@@ -68,30 +64,20 @@ RequestId Calls::call(ShardId shard, const request::Any& request, std::shared_pt
     encode(payload_, request);
     Call& call = slots_[enqueue(shard, std::move(caller), tag)];
     transmit(call);
-    return call.id;
+    return call.number << attempt_bits;
 }
 
 void Calls::tell(ShardId shard, const request::Any& request) {
     if (!has_primary(shard)) return;
     encode(payload_, request);
-    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, new_id(), payload_.view()});
-}
-
-RequestId Calls::new_id() {
-    return std::exchange(next_id_, next_id_ + attempt_mask + 1);
+    const RequestId id = slots_.spare_number() << attempt_bits;
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, id, payload_.view()});
 }
 
 Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
-    if (free_slots_.empty()) {
-        free_slots_.push_back(static_cast<Slot>(slots_.size()));
-        slots_.emplace_back();
-    }
-    const Slot slot = free_slots_.back();
-    free_slots_.pop_back();
-
     Queue& queue = shards_[shard];
+    const Slot slot = slots_.add();
     Call& call = slots_[slot];
-    call.id = new_id();
     call.shard = shard;
     call.in_shard = {queue.newest, no_slot};
     call.in_series = {};
@@ -102,12 +88,11 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.made = now_;
     call.caller = std::move(caller);
     call.tag = tag;
-    call.payload.assign(payload_.view());
-    slot_of_.emplace(call.id, slot);
+    call.payload.assign(payload_.data(), payload_.data() + payload_.size());
 
     (queue.newest == no_slot ? queue.oldest : slots_[queue.newest].in_shard.later) = slot;
     queue.newest = slot;
-    ++queue.calls;
+    if (queue.calls++ == 0) queue.waiting_since = now_;
     queue.bytes += call.payload.size();
     bytes_ += call.payload.size();
     if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(shard);
@@ -145,9 +130,11 @@ std::shared_ptr<Caller> Calls::release(Slot slot) {
     if (call.deferred) --queue.deferred;
     queue.bytes -= call.payload.size();
     bytes_ -= call.payload.size();
-    if (call.payload.capacity() > kept_payload_capacity) std::string().swap(call.payload);
-    slot_of_.erase(call.id);
-    free_slots_.push_back(slot);
+    if (call.payload.size() > Payload::static_capacity) {
+        std::destroy_at(&call.payload);  // Nothing else makes a small_vector give up its heap memory.
+        std::construct_at(&call.payload);
+    }
+    slots_.remove(slot);
     return std::move(call.caller);
 }
 
@@ -157,14 +144,18 @@ void Calls::transmit(Call& call) {
     if (!has_primary(call.shard)) return;
     ++call.unanswered;
     if (call.series != 0) call.attempt = (call.attempt + 1U) & attempt_mask;
-    wire::put_frame<from_gateway::Any>(outbox_,
-                                       from_gateway::Request{call.shard, call.id | call.attempt, call.payload});
+    const RequestId id = call.number << attempt_bits | call.attempt;
+    const ByteView payload(call.payload.data(), call.payload.size());
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, id, payload});
+}
+
+void Calls::expect_answer(RequestId id) {
+    slots_.expect(id >> attempt_bits);
 }
 
 bool Calls::on_answer(RequestId id, const answer::Any& answer) {
-    const auto found = slot_of_.find(id & ~attempt_mask);
-    if (found == slot_of_.end()) return false;
-    const Slot slot = found->second;
+    const Slot slot = slots_.find(id >> attempt_bits);
+    if (slot == no_slot) return false;
     Call& call = slots_[slot];
     Queue& queue = shards_[call.shard];
     queue.timeouts = 0;
@@ -217,6 +208,8 @@ void Calls::defer_from(Slot first) {
 
 void Calls::set_map(MapPtr map) {
     map_ = std::move(map);
+    for (ShardId shard = 0; shard < shard_count(); ++shard)
+        shards_[shard].has_primary = map_->shards[shard].has_primary();
 }
 
 void Calls::resend_all(ShardId shard) {
@@ -243,8 +236,10 @@ void Calls::tick() {
     // By index, because a caller that is told of a failure may make new calls.
     for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)
         const ShardId shard = waiting_shards_[place];
-        expire(shard);
-        resend_if_overdue(shard);
+        if (now_ - shards_[shard].waiting_since >= std::min(limits_.busy_patience, limits_.first_timeout)) {
+            expire(shard);
+            resend_if_overdue(shard);
+        }
         if (Queue& queue = shards_[shard]; queue.deferred > 0 && now_ >= queue.retry_at) retry_deferred(queue);
     }
     std::erase_if(waiting_shards_, [&](ShardId shard) {

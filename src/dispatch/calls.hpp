@@ -2,13 +2,13 @@
 // whenever it may have been lost, and always in the order in which its shard's requests were made. Does no I/O.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <limits>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "cluster/map.hpp"
+#include "dispatch/call_table.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem {
@@ -46,7 +46,7 @@ public:
 
     [[nodiscard]] ShardId shard_of(ByteView process) const { return tandem::shard_of(process, shard_count()); }
     [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
-    [[nodiscard]] std::size_t pending() const { return slot_of_.size(); }
+    [[nodiscard]] std::size_t pending() const { return slots_.size(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
     [[nodiscard]] Instant now() const { return now_; }
     // The shard has a primary, and has not let a request time out since it last answered.
@@ -60,6 +60,10 @@ public:
     RequestId call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag = 0);
     // Sent once, and never answered.
     void tell(ShardId shard, const request::Any& request);
+
+    // Hints that save waiting for memory: an input to the process, or an answer with the id, is about to come.
+    void expect_input(ByteView process) const { __builtin_prefetch(&shards_[shard_of(process)], 1); }
+    void expect_answer(RequestId id);
 
     // False if no call has that id.
     bool on_answer(RequestId id, const answer::Any& answer);
@@ -77,8 +81,8 @@ public:
     Buffer& outbox() { return outbox_; }
 
 private:
-    using Slot = std::uint32_t;
-    static constexpr Slot no_slot = std::numeric_limits<Slot>::max();
+    using Slot = CallSlot;
+    using Payload = boost::container::small_vector<char, 80>;
 
     struct Links {
         Slot earlier = no_slot;
@@ -87,13 +91,13 @@ private:
 
     // One producer's inputs to one process form a series. An input that overtook another of its series would only be
     // answered with a gap, so whenever one is deferred, all the later ones are too.
-    struct Call {
-        RequestId id = 0;
-        ShardId shard = 0;
+    struct alignas(64) Call {
+        std::uint64_t number = 0;
         Links in_shard;
         Links in_series;
         std::uint64_t series = 0;  // Zero unless it is an input.
         std::uint64_t seq = 0;
+        ShardId shard = 0;
         // Goes into the low bits of an input's id, to tell a refusal of the latest attempt from that of an earlier one.
         std::uint8_t attempt = 0;
         std::uint16_t unanswered = 0;  // Attempts that may have taken effect.
@@ -102,10 +106,10 @@ private:
         Instant sent;
         std::shared_ptr<Caller> caller;
         std::uint64_t tag = 0;
-        std::string payload;
+        Payload payload;
     };
 
-    struct Queue {
+    struct alignas(64) Queue {
         Slot oldest = no_slot;
         Slot newest = no_slot;
         std::uint32_t calls = 0;
@@ -113,20 +117,21 @@ private:
         std::size_t bytes = 0;
         Instant answered;
         std::uint8_t timeouts = 0;  // Since the shard last answered.
-        bool listed = false;        // In `waiting_shards_`.
+        bool has_primary = false;
+        bool listed = false;  // In `waiting_shards_`.
         // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
         bool turned_away = false;  // Since the last retry.
         std::uint32_t retry_window = 4096;
         Instant advanced_at;  // When the oldest call was last answered.
         Instant retry_at;
+        Instant waiting_since;  // No pending call is older.
     };
 
-    RequestId new_id();
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
     void join_series(Slot slot);
     void leave_series(const Call& call);
     std::shared_ptr<Caller> release(Slot slot);
-    [[nodiscard]] bool has_primary(ShardId shard) const;
+    [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].has_primary; }
     void transmit(Call& call);
     void defer_from(Slot first);
     bool absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap);
@@ -137,10 +142,7 @@ private:
     CallLimits limits_;
     MapPtr map_;
     Instant now_;
-    RequestId next_id_;
-    std::vector<Call> slots_;
-    std::vector<Slot> free_slots_;
-    boost::unordered_flat_map<RequestId, Slot> slot_of_;
+    CallTable<Call> slots_;
     boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;

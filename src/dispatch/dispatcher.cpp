@@ -14,6 +14,9 @@ bool same_primary(const ShardPlan& before, const ShardPlan& after) {
 }  // namespace
 
 void Dispatcher::deliver(ByteView frames) {
+    wire::for_each_frame<to_gateway::Any>(
+        frames,
+        wire::Overloaded{[&](const to_gateway::Answer& frame) { calls_.expect_answer(frame.id); }, [](const auto&) {}});
     const auto on_answer = [&](const to_gateway::Answer& frame) {
         wire::for_each_frame<answer::Any>(frame.payload, [&]<class Kind>(const Kind& kind) {
             // These share their id with the Subscribe, but do not answer it.

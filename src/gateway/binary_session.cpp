@@ -192,6 +192,7 @@ private:
     }
 
     void on_frame(const from_client::Input& input) {
+        services_.calls().expect_input(input.to);
         require_role(*token_, TokenRole::send);
         require_reach(*token_, input.to);
         if (!producer_) throw Refusal("an input needs a producer, and Hello named none");

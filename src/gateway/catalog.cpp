@@ -34,6 +34,7 @@ ModuleHash hash_of_module(std::string_view name) {
 void Catalog::add(const std::string& name, ByteView description) {
     const ModuleHash hash = hash_of_module(name);
     if (find(hash) != nullptr) return;
+    last_record_json_.clear();
     const Schema& added = known_.emplace_back(Known{hash, Schema(description)}).schema;
     for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
 }
@@ -99,6 +100,17 @@ void Catalog::append_json(ByteView message, Buffer& out) const {
     const Problem problem = schema == nullptr ? Problem("no deployed module describes this message")
                                               : schema::message_to_json(*schema, message, out);
     if (problem) out.append(fmt::format(R"({{"type":null,"body":null,"detail":{}}})", json_string(*problem)));
+}
+
+// A record goes to all its readers in a row, so remembering one saves all but the first conversion.
+void Catalog::append_record_json(ByteView record, Buffer& out) {
+    if (record != last_record_.view() || last_record_json_.empty()) {
+        last_record_.clear();
+        last_record_.append(record);
+        last_record_json_.clear();
+        append_json(record, last_record_json_);
+    }
+    out.append(last_record_json_.view());
 }
 
 void Catalog::append_reply(ByteView reply, Buffer& out) const {

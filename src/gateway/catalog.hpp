@@ -32,6 +32,7 @@ public:
 
     // Appends {"type":...,"body":...}. The type is null if no module explains the message.
     void append_json(ByteView message, Buffer& out) const;
+    void append_record_json(ByteView record, Buffer& out);
     // Appends `,"reply":...,"reply_type":...` unless the reply is empty.
     void append_reply(ByteView reply, Buffer& out) const;
 
@@ -49,6 +50,8 @@ private:
     const schema::Schema* current_ = nullptr;
     const schema::Schema* deploying_ = nullptr;
     Buffer converted_;
+    Buffer last_record_;
+    Buffer last_record_json_;
 };
 
 }  // namespace tandem::gateway

@@ -75,7 +75,7 @@ public:
 
     void on_record(RecordNumber number, ByteView message) override {
         append_id(number).append("data: ");
-        services_.catalog.append_json(message, events_);
+        services_.catalog.append_record_json(message, events_);
         events_.append("\n\n");
     }
 

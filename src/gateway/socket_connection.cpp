@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t first_chunk_bytes = 2048;
 constexpr std::size_t largest_chunk_bytes = std::size_t{128} << 10U;
+constexpr std::size_t small_write_bytes = std::size_t{16} << 10U;
 constexpr std::size_t kept_buffer_bytes = std::size_t{1} << 20U;
 constexpr std::size_t most_unread_bytes = max_client_batch_bytes + sizeof(BatchHeader);
 constexpr Duration linger_time = 2s;
@@ -103,12 +104,22 @@ void SocketConnection::flush() {
         if (stage_ == Stage::finishing) linger();
         return;
     }
+    if (write_at_once()) return on_written({}, 0);
     sending_.swap(output_);
     const auto bytes = asio::buffer(sending_.view());
     // Asio would otherwise write 64 KiB at a time.
     const auto all = [](error_code error, std::size_t /*sent*/) { return error ? 0 : kept_buffer_bytes; };
     if (tls_) return asio::async_write(*tls_, bytes, all, then(&SocketConnection::on_written));
     asio::async_write(socket_, bytes, all, then(&SocketConnection::on_written));
+}
+
+// Most writes are a record or a few answers, and cost less than a completion handler would. One that lets the session
+// go on with its work still ends in a handler, so that other clients get their turns.
+bool SocketConnection::write_at_once() {
+    if (tls_ || !input_.empty() || output_.size() > small_write_bytes) return false;
+    const ssize_t sent = ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    output_.consume(static_cast<std::size_t>(std::max<ssize_t>(sent, 0)));
+    return output_.empty();
 }
 
 void SocketConnection::on_written(error_code error, std::size_t count) {

@@ -42,6 +42,7 @@ private:
     void read();
     void on_read(boost::system::error_code error, std::size_t count);
     void offer_input();
+    bool write_at_once();
     void on_written(boost::system::error_code error, std::size_t count);
     void wait_for_alarm();
     void on_timer(boost::system::error_code error);

@@ -1,0 +1,90 @@
+// The calls that are pending, found by number with no search. Numbers rise and are never used twice, so they index a
+// ring, which a steady stream of calls walks in order; one whose place is still held by an old call is passed over.
+// The calls themselves never move, so a backlog takes its memory a little at a time and stalls nobody.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <vector>
+
+namespace tandem {
+
+using CallSlot = std::uint32_t;
+inline constexpr CallSlot no_slot = std::numeric_limits<CallSlot>::max();
+
+// A Call has a member `number`, which the table sets.
+template <class Call>
+class CallTable {
+public:
+    explicit CallTable(std::uint64_t first_number) : next_(first_number), ring_(page_size, no_slot) {}
+
+    [[nodiscard]] std::size_t size() const { return pages_.size() * page_size - free_.size(); }
+    Call& operator[](CallSlot slot) { return (*pages_[slot / page_size])[slot % page_size]; }
+
+    // The slot of the pending call with that number, or `no_slot`.
+    CallSlot find(std::uint64_t number) {
+        const CallSlot slot = place_of(number);
+        return slot != no_slot && (*this)[slot].number == number ? slot : no_slot;
+    }
+
+    // A number that no call will have.
+    std::uint64_t spare_number() { return next_++; }
+
+    // All but the number is as the slot's last call left it.
+    CallSlot add() {
+        if (free_.size() <= fetched_ahead) add_page();
+        if (2 * size() >= ring_.size()) double_the_ring();
+        while (place_of(next_) != no_slot) ++next_;
+        const CallSlot slot = place_of(next_) = free_.back();
+        free_.pop_back();
+        prefetch(free_[free_.size() - fetched_ahead]);
+        (*this)[slot].number = next_++;
+        return slot;
+    }
+
+    void remove(CallSlot slot) {
+        place_of((*this)[slot].number) = no_slot;
+        free_.push_back(slot);
+    }
+
+    // Starts to fetch the call from memory, if there is one.
+    void expect(std::uint64_t number) {
+        if (const CallSlot slot = place_of(number); slot != no_slot) prefetch(slot);
+    }
+
+private:
+    static constexpr CallSlot page_size = 256;
+    static constexpr std::size_t fetched_ahead = 3;
+    static constexpr std::size_t cache_line = 64;
+
+    CallSlot& place_of(std::uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
+
+    void prefetch(CallSlot slot) {
+        const auto* const bytes = reinterpret_cast<const char*>(&(*this)[slot]);
+        for (std::size_t offset = 0; offset < sizeof(Call); offset += cache_line) __builtin_prefetch(bytes + offset, 1);
+    }
+
+    void add_page() {
+        pages_.push_back(std::make_unique<std::array<Call, page_size>>());
+        const auto end = static_cast<CallSlot>(pages_.size() * page_size);
+        for (CallSlot count = 1; count <= page_size; ++count) free_.push_back(end - count);
+    }
+
+    // Numbers that had different places in the old ring have different ones in the new.
+    void double_the_ring() {
+        std::vector<CallSlot> old(2 * ring_.size(), no_slot);
+        ring_.swap(old);
+        for (const CallSlot slot : old) {
+            if (slot != no_slot) place_of((*this)[slot].number) = slot;
+        }
+    }
+
+    std::uint64_t next_;
+    std::vector<CallSlot> ring_;  // Its size is a power of two.
+    std::vector<std::unique_ptr<std::array<Call, page_size>>> pages_;
+    std::vector<CallSlot> free_;
+};
+
+}  // namespace tandem
