@@ -196,7 +196,9 @@ void post_input(Exchange& exchange) {
     auto caller = caller_for(exchange.reply, [&catalog, reply = exchange.reply](const answer::Any& answer) {
         answer_single(catalog, reply, answer);
     });
-    if (!exchange.services.calls().send_input(input, std::move(caller), 0)) exchange.reply.failure(Failure::busy);
+    if (exchange.services.calls().send_input(input, std::move(caller), 0)) return;
+    throw Refusal("this box holds too many unanswered inputs, so this one was not taken: send it again later",
+                  Status::too_many_requests);
 }
 
 void post_inputs(Exchange& exchange) {

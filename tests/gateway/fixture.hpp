@@ -30,6 +30,11 @@ public:
     void send(std::string_view bytes) const { ::send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL); }
     void stop_sending() const { ::shutdown(fd_.get(), SHUT_WR); }
 
+    [[nodiscard]] bool has_something_to_read() const {
+        char first = 0;
+        return ::recv(fd_.get(), &first, 1, MSG_PEEK | MSG_DONTWAIT) >= 0;
+    }
+
     // Adds to `received`. False once the box has closed the connection; throws if it stays silent.
     bool receive() {
         std::array<char, 65536> chunk{};
