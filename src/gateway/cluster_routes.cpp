@@ -41,6 +41,10 @@ void get_status(Exchange& exchange) {
         services.back_here<std::string>([reply = exchange.reply](const std::string& status) { reply.json(status); }));
 }
 
+void get_ping(Exchange& exchange) {
+    exchange.reply.send({.status = Status::no_content});
+}
+
 void get_map(Exchange& exchange) {
     exchange.reply.json(map_summary_json(exchange.services.map()));
 }

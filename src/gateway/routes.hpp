@@ -36,6 +36,7 @@ void kill_process(Exchange& exchange);
 void resume_process(Exchange& exchange);
 void forget_producer(Exchange& exchange);
 void get_status(Exchange& exchange);
+void get_ping(Exchange& exchange);
 void get_map(Exchange& exchange);
 void get_shards(Exchange& exchange);
 void get_schema(Exchange& exchange);

@@ -63,5 +63,11 @@ TEST_F(Access, TheCookieOnlyReadsAndOnlyForTheClustersOwnPages) {
     EXPECT_EQ(call("OPTIONS", "/v1/inputs", "", {{"Authorization", ""}}).status, 204);
 }
 
+TEST_F(GatewayTest, APingNeedsNoToken) {
+    Socket socket = connect();
+    socket.send("GET /v1/ping HTTP/1.0\r\n\r\n");
+    EXPECT_THAT(socket.to_the_end(), testing::StartsWith("HTTP/1.1 204"));
+}
+
 }  // namespace
 }  // namespace tandem

@@ -1,11 +1,25 @@
 // The client against a scripted box, for answers that a real cluster gives only under overload or after minutes.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "tandem-client";
+
+/** The client starts on the first of the boxes, and no request of its own ever times out. */
+async function withBoxes(boxes: RequestListener[], use: (client: Client) => Promise<void>): Promise<void> {
+    const servers = boxes.map((box) => createServer(box).listen(0, "127.0.0.1"));
+    await Promise.all(servers.map((server) => once(server, "listening")));
+    const endpoints = servers.map((server) => `http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    const client = new Client({ endpoints: endpoints.slice(0, 1), token: "any" }, { silenceMs: 3_600_000 });
+    client.setEndpoints(endpoints);
+    await use(client).finally(() => {
+        client.close();
+        for (const server of servers) server.close().closeAllConnections();
+    });
+}
 
 /** Gives the answers in turn, and returns the path and body of each request. */
 async function against(
@@ -13,16 +27,28 @@ async function against(
     use: (client: Client) => Promise<void>,
 ): Promise<[string, string][]> {
     const requests: [string, string][] = [];
-    const server = createServer((request, response) => {
+    const box: RequestListener = (request, response) => {
         void text(request).then((body) => {
             const [status, answer] = answers[requests.push([request.url ?? "", body]) - 1] ?? [401, ""];
             response.writeHead(status, { Connection: "close" }).end(answer);
         });
-    });
-    await once(server.listen(0, "127.0.0.1"), "listening");
-    const endpoints = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
-    await use(new Client({ endpoints, token: "any" }, { silenceMs: 40_000 })).finally(() => server.close());
+    };
+    await withBoxes([box], use);
     return requests;
+}
+
+const deadBox: RequestListener = () => undefined;
+
+/** It replies to an input with its name, and streams one record of that type. */
+function liveBox(name: string, { pingMs = 0, otherMs = 0 } = {}): RequestListener {
+    return (request, response) => {
+        if (request.url === "/v1/ping") return void sleep(pingMs).then(() => response.writeHead(204).end());
+        const answer =
+            request.method === "POST"
+                ? `{"status":"saved","reply":"${name}"}\n`
+                : `id: 1\ndata: {"type":"${name}","body":{}}\n\n`;
+        void sleep(otherMs).then(() => response.end(answer));
+    };
 }
 
 function numbersIn([, batch]: [string, string]): number[] {
@@ -68,4 +94,20 @@ test("a stream resumes after its last whole record, and counts those no longer k
         requests.map(([path]) => /after=\d+/.exec(path)?.[0]),
         ["after=0", "after=1"],
     );
+});
+
+test("inputs and streams leave a silent box for one that answers, with no deadline to help", async () => {
+    await withBoxes([deadBox, deadBox, liveBox("third")], async (client) => {
+        const records = await client.follow("tally/a", { after: 0 });
+        const [reply, record] = await Promise.all([client.ask("tally/a", "Add", {}), records.next()]);
+        assert.deepEqual([reply, record.value?.type], ["third", "third"]);
+    });
+});
+
+test("a box is not left for a slow shard, nor for a network that is slow to all", async () => {
+    for (const pingMs of [0, 200]) {
+        await withBoxes([liveBox("first", { pingMs, otherMs: 600 }), liveBox("second", { pingMs })], async (client) => {
+            assert.equal(await client.ask("tally/a", "Add", {}), "first");
+        });
+    }
 });

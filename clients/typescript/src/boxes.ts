@@ -1,9 +1,12 @@
 // Talks to one box at a time, and leaves it when it fails or falls silent. A dead box sends no reset, so every wait
 // for a box has a deadline.
 import { TandemError } from "./error.js";
+import { Pulse } from "./pulse.js";
 
 export interface Timing {
-    /** A box that says nothing for this long is left. */
+    /** A box that has been quiet for this long is pinged, and left after as long again if another box answers. */
+    heartbeatMs: number;
+    /** A request that gets no answer for this long is tried on another box. */
     silenceMs: number;
     /** How long a call keeps trying with no progress. */
     patienceMs: number;
@@ -34,12 +37,16 @@ async function failureOf(response: Response): Promise<TandemError> {
 
 /** One request to one box. */
 export class Attempt {
+    waiting = false;
+    /** It is a stream whose keepalives come often enough to save pinging its box. */
+    carriesHeartbeat = false;
     private readonly aborter = new AbortController();
 
     constructor(
         readonly endpoint: string,
         private readonly token: string,
         private readonly waitMs: number,
+        private readonly pulse: Pulse,
     ) {}
 
     /** Resolves with the headers of a success. */
@@ -63,13 +70,22 @@ export class Attempt {
     /** Ends the attempt if a step of it takes too long. */
     async inTime<Result>(step: Promise<Result>): Promise<Result> {
         const timer = setTimeout(() => {
-            this.aborter.abort(new Error(`silent for ${this.waitMs} ms`));
+            this.fail(`silent for ${this.waitMs} ms`);
         }, this.waitMs);
+        this.waiting = true;
+        this.pulse.watch();
         try {
-            return await step;
+            const result = await step;
+            this.pulse.hear();
+            return result;
         } finally {
+            this.waiting = false;
             clearTimeout(timer);
         }
+    }
+
+    fail(cause: string): void {
+        this.aborter.abort(new Error(cause));
     }
 
     readonly end = (): void => {
@@ -84,6 +100,7 @@ export class Boxes {
     private readonly leftAt = new Map<string, number>();
     private departures = 0;
     private readonly attempts = new Set<Attempt>();
+    private readonly pulses = new Map<string, Pulse>();
 
     constructor(
         endpoints: readonly string[],
@@ -105,16 +122,21 @@ export class Boxes {
     /** Moves to the box that was left longest ago, unless another request has moved on already. */
     leave(endpoint = this.current): void {
         this.leftAt.set(endpoint, ++this.departures);
-        if (endpoint !== this.current) return;
-        const leftAt = (box: string): number => this.leftAt.get(box) ?? 0;
-        this.current = this.endpoints.reduce((best, box) => (leftAt(box) < leftAt(best) ? box : best));
+        if (endpoint === this.current) this.current = this.alternativesTo(endpoint)[0] ?? endpoint;
+    }
+
+    /** How often a stream should speak when idle. One stream on each box is enough to show that the box lives. */
+    keepaliveFor(stream: Attempt): number {
+        const { heartbeatMs, silenceMs } = this.timing;
+        stream.carriesHeartbeat = !this.attemptsOn(stream.endpoint).some((other) => other.carriesHeartbeat);
+        return Math.ceil(Math.min(silenceMs / 4, stream.carriesHeartbeat ? (heartbeatMs * 2) / 3 : Infinity));
     }
 
     /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */
     begin(failures: number): Attempt {
         const { silenceMs } = this.timing;
         const waitMs = Math.max(silenceMs, Math.min(silenceMs * 2 ** Math.max(failures - 1, 0), longestWaitMs));
-        const attempt = new Attempt(this.current, this.token, waitMs);
+        const attempt = new Attempt(this.current, this.token, waitMs, this.pulseOf(this.current));
         this.attempts.add(attempt);
         return attempt;
     }
@@ -159,5 +181,29 @@ export class Boxes {
     close(): void {
         this.closed = true;
         for (const attempt of this.attempts) this.finish(attempt);
+    }
+
+    private alternativesTo(endpoint: string): string[] {
+        const leftAt = (box: string): number => this.leftAt.get(box) ?? 0;
+        return this.endpoints.filter((box) => box !== endpoint).sort((one, other) => leftAt(one) - leftAt(other));
+    }
+
+    private attemptsOn(endpoint: string): Attempt[] {
+        return [...this.attempts].filter((attempt) => attempt.endpoint === endpoint);
+    }
+
+    private pulseOf(endpoint: string): Pulse {
+        const pulse =
+            this.pulses.get(endpoint) ??
+            new Pulse(endpoint, this.timing.heartbeatMs, {
+                isAwaited: () => this.attemptsOn(endpoint).some((attempt) => attempt.waiting),
+                alternatives: () => this.alternativesTo(endpoint),
+                onDead: (alternative) => {
+                    if (this.current === endpoint) this.current = alternative;
+                    for (const attempt of this.attemptsOn(endpoint)) attempt.fail("silent, while other boxes answer");
+                },
+            });
+        this.pulses.set(endpoint, pulse);
+        return pulse;
     }
 }

@@ -38,11 +38,12 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
     private readonly window: number;
     private pending = 0;
 
-    constructor(access: Access, { silenceMs = 1000, patienceMs = 30_000, window = 100_000 }: ClientOptions = {}) {
-        for (const [name, value] of Object.entries({ silenceMs, patienceMs, window })) {
+    constructor(access: Access, options: ClientOptions = {}) {
+        const { heartbeatMs = 75, silenceMs = 1000, patienceMs = 30_000, window = 100_000 } = options;
+        for (const [name, value] of Object.entries({ heartbeatMs, silenceMs, patienceMs, window })) {
             if (!(value > 0)) throw new TandemError("refused", `${name}: expected a number above zero`);
         }
-        this.boxes = new Boxes(access.endpoints, access.token, { silenceMs, patienceMs });
+        this.boxes = new Boxes(access.endpoints, access.token, { heartbeatMs, silenceMs, patienceMs });
         this.sender = new Sender(this.boxes, this.producer);
         this.window = window;
     }

@@ -56,11 +56,11 @@ export async function* recordsOf(
     signal?: AbortSignal,
 ): AsyncGenerator<OutputRecord> {
     const isOver = (): boolean => boxes.closed || signal?.aborted === true;
-    const keepalive = Math.ceil(boxes.timing.silenceMs / 4);
     for (let failures = 0; !isOver(); ++failures) {
         await backOff(failures);
         if (isOver()) return;
         const attempt = boxes.begin(failures);
+        const keepalive = boxes.keepaliveFor(attempt);
         signal?.addEventListener("abort", attempt.end);
         try {
             for await (const { id, event, data } of eventsOf(
