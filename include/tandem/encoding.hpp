@@ -16,6 +16,7 @@
 
 #include "tandem/abi.hpp"
 #include "tandem/kinds.hpp"
+#include "tandem/varint.hpp"
 
 namespace tandem::detail {
 
@@ -28,7 +29,7 @@ inline char* room(abi::Output& out, std::size_t count) {
     return out.at;
 }
 
-inline void put_bytes(abi::Output& out, const void* bytes, std::size_t count) {
+[[gnu::always_inline]] inline void put_bytes(abi::Output& out, const void* bytes, std::size_t count) {
     if (count == 0) return;
     char* const at = room(out, count);
     std::memcpy(at, bytes, count);
@@ -36,10 +37,7 @@ inline void put_bytes(abi::Output& out, const void* bytes, std::size_t count) {
 }
 
 inline void put_varint(abi::Output& out, std::uint64_t value) {
-    char* at = room(out, 10);
-    for (; value >= 0x80; value >>= 7U) *at++ = static_cast<char>(value | 0x80U);
-    *at++ = static_cast<char>(value);
-    out.at = at;
+    out.at = write_varint(room(out, longest_varint), value);
 }
 
 constexpr std::uint64_t zigzag(std::int64_t value) {
@@ -122,15 +120,11 @@ public:
         if (!take(count).empty()) std::memcpy(target, at_ - count, count);
     }
     std::uint64_t varint() {
-        std::uint64_t value = 0;
-        for (unsigned shift = 0; at_ != end_ && shift < 64; shift += 7) {
-            const auto byte = static_cast<std::uint8_t>(*at_++);
-            if (shift == 63 && byte > 1) break;
-            value |= static_cast<std::uint64_t>(byte & 0x7FU) << shift;
-            if (byte < 0x80) return value;
-        }
-        fail();
-        return 0;
+        const auto [value, next] = read_varint(at_, end_);
+        at_ = next;
+        if (next == nullptr) [[unlikely]]
+            fail();
+        return value;
     }
     bool flag() {
         std::uint8_t byte = 0;

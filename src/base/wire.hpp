@@ -8,10 +8,12 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tandem/varint.hpp>
 #include <type_traits>
 #include <variant>
 
 #include "base/buffer.hpp"
+#include "base/short_bytes.hpp"
 
 namespace tandem::wire {
 
@@ -37,37 +39,65 @@ concept Moment = requires(T moment) {
     moment.time_since_epoch();
 };
 
-inline void put_varint(Buffer& out, std::uint64_t value) {
-    char* const start = out.reserve(10);
-    char* at = start;
-    for (; value >= 0x80; value >>= 7U) *at++ = static_cast<char>(value | 0x80U);
-    *at++ = static_cast<char>(value);
-    out.grow(static_cast<std::size_t>(at - start));
+// Passes each varint, Fixed64 and run of bytes of the value's encoding to `sink`, in order.
+template <class Sink, class T>
+void spell(Sink& sink, const T& value) {
+    if constexpr (std::is_same_v<T, Fixed64>) {
+        sink.fixed(value);
+    } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
+        sink.varint(static_cast<std::uint64_t>(value));
+    } else if constexpr (Text<T>) {
+        sink.varint(value.size());
+        sink.bytes(value);
+    } else if constexpr (List<T>) {
+        sink.varint(value.size());
+        for (const auto& item : value) spell(sink, item);
+    } else if constexpr (Optional<T>) {
+        spell(sink, value.has_value());
+        if (value) spell(sink, *value);
+    } else if constexpr (Span<T>) {
+        spell(sink, value.count());
+    } else if constexpr (Moment<T>) {
+        sink.fixed(static_cast<Fixed64>(value.time_since_epoch().count()));
+    } else if constexpr (!std::is_empty_v<T>) {
+        boost::pfr::for_each_field(value, [&](const auto& field) { spell(sink, field); });
+    }
 }
 
-template <class T>
-void put(Buffer& out, const T& value) {
-    if constexpr (std::is_same_v<T, Fixed64>) {
-        std::memcpy(out.reserve(sizeof value), &value, sizeof value);
-        out.grow(sizeof value);
-    } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
-        put_varint(out, static_cast<std::uint64_t>(value));
-    } else if constexpr (Text<T>) {
-        put_varint(out, value.size());
-        out.append(value);
-    } else if constexpr (List<T>) {
-        put_varint(out, value.size());
-        for (const auto& item : value) put(out, item);
-    } else if constexpr (Optional<T>) {
-        put(out, value.has_value());
-        if (value) put(out, *value);
-    } else if constexpr (Span<T>) {
-        put(out, value.count());
-    } else if constexpr (Moment<T>) {
-        put(out, static_cast<Fixed64>(value.time_since_epoch().count()));
-    } else if constexpr (!std::is_empty_v<T>) {
-        boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
+// A sink that finds how much room is sure to be enough.
+struct Measurer {
+    std::size_t room = 0;
+
+    void varint(std::uint64_t /*value*/) { room += detail::longest_varint; }
+    void fixed(Fixed64 value) { room += sizeof value; }
+    void bytes(ByteView text) { room += text.size(); }
+};
+
+// A sink that writes into that room.
+struct Writer {
+    char* at = nullptr;
+
+    void varint(std::uint64_t value) { at = detail::write_varint(at, value); }
+    void fixed(Fixed64 value) {
+        std::memcpy(at, &value, sizeof value);
+        at += sizeof value;
     }
+    void bytes(ByteView text) { at = copy_bytes(at, text); }
+};
+
+// Makes room once, since checking for it at each field costs more than the writing.
+template <class... Values>
+[[gnu::flatten]] void put(Buffer& out, const Values&... values) {
+    Measurer measurer;
+    (spell(measurer, values), ...);
+    char* const start = out.reserve(measurer.room);
+    Writer writer{start};
+    (spell(writer, values), ...);
+    out.grow(static_cast<std::size_t>(writer.at - start));
+}
+
+inline void put_varint(Buffer& out, std::uint64_t value) {
+    put(out, value);
 }
 
 template <class T>
@@ -91,18 +121,15 @@ public:
     }
 
     std::uint64_t varint() {
-        std::uint64_t value = 0;
-        for (unsigned shift = 0; at_ != end_ && shift < 64; shift += 7) {
-            const auto byte = static_cast<std::uint8_t>(*at_++);
-            value |= static_cast<std::uint64_t>(byte & 0x7FU) << shift;
-            if (byte < 0x80) return value;
-        }
-        fail();
-        return 0;
+        const auto [value, next] = detail::read_varint(at_, end_);
+        at_ = next;
+        if (next == nullptr) [[unlikely]]
+            fail();
+        return value;
     }
 
     ByteView bytes(std::uint64_t count) {
-        if (count > rest().size()) {
+        if (count > rest().size()) [[unlikely]] {
             fail();
             return {};
         }
@@ -138,9 +165,11 @@ public:
     }
 
     template <class T>
-    T get() {
+    [[gnu::flatten]] T get() {
         T value{};
-        read(value);
+        Reader local = *this;  // Stays in registers, since writing a field cannot change it.
+        local.read(value);
+        *this = local;
         return value;
     }
 
@@ -167,8 +196,7 @@ constexpr std::size_t tag_of = boost::mp11::mp_find<Family, Frame>::value;
 template <class Family, class Frame>
 void put_frame(Buffer& out, const Frame& frame) {
     static_assert(tag_of<Family, Frame> < std::variant_size_v<Family>, "this frame is not of that family");
-    put_varint(out, tag_of<Family, Frame>);
-    put(out, frame);
+    put(out, tag_of<Family, Frame>, frame);
 }
 
 // Calls `handle` with the next frame, unless it is malformed or cut short.

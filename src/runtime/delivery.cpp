@@ -21,7 +21,7 @@ namespace {
 }
 
 // Starting is a step of its own, so a process whose first event fails parks with a state that can be shown.
-bool start(Turn& turn, Process& process, const Event& event) {
+[[gnu::noinline]] bool start(Turn& turn, Process& process, const Event& event) {
     const ProcessType* const type = turn.shard.type_of(process.name);
     if (type == nullptr) {  // The sender ran another version.
         park_on(turn, process, event, explain_bad_name(turn.shard.program, process.name));
@@ -38,7 +38,8 @@ bool start(Turn& turn, Process& process, const Event& event) {
     return true;
 }
 
-void forget_instance(Turn& turn, Process& process) {
+[[gnu::noinline]] void forget_instance(Turn& turn, Process& process) {
+    turn.shard.digests.keep_name(process.name);
     turn.shard.timers.remove(process);
     process.timers.reset();
     process.events = 0;
@@ -56,7 +57,7 @@ void forget_instance(Turn& turn, Process& process) {
     }
 }
 
-void account(Turn& turn, Process& process, const Event& event, const Handled& handled) {
+[[gnu::always_inline]] inline void account(Turn& turn, Process& process, const Event& event, const Handled& handled) {
     ShardState& shard = turn.shard;
     shard.digests.record(handled.digest, process.name, schema::fingerprint_in(event.message), shard.position.index);
     shard.last_active = process.place + 1;
@@ -75,38 +76,46 @@ void account(Turn& turn, Process& process, const Event& event, const Handled& ha
     }
 }
 
-Handled run_timed(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
+[[gnu::cold]] Handled run_timed(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
     Stopwatch& stopwatch = turn.workspace.stopwatch;
-    const auto started = turn.outputs != nullptr ? stopwatch.start(process, turn.shard.now) : std::nullopt;
+    const Instant started = stopwatch.start();
     const Handled handled = run_handler(turn, process, event, message_type);
-    if (started) {
-        if (std::optional<Pace> pace = stopwatch.stop(process, *started)) turn.new_pace = std::move(pace);
-    }
+    if (std::optional<Pace> pace = stopwatch.stop(process, started)) turn.new_pace = std::move(pace);
     return handled;
 }
 
-// False if the message is malformed. The process must not be parked.
-bool run(Turn& turn, Process& process, const Event& original) {
-    if (!process.instance && !start(turn, process, original)) return true;
-    const ProcessType& type = process.instance.type();
-    Event event = original;
-    const ProcessType::Accepted* accepted = type.find_accepted(event.message);
-    if (accepted == nullptr) [[unlikely]] {
-        if (schema::Problem problem = convert_message(turn, type, event.message)) {
-            park_on(turn, process, original, std::move(*problem));
-            return true;
-        }
-        event.message = turn.workspace.converted.view();
-        accepted = type.find_accepted(event.message);
-    }
+// `event` is `original` in the version that the process accepts.
+[[gnu::always_inline]] inline bool run_accepted(Turn& turn, Process& process, const Event& original, const Event& event,
+                                                const ProcessType::Accepted& accepted) {
     if (const event::Park* const park = turn.take_park()) [[unlikely]] {
         park_on(turn, process, original, park->reason);
         return true;
     }
     if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
-    const Handled handled = run_timed(turn, process, event, accepted->name);
+    const bool timed = turn.outputs != nullptr && turn.workspace.stopwatch.is_due(process, turn.shard.now);
+    const Handled handled =
+        timed ? run_timed(turn, process, event, accepted.name) : run_handler(turn, process, event, accepted.name);
     if (!handled.malformed) account(turn, process, event, handled);
     return !handled.malformed;
+}
+
+[[gnu::cold]] bool run_converted(Turn& turn, Process& process, const Event& original) {
+    const ProcessType& type = process.instance.type();
+    if (schema::Problem problem = convert_message(turn, type, original.message)) {
+        park_on(turn, process, original, std::move(*problem));
+        return true;
+    }
+    Event event = original;
+    event.message = turn.workspace.converted.view();
+    return run_accepted(turn, process, original, event, *type.find_accepted(event.message));
+}
+
+// False if the message is malformed. The process must not be parked.
+bool run(Turn& turn, Process& process, const Event& event) {
+    if (!process.instance && !start(turn, process, event)) return true;
+    const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(event.message);
+    return accepted == nullptr ? run_converted(turn, process, event)
+                               : run_accepted(turn, process, event, event, *accepted);
 }
 
 // For an event that has been accepted, and so cannot be turned down any more.
@@ -140,7 +149,21 @@ void on_exited(Turn& turn, const letter::Exited& letter) {
     turn.shard.processes.tidy(*watcher);
 }
 
+// The usual case, in which the letter need not be copied out of the way of its handler's sends, nor read twice.
+bool receive_lone_message(Turn& turn) {
+    LocalLetters& local = turn.shard.local;
+    wire::Reader reader(local.letters.view());
+    if (local.charged != 0 || reader.varint() != wire::tag_of<letter::Any, letter::Message>) return false;
+    const auto message = reader.get<letter::Message>();
+    if (!reader.ok() || !reader.done()) return false;
+    turn.workspace.letter.swap(local.letters);
+    local.letters.clear();
+    on_message(turn, message);
+    return true;
+}
+
 void receive_local_letter(Turn& turn) {
+    if (receive_lone_message(turn)) return;
     LocalLetters& local = turn.shard.local;
     wire::Reader reader(local.letters.view());
     read_author(reader);

@@ -2,9 +2,11 @@
 // primary logs one byte for each event, which locates a difference, and a 64-bit running total, which proves it.
 #pragma once
 
+#include <bit>
 #include <optional>
 #include <string>
 
+#include "base/fifo.hpp"
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 
@@ -19,15 +21,28 @@ struct Mismatch {
 
 class Digests {
 public:
-    void record(std::uint64_t digest, std::string_view process, std::uint32_t fingerprint, LogIndex index);
+    // `process` is not copied, so it must stay where it is until `keep_name` has been called for it.
+    void record(std::uint64_t digest, const std::string& process, std::uint32_t fingerprint, LogIndex index) {
+        // One-to-one in the old total, so a difference can only be undone by another one.
+        total_ = (std::rotl(total_, 23) ^ digest) * 0x9E3779B97F4A7C15U;
+        if (trail_.size() == longest_trail * sizeof(Event)) [[unlikely]]
+            forget(longest_trail);
+        ++count_;
+        latest_index_ = index;
+        const auto place = static_cast<std::uint64_t>(index) << 8U | (digest & 0xFFU);
+        new (trail_.reserve(sizeof(Event))) Event{total_, &process, fingerprint, static_cast<std::uint32_t>(place)};
+        trail_.grow(sizeof(Event));
+    }
+    // For a process that has ended, whose record may go before its events have been checked.
+    void keep_name(const std::string& process);
     // A park rewrites history from its step on, so notes that were made without it no longer apply.
     void count_park() { ++parks_; }
 
-    [[nodiscard]] bool has_unproposed() const { return proposed_bytes_ < trail_.size(); }
+    [[nodiscard]] bool has_unproposed() const { return proposed_ < count_ && !trail_.empty(); }
     // Appends a note's payload, for the events since the last one.
     void propose(Buffer& note);
     // For a new primary: its predecessor may not have logged the last digests.
-    void propose_again() { proposed_bytes_ = 0; }
+    void propose_again() { proposed_ = 0; }
 
     // Compares with a logged note, as far as this copy remembers the events, and then forgets them.
     std::optional<Mismatch> check(ByteView note);
@@ -39,13 +54,34 @@ public:
     void load(wire::Reader& in);
 
 private:
-    void forget(std::uint64_t events, std::size_t bytes);
+    struct Event {
+        std::uint64_t total = 0;  // With this event.
+        const std::string* process = nullptr;
+        std::uint32_t fingerprint = 0;
+        std::uint32_t index_and_digest = 0;  // The lowest three bytes of the one and then one byte of the other.
+
+        [[nodiscard]] char digest() const { return static_cast<char>(index_and_digest); }
+    };
+    struct KeptName {
+        std::uint64_t events_before = 0;
+        const std::string* address = nullptr;
+        std::string name;
+    };
+
+    // Bounds the trail when the host drops notes. The total still covers what is forgotten.
+    static constexpr std::size_t longest_trail = std::size_t{1} << 20U;
+
+    [[nodiscard]] std::uint64_t forgotten() const { return count_ - trail_.size() / sizeof(Event); }
+    [[nodiscard]] Event event_at(std::uint64_t event) const;
+    [[nodiscard]] Mismatch mismatch_at(std::uint64_t event, bool exact) const;
+    void forget(std::size_t events);
 
     std::uint64_t total_ = 0;
     std::uint64_t count_ = 0;
-    Buffer trail_;  // For each event not yet checked, an item and then its process's name.
-    std::size_t proposed_bytes_ = 0;
-    std::uint64_t forgotten_ = 0;  // Events before the trail.
+    LogIndex latest_index_{};
+    Buffer trail_;  // An Event for each of the latest, which have not been checked yet.
+    std::uint64_t proposed_ = 0;
+    Fifo<KeptName> kept_names_;
     std::uint64_t parks_ = 0;
 };
 

@@ -25,14 +25,12 @@ std::uint64_t next_random(std::uint64_t& state) {
 
 class Call {
 public:
-    Call(Turn& turn, Process& process, const Event& event)
-        : turn_(turn), shard_(turn.shard), process_(process), event_(event) {}
-
-    [[nodiscard]] const Handled& handled() const { return handled_; }
+    Call(Turn& turn, Process& process, const Event& event, Handled& handled)
+        : turn_(turn), shard_(turn.shard), process_(process), event_(event), handled_(handled) {}
 
     abi::Refusal send(ByteView to, ByteView message) {
         const ProcessType* const type = shard_.type_of(to);
-        if (type == nullptr || !is_process_name(to)) return refuse_name("send to", to);
+        if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
         if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
         if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
         digest(to);
@@ -123,8 +121,8 @@ private:
 
     abi::Refusal admit(Effect effect, ByteView message) {
         constexpr std::size_t bookkeeping = 64;
-        effect_bytes_ += bookkeeping + message.size();
-        if (message.size() > limits::message_bytes || effect_bytes_ > limits::event_effect_bytes) [[unlikely]] {
+        handled_.effect_bytes += bookkeeping + message.size();
+        if (message.size() > limits::message_bytes || handled_.effect_bytes > limits::event_effect_bytes) [[unlikely]] {
             return refuse_size(message);
         }
         handled_.digest = hash64(message, handled_.digest + static_cast<std::uint64_t>(effect));
@@ -143,10 +141,7 @@ private:
         }
     }
 
-    abi::Refusal refuse(std::string why) {
-        refusal_ = std::move(why);
-        return refusal_.c_str();
-    }
+    abi::Refusal refuse(std::string why) { return (turn_.workspace.refusal = std::move(why)).c_str(); }
 
     [[gnu::cold]] abi::Refusal refuse_size(ByteView message) {
         if (message.size() > limits::message_bytes) {
@@ -172,10 +167,8 @@ private:
     ShardState& shard_;
     Process& process_;
     const Event& event_;
-    Handled handled_;
-    std::size_t effect_bytes_ = 0;
+    Handled& handled_;
     std::optional<std::uint64_t> stream_;
-    std::string refusal_;
 };
 
 Call& call_of(abi::Context* context) {
@@ -200,7 +193,8 @@ constexpr abi::Calls calls{
 Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
     Workspace& workspace = turn.workspace;
     if (workspace.observer != nullptr) workspace.observer->before_event(process, event);
-    Call call(turn, process, event);
+    Handled handled;
+    Call call(turn, process, event, handled);
     abi::Context context{&calls, &call, to_abi(process.name), to_abi(event.sender),
                          turn.shard.now.time_since_epoch().count()};
 
@@ -213,10 +207,10 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
         const Buffer error = std::move(workspace.error);
         step.fail(std::string("threw: ").append(error.view().substr(0, 4 * limits::kib)));
     }
-    if (workspace.observer != nullptr) workspace.observer->after_event(process, call.handled().exits);
-    if (status != abi::Status::ok) return {.malformed = true};
-    if (call.handled().exits) process.instance.reset();  // Within the step, since a destructor is user code too.
-    return call.handled();
+    if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
+    handled.malformed = status != abi::Status::ok;
+    if (handled.exits) process.instance.reset();  // Within the step, since a destructor is user code too.
+    return handled;
 }
 
 std::string exited_message(std::string_view process) {

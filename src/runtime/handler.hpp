@@ -10,6 +10,7 @@ struct Handled {
     bool exits = false;      // The handler called exit(). Its instance is already gone.
     bool fed_congestion = false;
     std::uint64_t digest = 0;  // Of everything that the handler did outside its own state.
+    std::size_t effect_bytes = 0;
 };
 
 // Takes the entry's next step. The process must be running and accept the message. A reply to an input is left in the

@@ -22,12 +22,12 @@ public:
     using Clock = Instant (*)();
     explicit Stopwatch(Clock clock) : clock_(clock) {}
 
-    // Empty unless this event is to be timed.
-    [[nodiscard]] std::optional<Instant> start(const Process& process, WallTime now) const {
+    // Whether the process's next event is to be timed.
+    [[nodiscard]] bool is_due(const Process& process, WallTime now) const {
         const bool is_sample = process.events % sample_interval == 0 && process.rate.per_second(now) >= sample_interval;
-        if (clock_ == nullptr || (!is_sample && &process != suspect_)) return std::nullopt;
-        return clock_();
+        return (is_sample || &process == suspect_) && clock_ != nullptr;
     }
+    [[nodiscard]] Instant start() const { return clock_(); }
     // Returns a new pace, if the process needs one.
     std::optional<Pace> stop(const Process& process, Instant started);
 

@@ -15,7 +15,7 @@ class ProcessTable {
 public:
     [[nodiscard]] Process* find(std::string_view name) const {
         const std::uint64_t hash = hash64(name);
-        return probe(hash, [&](const Process& process) { return process.name == name; });
+        return probe(hash, [&](const Process& process) { return same_bytes(process.name, name); });
     }
     Process& find_or_add(std::string_view name) {
         Process* const process = find(name);

@@ -6,7 +6,6 @@
 #include <new>
 
 #include "runtime/limits.hpp"
-#include "schema/utf8.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -15,16 +14,6 @@ Retention retention_of(const schema::Process& process) {
     constexpr std::uint64_t century_seconds = 100ULL * 365 * 24 * 3600;  // Keeps the arithmetic on times in range.
     const Duration age = std::chrono::seconds(std::min(process.keep_output_seconds, century_seconds));
     return {std::max(age, limits::output_age), std::max(process.keep_output_records, limits::output_records)};
-}
-
-bool is_utf8(std::string_view text) {
-    while (!text.empty()) {
-        const std::size_t size =
-            static_cast<unsigned char>(text.front()) < 0x80 ? 1 : schema::utf8_character_size(text);
-        if (size == 0) return false;
-        text.remove_prefix(size);
-    }
-    return true;
 }
 
 // Runs `call(error)`, a module's function, and turns its status into a problem.
@@ -113,7 +102,7 @@ void Instance::reset() {
 
 bool is_process_name(std::string_view name) {
     const std::size_t slash = name.find('/');
-    return slash != std::string_view::npos && name.size() - slash - 1 <= limits::key_bytes && is_utf8(name);
+    return slash != std::string_view::npos && name.size() - slash - 1 <= limits::key_bytes && schema::is_utf8(name);
 }
 
 std::string explain_bad_name(const Program* program, std::string_view name) {

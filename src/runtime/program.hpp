@@ -11,6 +11,7 @@
 #include "module/module.hpp"
 #include "runtime/node_core.hpp"
 #include "runtime/output_log.hpp"
+#include "schema/utf8.hpp"
 
 namespace tandem::runtime {
 
@@ -37,6 +38,11 @@ struct ProcessType {
         }
         return nullptr;
     }
+
+    // As `is_process_name`, for a name that is known to start with this type's.
+    [[nodiscard]] bool has_sound_key(std::string_view process) const {
+        return process.size() - name.size() - 1 <= limits::key_bytes && schema::is_utf8(process);
+    }
 };
 
 class Program {
@@ -51,10 +57,11 @@ public:
     [[nodiscard]] const schema::Schema& schema() const { return module_->schema(); }
 
     // Of the process named "type/key", or null.
-    [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
+    [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
         for (const ProcessType& type : types_) {
             const std::size_t size = type.name.size();
-            if (process.size() > size && process[size] == '/' && process.starts_with(type.name)) return &type;
+            if (process.size() <= size || process[size] != '/') continue;
+            if (same_bytes({process.data(), size}, type.name)) return &type;
         }
         return nullptr;
     }

@@ -39,12 +39,13 @@ struct Workspace {
     Observer* observer = nullptr;
     Activity activity;
     Postbag postbag;
-    Buffer encoded;    // An answer on its way out.
-    Buffer reply;      // The running handler's, to a client.
-    Buffer error;      // The running handler's exception.
-    Buffer letter;     // The local letter being delivered, which its handler's sends must not move.
-    Buffer converted;  // A message of another version.
-    Buffer state;      // A state being audited or read.
+    Buffer encoded;       // An answer on its way out.
+    Buffer reply;         // The running handler's, to a client.
+    Buffer error;         // The running handler's exception.
+    Buffer letter;        // The local letter being delivered, which its handler's sends must not move.
+    Buffer converted;     // A message of another version.
+    Buffer state;         // A state being audited or read.
+    std::string refusal;  // Why the running handler's latest call was turned down.
     ModuleHash first_module;
     Programs programs;
 };

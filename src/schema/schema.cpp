@@ -114,12 +114,6 @@ const Item* find_by(const std::vector<Item>& items, const Key& key, Member membe
 
 }  // namespace
 
-std::uint32_t fingerprint_in(ByteView message) {
-    std::uint32_t fingerprint = 0;
-    Input(message).copy_to(&fingerprint, fingerprint_size);
-    return fingerprint;
-}
-
 Schema::Schema(ByteView description) : encoded_(description) {
     const bool whole = decode_value(description, module_);
     if (module_.format != description::format) {

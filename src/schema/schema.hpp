@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "base/short_bytes.hpp"
 
 namespace tandem::schema {
 
@@ -25,7 +26,9 @@ inline constexpr std::size_t max_input_depth = 64;
 inline constexpr std::size_t fingerprint_size = 4;
 
 // Zero, which no type has, if the message is too short to hold one.
-std::uint32_t fingerprint_in(ByteView message);
+inline std::uint32_t fingerprint_in(ByteView message) {
+    return message.size() < fingerprint_size ? 0 : word_at<std::uint32_t>(message.data());
+}
 
 class Schema {
 public:

@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/short_bytes.hpp"
+
 namespace tandem::schema {
 
 // How many of the first bytes are printable ASCII that needs no escape. Long texts are tested eight bytes at a time.
@@ -32,6 +34,22 @@ inline std::size_t utf8_character_size(std::string_view text) {
     const char* at = text.data();
     const utf::code_point point = utf::utf_traits<char>::decode(at, text.data() + text.size());
     return point == utf::illegal || point == utf::incomplete ? 0 : static_cast<std::size_t>(at - text.data());
+}
+
+inline bool is_utf8(std::string_view text) {
+    constexpr std::size_t step = sizeof(std::uint64_t);
+    if (text.size() >= step) {  // Most text is ASCII throughout.
+        auto bits = word_at<std::uint64_t>(text.data() + text.size() - step);
+        for (std::size_t at = 0; at + step < text.size(); at += step) bits |= word_at<std::uint64_t>(text.data() + at);
+        if ((bits & 0x8080808080808080U) == 0) [[likely]]
+            return true;
+    }
+    while (!text.empty()) {
+        const std::size_t size = utf8_character_size(text);
+        if (size == 0) return false;
+        text.remove_prefix(size);
+    }
+    return true;
 }
 
 inline void append_utf8(char32_t point, std::string& out) {

@@ -246,7 +246,7 @@ void grouped(benchmark::State& state) {
     std::deque<LoadedNode> nodes;
     while (std::ssize(nodes) < state.range(0)) {
         LoadedNode& node = nodes.emplace_back(shape);
-        for (ShardId shard = 0; shard < shape.shards; ++shard) node.queue_inputs(shard, 40'000);
+        for (ShardId shard = 0; shard < shape.shards; ++shard) node.queue_inputs(shard, 16'000);
         node.run();
         node.gather_notes();
     }
@@ -258,7 +258,7 @@ void grouped(benchmark::State& state) {
     }
     state.SetItemsProcessed(state.iterations() * inputs * 3);
 }
-BENCHMARK(grouped)->Arg(1)->Arg(16)->UseManualTime()->Iterations(5000);
+BENCHMARK(grouped)->Arg(1)->Arg(16)->UseManualTime()->Iterations(2000);
 
 // The arguments are the processes, and the bytes of each.
 void snapshot(benchmark::State& state) {

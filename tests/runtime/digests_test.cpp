@@ -13,6 +13,14 @@ TEST(Digests, ADifferentOutputIsFoundAfterTheLastEventAndNamed) {
                 ElementsAre("what " + name_on(0, 4) + " did on Script in entry 6 differs from the primary's"));
 }
 
+TEST(Digests, AProcessIsStillNamedAfterItsRecordHasGone) {
+    Rig rig;
+    rig.run(name_on(0, 0), {{send, 0, name_on(0, 1)}, {keep_unsteady}, {reply}, {exit}});
+    rig.run(name_on(0, 2), {});
+    rig.pass(400ms);
+    EXPECT_THAT(rig.divergences, ElementsAre(HasSubstr("what " + name_on(0, 1) + " did on Script")));
+}
+
 TEST(Digests, ADifferentStateIsFoundThoughNothingShowsIt) {
     Rig rig;
     for (int event = 0; event < 10; ++event) rig.run(name_on(0), {});
