@@ -12,7 +12,7 @@ namespace tandem {
 
 class Narrator final : public runtime::Observer {
 public:
-    Narrator(const ReplayOptions& options, const runtime::ShardState& shard, runtime::Programs& programs)
+    Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Programs& programs)
         : options_(options), shard_(shard), programs_(programs) {}
 
     void begin();
@@ -29,7 +29,7 @@ private:
     [[nodiscard]] std::string message_json(ByteView message) const;
 
     const ReplayOptions& options_;
-    const runtime::ShardState& shard_;
+    runtime::ShardState& shard_;
     runtime::Programs& programs_;
     std::uint64_t events_ = 0;
     std::string state_before_;  // As JSON.

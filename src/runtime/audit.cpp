@@ -48,8 +48,8 @@ void audit_sample(Turn& turn) {
     ShardState& shard = turn.shard;
     if (shard.last_active == 0 || shard.now < shard.next_sampled_audit) return;
     const std::size_t place = std::exchange(shard.last_active, 0) - 1;
-    if (place >= shard.processes.all().size() || !shard.processes.all()[place]->instance) return;
-    const std::size_t size = digest_state(turn, *shard.processes.all()[place]);
+    if (place >= shard.processes.size() || !shard.processes.at(place).instance) return;
+    const std::size_t size = digest_state(turn, shard.processes.at(place));
     constexpr Duration rest_per_byte{200};  // 5 kB a second for each shard.
     constexpr Duration longest_rest = std::chrono::minutes(1);
     shard.next_sampled_audit = shard.now + std::min(longest_rest, rest_per_byte * static_cast<std::int64_t>(size));

@@ -22,18 +22,22 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
 }
 
+void upgrade_or_park(Turn& turn, Process& process) {
+    if (!process.instance) return;
+    schema::Problem problem = upgrade(turn, process);
+    // One that is parked on an event stays so: resuming it tries the upgrade again.
+    if (!problem || (process.is_parked() && process.ties->parked->why == Parked::Why::event)) return;
+    TANDEM_RARE("parked by a deploy");
+    park(turn, process, Parked::Why::state, std::move(*problem));
+}
+
 void switch_to_prepared(Turn& turn) {
     ShardState& shard = turn.shard;
     shard.program = std::exchange(shard.prepared, nullptr);
     std::erase(shard.ran, shard.program->hash());
     shard.ran.push_back(shard.program->hash());
-    for (const auto& process : shard.processes.all()) {
-        if (!process->instance) continue;
-        schema::Problem problem = upgrade(turn, *process);
-        // One that is parked on an event stays so: resuming it tries the upgrade again.
-        if (!problem || (process->is_parked() && process->ties->parked->why == Parked::Why::event)) continue;
-        TANDEM_RARE("parked by a deploy");
-        park(turn, *process, Parked::Why::state, std::move(*problem));
+    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+        shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
     }
 }
 
@@ -68,13 +72,13 @@ schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
     if (shard.program != nullptr) {
         if (schema::Problem problem = schema::check_upgrade(shard.program->schema(), program.schema())) return problem;
     }
-    for (const auto& process : shard.processes.all()) {
-        if (!process->instance) continue;
+    schema::Problem problem;
+    shard.processes.peek_at_each([&](const Process& process) {
         Instance trial;
-        if (schema::Problem problem = convert_state(turn, *process, program, trial)) return problem;
-    }
-    shard.prepared = &program;
-    return std::nullopt;
+        if (process.instance && !problem) problem = convert_state(turn, process, program, trial);
+    });
+    if (!problem) shard.prepared = &program;
+    return problem;
 }
 
 schema::Problem switch_module(Turn& turn, const request::Switch& next) {

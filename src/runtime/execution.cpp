@@ -6,6 +6,7 @@
 #include "runtime/audit.hpp"
 #include "runtime/delivery.hpp"
 #include "runtime/handler.hpp"
+#include "runtime/idleness.hpp"
 #include "runtime/prefetcher.hpp"
 #include "runtime/pressure.hpp"
 #include "runtime/serving.hpp"
@@ -93,8 +94,10 @@ void sweep(ShardState& shard) {
     shard.next_sweep = shard.now + limits::sweep_interval;
     shard.keys.expire(shard.now);
     shard.subscriptions.expire(shard.now, shard.processes);
-    for (const auto& process : shard.processes.all()) {
-        if (!process->output) continue;
+    rest_idle_processes(shard, 0);
+    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+        const Process* const process = shard.processes.awake_at(place);
+        if (process == nullptr || !process->output) continue;
         const ProcessType* const type = shard.type_of(process->name);
         process->output->log.trim(shard.now, type == nullptr ? Retention{} : type->retention);
     }
@@ -110,8 +113,7 @@ void begin_overdue_slices(Turn& turn) {
 // The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
 ByteView take_next_events(const ShardState& shard, ByteView& events) {
     constexpr std::size_t fit_in_cache = 256;
-    if (events.size() < 4 * limits::kib || shard.processes.all().size() < fit_in_cache)
-        return std::exchange(events, {});
+    if (events.size() < 4 * limits::kib || shard.processes.size() < fit_in_cache) return std::exchange(events, {});
     Prefetcher prefetcher;
     const ByteView next = prefetcher.add(shard, events);
     prefetcher.run();
@@ -129,12 +131,14 @@ void execute(Turn& turn, const Entry& entry) {
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) sweep(shard);
     begin_overdue_slices(turn);
+    const std::size_t known = shard.processes.size();
     for (ByteView events = entry.events; !events.empty();) {
         if (wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty()) continue;
         throw std::runtime_error(
             fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
     }
     if (!shard.local.letters.empty()) charge_leftovers(turn);
+    if (shard.processes.size() > known) rest_idle_processes(shard, known);
     const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag, shard.in_format_1);
     if (turn.outputs != nullptr) turn.outputs->append(sends);
     turn.workspace.postbag.clear();

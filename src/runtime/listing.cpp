@@ -7,6 +7,15 @@
 namespace tandem::runtime {
 namespace {
 
+// Those to be listed first are the least.
+struct Candidate {
+    std::uint64_t calm = 0;
+    std::uint64_t youth = 0;
+    std::string_view name;
+    std::uint32_t place = 0;
+    friend auto operator<=>(const Candidate&, const Candidate&) = default;
+};
+
 Parking describe_parking(const Turn& turn, const Ties& ties, const Parked& parked, Detail detail) {
     Parking parking{.reason = parked.reason, .since = parked.since, .kept = ties.mail.size()};
     if (parked.why == Parked::Why::event && !ties.mail.empty()) {
@@ -36,22 +45,24 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 
 answer::Processes list_processes(const Turn& turn, const request::List& list) {
     answer::Processes page;
-    std::vector<const Process*> candidates;
-    for (const auto& process : turn.shard.processes.all()) {
-        if (!process->is_alive() || !process->name.starts_with(list.prefix)) continue;
-        if (list.parked_only && !process->is_parked()) continue;
+    std::vector<Candidate> candidates;
+    turn.shard.processes.peek_at_each([&](const Process& process) {
+        if (!process.is_alive() || !process.name.starts_with(list.prefix)) return;
+        if (list.parked_only && !process.is_parked()) return;
         ++page.matching;
-        if (process->name > list.after) candidates.push_back(process.get());
-    }
-    const auto rank = [&](const Process* process) {
-        const std::uint64_t rate = list.order == ProcessOrder::busiest ? process->rate.per_second(turn.shard.now) : 0;
-        const std::uint64_t events = list.order == ProcessOrder::name ? 0 : process->events;
-        return std::tuple(~rate, ~events, std::string_view(process->name));
-    };
+        if (process.name <= list.after) return;
+        const std::uint64_t rate = list.order == ProcessOrder::busiest ? process.rate.per_second(turn.shard.now) : 0;
+        const std::uint64_t events = list.order == ProcessOrder::name ? 0 : process.events;
+        candidates.push_back({~rate, ~events, turn.shard.processes.name_at(process.place), process.place});
+    });
     const auto count = std::min<std::ptrdiff_t>({std::ssize(candidates), list.limit, limits::listed_processes});
-    std::ranges::partial_sort(candidates, candidates.begin() + count, {}, rank);
+    std::ranges::partial_sort(candidates, candidates.begin() + count);
     candidates.resize(static_cast<std::size_t>(count));
-    for (const Process* const process : candidates) page.processes.push_back(summarize(turn, *process, Detail::brief));
+    for (const Candidate& candidate : candidates) {
+        turn.shard.processes.peek(candidate.place, [&](const Process& process) {
+            page.processes.push_back(summarize(turn, process, Detail::brief));
+        });
+    }
     return page;
 }
 

@@ -38,6 +38,9 @@ public:
         if (age == 0) return std::max(counts_.latest, counts_.before);
         return age == 1 ? counts_.latest : 0;
     }
+    [[nodiscard]] std::chrono::seconds quiet_for(WallTime now) const {
+        return std::chrono::seconds(second_of(now) - counts_.second);
+    }
 
     void save(Buffer& out) const { wire::put(out, counts_); }
     void load(wire::Reader& in) { in.read(counts_); }
@@ -68,7 +71,8 @@ struct Process {
     std::uint32_t audited_size = 0;  // Of its state, when that was last measured.
     std::uint16_t tally = 0;         // Its type's place in ShardState::tallies, while it is running.
     std::uint8_t audit_shift = 0;    // Its state is audited whenever `events` is a multiple of two to this power.
-    bool pressed = false;            // Takes no inputs and no timers.
+    bool pressed : 1 = false;        // Takes no inputs and no timers.
+    bool outgrew_rest : 1 = false;   // Spares saving a large state again only to find that. Never affects execution.
 
     [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
     // New events must wait behind the mail.

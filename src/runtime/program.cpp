@@ -52,7 +52,8 @@ const Program& Programs::get(ModuleHash hash) {
 Instance& Instance::operator=(Instance&& other) noexcept {
     reset();
     object_ = std::exchange(other.object_, nullptr);
-    type_ = other.type_;
+    type_ = std::exchange(other.type_, nullptr);
+    saved_ = std::exchange(other.saved_, nullptr);
     return *this;
 }
 
@@ -90,14 +91,18 @@ schema::Problem Instance::migrate(const ProcessType& type, const Instance& earli
 }
 
 void Instance::save(Buffer& out) const {
+    if (saved_ != nullptr) return out.append(saved_->state);
     BufferOutput output(out);
     type_->code.save(object_, &output);
 }
 
 void Instance::reset() {
-    if (object_ == nullptr) return;
-    type_->code.destroy(object_);
-    ::operator delete (std::exchange(object_, nullptr), std::align_val_t{type_->code.alignment});
+    if (object_ != nullptr) {
+        type_->code.destroy(object_);
+        ::operator delete (std::exchange(object_, nullptr), std::align_val_t{type_->code.alignment});
+    }
+    type_ = nullptr;
+    saved_ = nullptr;
 }
 
 bool is_process_name(std::string_view name) {

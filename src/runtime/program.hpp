@@ -88,6 +88,11 @@ private:
 // A process's state as a native object. Empty while the process is not running.
 class Instance {
 public:
+    struct Saved {
+        const ProcessType* type = nullptr;
+        ByteView state;
+    };
+
     Instance() = default;
     Instance(Instance&& other) noexcept { *this = std::move(other); }
     Instance& operator=(Instance&& other) noexcept;
@@ -99,17 +104,23 @@ public:
     [[nodiscard]] schema::Problem start(const ProcessType& type);
     [[nodiscard]] schema::Problem load(const ProcessType& type, ByteView state);
     [[nodiscard]] schema::Problem migrate(const ProcessType& type, const Instance& earlier);
+    // Makes an empty Instance pass for a state that is not loaded. It has no object, and must not outlast `saved`.
+    void stand_for(const Saved& saved) {
+        saved_ = &saved;
+        type_ = saved.type;
+    }
 
     void save(Buffer& out) const;
     void reset();
 
-    explicit operator bool() const { return object_ != nullptr; }
+    explicit operator bool() const { return type_ != nullptr; }
     [[nodiscard]] void* object() const { return object_; }
     [[nodiscard]] const ProcessType& type() const { return *type_; }
 
 private:
     void* object_ = nullptr;
     const ProcessType* type_ = nullptr;
+    const Saved* saved_ = nullptr;
 };
 
 // Whether the name is "type/key" with a key that is short enough and UTF-8.

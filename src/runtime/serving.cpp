@@ -54,7 +54,7 @@ public:
     }
 
     void operator()(const request::ForgetProducer& forget) {
-        shard_.processes.change_each([&](Process& process) { process.producers.forget(forget.producer); });
+        shard_.processes.forget_producer(forget.producer);
         answer(answer::Done{});
     }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/delivery.hpp"
+#include "runtime/idleness.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -138,6 +139,7 @@ void load_process(ShardState& shard, wire::Reader& in, Programs& programs) {
     if (in.get<bool>()) load_life(shard, process, in, programs);
     if (in.get<bool>()) ensure(process.output).log.load(in);
     if (in.get<bool>()) load_ties(shard, process, in);
+    rest_idle_processes(shard, process.place);
 }
 
 void save_head(ShardState& shard, Buffer& out) {
@@ -214,8 +216,8 @@ void save_snapshot(ShardState& shard, Buffer& out) {
     shard.digests.save(out);
     shard.outbox.save(out);
     shard.keys.save(out);
-    wire::put(out, shard.processes.all().size());
-    for (const auto& process : shard.processes.all()) save_process(shard, *process, out);
+    wire::put(out, shard.processes.size());
+    shard.processes.peek_at_each([&](const Process& process) { save_process(shard, process, out); });
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
     for (const Process* const process : shard.draining) wire::put(out, process->name);

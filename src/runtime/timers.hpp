@@ -30,6 +30,8 @@ public:
     // Removes the timer and returns its message.
     std::string take(TimerKey key);
     [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->messages.size() : 0); }
+    // It has no timers, and the TimerQueue does not refer to its process.
+    [[nodiscard]] bool is_unused() const { return size() == 0 && queued_as_.id == 0; }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);

@@ -21,7 +21,7 @@ TEST(ProcessTable, AgreesWithAMapThroughGrowthAndRemovals) {
             table.tidy(*known->second);  // It holds nothing, so it goes.
             expected.erase(known);
         }
-        ASSERT_EQ(table.all().size(), expected.size());
+        ASSERT_EQ(table.size(), expected.size());
     }
 }
 

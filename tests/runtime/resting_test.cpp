@@ -1,0 +1,107 @@
+// A shard with enough processes puts its idle ones to rest. None of that may show.
+#include "module/module.hpp"
+#include "runtime/fixture.hpp"
+#include "runtime/process_table.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class Crowd : public Story {
+protected:
+    static constexpr int size = 200;
+
+    Crowd() {
+        for (int nth = 0; nth < size; ++nth) pay(nth, 1, nth);
+    }
+
+    static std::string account(int nth) { return name_on(0, nth, "account"); }
+    answer::Any pay(int nth, std::uint64_t seq, std::int64_t cents) {
+        return rig.ask(request::Input{account(nth), producer_id("p"), seq, encode_message(v1::Pay{cents})});
+    }
+    void sit_out_a_sweep() {
+        rig.jump(61s);
+        rig.tick(0);
+    }
+};
+
+TEST_F(Crowd, StatesAndProducersOutlastRestAndSnapshots) {
+    for (int nth = 0; nth < size; nth += 2) pay(nth, 2, 1000);
+    sit_out_a_sweep();
+    restart_from_snapshots();
+    for (int nth = 0; nth < size; ++nth) {
+        EXPECT_TRUE(is<answer::Duplicate>(pay(nth, 1, 5)));
+        EXPECT_EQ(rig.state<v1::Account>(account(nth)).cents, nth % 2 == 0 ? nth + 1000 : nth);
+        EXPECT_EQ(rig.summary(account(nth)).events, nth % 2 == 0 ? 2 : 1);
+    }
+}
+
+TEST_F(Crowd, ASnapshotIsTheSameWhoeverRests) {
+    const std::string resting = rig.snapshot_of(0, /*primary=*/true);
+    rig.reload_backup(0);
+    EXPECT_TRUE(rig.snapshot_of(0, /*primary=*/false) == resting);
+    // Only the primary serves a read, so only its processes wake.
+    for (int nth = 0; nth < size; ++nth) rig.state<v1::Account>(account(nth));
+    EXPECT_TRUE(rig.snapshot_of(0, /*primary=*/true) == rig.snapshot_of(0, /*primary=*/false));
+}
+
+TEST_F(Crowd, TheyAreListed) {
+    pay(150, 2, 1);
+    sit_out_a_sweep();
+    const auto page = std::get<answer::Processes>(
+        rig.ask(0, request::List{.prefix = "account/", .order = ProcessOrder::most_events, .limit = 2}));
+    EXPECT_EQ(page.matching, size);
+    ASSERT_THAT(page.processes, SizeIs(2));
+    EXPECT_EQ(page.processes[0].name, account(150));
+    EXPECT_EQ(page.processes[1].events, 1);
+}
+
+TEST_F(Crowd, ADeployUpgradesThem) {
+    rig.ask(0, request::Prepare{second_version, 1});
+    rig.ask(0, request::Switch{second_version, 1});
+    rig.input(account(size - 1), v2::Pay{3, 10});
+    restart_from_snapshots();
+    EXPECT_EQ(rig.state<v2::Account>(account(size - 1)).cents, size - 1 + 20);
+    EXPECT_EQ(rig.state<v2::Account>(account(size - 2)).tips, 100);
+}
+
+TEST_F(Crowd, TheyForgetAProducerAndCanBeKilled) {
+    rig.ask(0, request::ForgetProducer{producer_id("p")});
+    for (int nth = 0; nth < size / 2; ++nth) rig.ask(request::Kill{account(nth), rig.fresh_key()});
+    for (int nth = 0; nth < size; ++nth) {
+        EXPECT_TRUE(is<answer::Saved>(pay(nth, 1, 1)));
+        EXPECT_EQ(rig.state<v1::Account>(account(nth)).cents, nth < size / 2 ? 1 : nth + 1);
+    }
+}
+
+TEST_F(Crowd, TimersStillFire) {
+    rig.input(account(size), v1::PayLater{"", 100});
+    sit_out_a_sweep();
+    sit_out_a_sweep();
+    EXPECT_EQ(rig.state<v1::Account>(account(size)).cents, 1);
+}
+
+void define_worker(Types& types) {
+    types.process<Worker, Script, Report>("w");
+}
+
+TEST(Resting, OnlyASmallProcessWithNothingElseRests) {
+    using namespace runtime;
+    const Program program(first_version, Module::linked(&module_entry<&define_worker>));
+    ProcessTable table;
+    const auto rests = [&](std::string_view name, const auto& prepare) {
+        Process& process = table.find_or_add(name);
+        EXPECT_EQ(process.instance.start(*program.type_of(name)), std::nullopt);
+        prepare(process, *static_cast<Worker*>(process.instance.object()));
+        table.rest(process, [](const Process& /*process*/) {});
+        return table.awake_at(table.size() - 1) == nullptr;
+    };
+    EXPECT_TRUE(rests("w/small", [](Process&, Worker& worker) { worker.ballast = "kept"; }));
+    EXPECT_FALSE(rests("w/large", [](Process&, Worker& worker) { worker.ballast.resize(1000); }));
+    EXPECT_FALSE(rests("w/read", [](Process& process, Worker&) { ensure(process.output); }));
+    EXPECT_FALSE(rests("w/tied", [](Process& process, Worker&) { ensure(process.ties); }));
+    EXPECT_EQ(static_cast<Worker*>(table.find("w/small")->instance.object())->ballast, "kept");
+    EXPECT_NE(table.awake_at(0), nullptr);
+}
+
+}  // namespace
+}  // namespace tandem::rig
