@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include <malloc.h>
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
@@ -25,6 +26,8 @@ constexpr Duration longest_burst{500};
             while (core.has_backlog() && steady_now() < until) core.work(pipe.outbox());
         }
         pipe.flush();
+        // Or the node would stay as large as it has ever been. A shard is dropped after a move, never in a failover.
+        if (!core.has_backlog() && core.take_dropped()) ::malloc_trim(0);
     }
 }
 

@@ -55,6 +55,7 @@ public:
     }
 
     [[nodiscard]] bool has_backlog() const { return !waiting_.empty(); }
+    bool take_dropped() { return std::exchange(dropped_, false); }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
 
 private:
@@ -125,12 +126,16 @@ private:
         if (slot.copy) slot.copy->take_snapshot(*shelf_, take.bin, out);
         reports_.put(out, from_node::BinReturned{take.bin});
     }
-    static void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& /*out*/) { slot.copy.reset(); }
+    void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& /*out*/) {
+        dropped_ |= slot.copy != nullptr;
+        slot.copy.reset();
+    }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
     NodeShelf* shelf_;
     runtime::Reports reports_;
     std::uint64_t round_ = 0;
+    bool dropped_ = false;
     boost::unordered_flat_map<ShardId, Slot> slots_;
     std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
 };
@@ -149,6 +154,10 @@ bool NodeCore::has_backlog() const {
 
 void NodeCore::work(Buffer& out) {
     shards_->work(out);
+}
+
+bool NodeCore::take_dropped() {
+    return shards_->take_dropped();
 }
 
 const Activity& NodeCore::activity() const {

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "os/child.hpp"
 #include "pipe/host_pipe.hpp"
@@ -50,13 +51,18 @@ public:
     }
     bool has_faulted() { return listen(), fault_.has_value(); }
     os::Child& child() { return child_.value(); }
+    std::int64_t resident_mib() {
+        std::int64_t pages = 0;
+        std::ifstream("/proc/" + std::to_string(child().pid()) + "/statm") >> pages >> pages;
+        return pages * ::sysconf(_SC_PAGESIZE) >> 20;
+    }
 
-private:
     void order(const auto& frame) {
         wire::put_frame<to_node::Any>(pipe_.outbox(), frame);
         pipe_.flush();
     }
 
+private:
     void listen() {
         const wire::Overloaded on_report{
             [&](const from_node::Executed& executed) { executed_ = executed.index; },
@@ -96,6 +102,19 @@ std::string reason_for(Way way) {
     EXPECT_TRUE(second.has_executed_all());
     return park.reason;
 }
+
+#ifndef __SANITIZE_ADDRESS__  // Its allocator keeps what is freed, on purpose.
+TEST(Node, GivesBackTheMemoryOfADroppedShard) {
+    RealNode node;
+    node.input("wrecker/1", Way::grows);
+    ASSERT_TRUE(node.has_executed_all());
+    const std::int64_t grown = node.resident_mib();
+    for (ShardId other = 1; other <= 50; ++other)
+        node.order(to_node::Load{.shard = other});  // These pin the heap's top.
+    node.order(to_node::Drop{});
+    EXPECT_TRUE(support::eventually([&] { return node.resident_mib() < grown - 24; }));
+}
+#endif
 
 TEST(Node, ReportsAThrow) {
     EXPECT_THAT(reason_for(Way::throws), HasSubstr("threw: as asked"));

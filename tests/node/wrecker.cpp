@@ -25,6 +25,7 @@ struct Wrecker {
         if (wreck.way == Way::recurses) events = descend(zero);
         while (wreck.way == Way::loops && zero == 0) ++events;
         while (wreck.way == Way::allocates && zero == 0) hoard.emplace_back(1U << 20U, 'x');
+        if (wreck.way == Way::grows) hoard.resize(hoard.size() + 2048, std::string(16U << 10U, 'x'));
         context.reply(Survived{events});
     }
 };

@@ -3,7 +3,7 @@
 
 #include <tandem/tandem.hpp>
 
-enum class Way : std::uint8_t { none, throws, bad_access, divides, aborts, recurses, loops, allocates };
+enum class Way : std::uint8_t { none, throws, bad_access, divides, aborts, recurses, loops, allocates, grows };
 
 struct Wreck {
     Way way = Way::none;
