@@ -46,9 +46,39 @@ of the cluster's clock, a commit fits in one cycle. Nothing depends on it: a lat
 On another machine, with each peer sent to once a beat and only partners three times: 48, 70 and 17.4 at 9 ms, and 44, 65
 and 19.6 at 7 ms. We took 9 ms for the room that it leaves during a failover.
 
-On paper a decision takes 3.75 beats, and we measure 5.3, so about a third of the hops miss theirs. **Both halves of the
-target are missed.** What remains, in a profile at 7 ms: the runtime and the handlers 7.1 cores, the lanes' own code 3.9,
-packets and TLS 3.3, futexes 2.0, gateways 1.7.
+On paper a decision takes 3.75 beats, and at that point we measured 5.3, with a p99 of 76 ms on 19.5 cores.
+
+## Why hops missed their beat
+
+We had guessed at the disk. Then each lane wrote down when it reached each step, and how many of its shards were still
+uncommitted at the release. The sync took 1.1 ms of the 5 allowed for it. Yet **44% of all commits missed**, because one
+lane in ten sent its entries after its partners had already begun their one write, and each lane has eight partners. Lanes
+were late for two reasons: they queued behind the nodes that they had just woken, and two of them often woke on one core.
+
+Single runs of 4 s on one family 26 machine; each row adds to the one above, except where it says otherwise.
+
+| Design | Commits that missed | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|
+| `4692c69` | 44% | 51 | 76 | 19.5 |
+| Four changes, below | 6% | 39 | 58 | 17.8 |
+| Nodes in the idle scheduling class (dropped) | 1%, and 3% unexecuted | 40 | 58 | 18.4 |
+| Nodes at nice 10 and a 3 ms slice for lanes (dropped) | 2% | 39 | 55 | 17.7 |
+| **Each busy lane on a core of its own** (`5d7d510`) | 1% | 38 | 50 | 15.9 |
+| That, with a beat of 8 ms and the row before (dropped) | 2% | 35 | 49 | 17.5 |
+
+- **Nodes are woken after the journal write has begun**, so they run while the disk works.
+- **Entries close once a beat.** Before, each of the four turns closed and shipped some.
+- **A late partner gets a second write.** The first try of this had failed, since with every turn closing entries there
+  was always something late. Now one beat in ten needs it.
+- **Primaries share nodes.** Each node still has six copies and as much to execute, but only a third must be woken in
+  each beat, and the rest replay together every 50 ms. Nodes went from 7.8 to 6.3 cores.
+
+With fewer wake-ups, one lane fell below the threshold for keeping the beat and cycled out of step for a whole run. The
+threshold is now 25 wake-ups a cycle, not 37.
+
+The same code carried 5 million messages a second on 20.2 cores, so about 12 cores are the price of having a beat at all
+and each further million costs 1.6. A nearly idle cluster's median was 1.9 ms; filling its quiet journal's segments with
+zeros, and sending before writing, made that 2.2 and 2.3 and were dropped.
 
 ## Wrong guesses
 
@@ -64,11 +94,8 @@ packets and TLS 3.3, futexes 2.0, gateways 1.7.
 - *That a node with work and no processor time is stuck.* At a 1,000-node start it was merely waiting for a core, and
   killing it made things worse. A node is now killed only if it is not even runnable.
 - *That timing on a machine shared with compilers would do for comparisons.* It doubled or tripled every wait.
+- *That nodes could simply be made nicer than their host.* It needs no privilege, and it helped during repair (`c2f875c`).
+  Then a few compilers ran beside the cluster, the nodes starved, and waits reached 19 s. Now the host raises itself where
+  it may, and nodes keep the ordinary priority.
 
-## Left open
-
-- **The backlog, not detection, is most of a failover.** At full load the new map comes in 0.2 s and the wait is 0.7 to 1.2 s;
-  at a tenth of the load it is 0.3 to 0.4 s. The dead box's partners copy state just when they must catch up, and touching
-  fresh memory is slow in a virtual machine. Untried: start copying only once the backlog is gone.
-- **A rejoin costs as much as a death.** Eight moves for each box at a time is probably too many at full load.
-- **Memory grew with each rejoin**, probably because a node keeps the heap of the shards that it has given up.
+[copying-state.md](copying-state.md) is about the beat during a repair.

@@ -223,6 +223,7 @@ void LaneThread::report() {
     }
     if (now_ < figures_at_) return;
     figures_at_ = now_ + 1s;
+    if (pace_.keeps_the_beat()) heap_reserve_.top_up();
     LaneFigures figures = lane_.take_figures();
     figures.longest_turn = std::exchange(longest_turn_, {});
     control_.report(id_, std::move(figures));

@@ -6,6 +6,7 @@
 
 #include "control/control.hpp"
 #include "gateway/gateway.hpp"
+#include "host/heap_reserve.hpp"
 #include "host/nodes.hpp"
 #include "host/pace.hpp"
 #include "host/scheduling.hpp"
@@ -83,6 +84,7 @@ private:
     Poller poller_;
     Instant now_;
     bool orders_wait_ = false;
+    HeapReserve heap_reserve_;
     Pace pace_;
     std::chrono::nanoseconds cpu_time_{};
     std::vector<Endpoint> partners_;

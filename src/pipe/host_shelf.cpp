@@ -3,11 +3,10 @@
 #include <fcntl.h>
 
 #include <bit>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <mutex>
 #include <vector>
 
+#include "os/worker.hpp"
 #include "pipe/shared_file.hpp"
 #include "pipe/shelf_memory.hpp"
 
@@ -72,7 +71,7 @@ private:
             idle_bytes_ += bin->used_bytes();
             return warm_.push_back(bin);
         }
-        boost::asio::post(sweeper_, [this, bin] {
+        sweeper_.post([this, bin] {
             bin->free_memory();
             const std::lock_guard lock(mutex_);
             cold_.push_back(bin);
@@ -85,7 +84,7 @@ private:
     std::vector<SharedBin*> warm_;
     std::vector<SharedBin*> cold_;
     std::uint64_t idle_bytes_ = 0;
-    boost::asio::thread_pool sweeper_{1};
+    os::Worker sweeper_{"shelf"};
 };
 
 HostShelf::HostShelf() : bins_(std::make_unique<Bins>()) {}

@@ -266,8 +266,8 @@ private:
     std::exception_ptr failure_;
 
     // Last, so that they stop first, and the keeper before the reader to which it posts.
-    Worker reader_{"journal-reader", completions_};
-    Worker keeper_{"snapshots", completions_};
+    os::Worker reader_{"journal-reader", completions_.passing_on_failure()};
+    os::Worker keeper_{"snapshots", completions_.passing_on_failure()};
 };
 
 std::filesystem::path lane_folder(const std::filesystem::path& data, LaneId lane) {

@@ -6,7 +6,8 @@
 
 namespace tandem::storage {
 
-SyncedWriter::SyncedWriter(Completions& completions) : completions_(completions), extender_("journal", completions) {
+SyncedWriter::SyncedWriter(Completions& completions)
+    : completions_(completions), extender_("journal", completions.passing_on_failure()) {
     os::checked(::syscall(SYS_io_setup, 1, &context_), "cannot set up asynchronous disk writes (see fs.aio-max-nr)");
 }
 

@@ -6,8 +6,8 @@
 
 #include <atomic>
 
+#include "storage/completions.hpp"
 #include "storage/segment_files.hpp"
-#include "storage/worker.hpp"
 
 namespace tandem::storage {
 
@@ -31,7 +31,7 @@ private:
     std::shared_ptr<const os::File> file_;  // Set while a write is in flight.
     std::size_t length_ = 0;
     std::atomic<bool> extended_ = false;
-    Worker extender_;
+    os::Worker extender_;
 };
 
 }  // namespace tandem::storage

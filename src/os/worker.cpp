@@ -1,27 +1,15 @@
-#include "storage/worker.hpp"
+#include "os/worker.hpp"
 
 #include <pthread.h>
 
-namespace tandem::storage {
+namespace tandem::os {
 
-void Completions::post(Completion completion) {
-    const std::lock_guard lock(mutex_);
-    posted_.push_back(std::move(completion));
-    doorbell_.ring();
-}
-
-std::vector<Completions::Completion> Completions::take() {
-    doorbell_.silence();
-    const std::lock_guard lock(mutex_);
-    return std::exchange(posted_, {});
-}
-
-Worker::Worker(const char* name, Completions& completions)
-    : thread_([this, &completions](const std::stop_token& stop) {
+Worker::Worker(const char* name, OnFailure on_failure)
+    : thread_([this, on_failure = std::move(on_failure)](const std::stop_token& stop) {
           try {
               run(stop);
           } catch (const std::exception&) {
-              completions.post([error = std::current_exception()](StoreListener&) { std::rethrow_exception(error); });
+              on_failure(std::current_exception());
           }
       }) {
     ::pthread_setname_np(thread_.native_handle(), name);
@@ -45,4 +33,4 @@ void Worker::run(const std::stop_token& stop) {
     }
 }
 
-}  // namespace tandem::storage
+}  // namespace tandem::os

@@ -1,0 +1,51 @@
+# Copying state without holding up the lane
+
+**Problem.** After a silent kill at full size the new map came in 0.19 s, but the longest wait was 0.64 to 1.2 s, and
+bystanders' p99 was over 340 ms. We called the rest "the backlog". A trace of every lane's cycles showed otherwise: the dead
+box's partners ran single cycles of 100 to 280 ms, all of it processor time. The backlog itself is about 15 ms of work for
+each of them.
+
+A snapshot of 2.4 MB was copied a dozen times on its way from node to node, mostly into buffers that had just been
+allocated, and four or more at a time. A virtual machine gets each page from its hypervisor at the first touch, which took
+about 3 ms a megabyte, and takes free pages back after two seconds. Half of a busy lane's samples were in the kernel's
+clearing of pages. The buffers also stayed: each node kept a snapshot's worth in its pipe, inbox and outbox.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Start copying only once the backlog is gone | Reasoned: the stalls would only come later, and acknowledgements wait for the copy |
+| A thread of its own for copying | Reasoned: it needs a second pipe to each node, an order between the two, and a second protocol core for the simulator |
+| Stream small pieces from node to node | Reasoned: the source's node must still hold the whole, and the store would have to take pieces too |
+| **Bins of shared memory, used again and again** | Built |
+
+A node writes its snapshot straight into a bin that its lane names. The lane sends from that bin, or hands it to the disk's
+thread. The receiving lane fills a bin, and its node and its disk both read from it. Only bin numbers go through the pipes.
+The node says when it has done with a bin, whatever came of the order, and the simulator fails if one is reused sooner.
+
+Copying runs in what is left of each beat after the acknowledgements have gone, so it paces itself by the lane's spare
+time. It does not count as the work that doubles the beat; it did before, which slowed everyone who talked to that lane.
+The checksum of the whole snapshot went, since the lane cannot afford one pass over 64 MiB. Each chunk's now covers its
+header too, and the node checks the whole when it loads.
+
+## Measured
+
+`tandem bench --full --fault kill`, single runs on one family 26 machine, before any trim. Times in milliseconds.
+
+| Step | Longest wait | Bystanders' p99 | Repair | Memory, GiB |
+|---|---|---|---|---|
+| `5d7d510` | 642 | 360 | 2,514 | 22.1 to 25.2 |
+| Bins, and copying in the slack (`f0fca39`) | 366, 424 | 131, 156 | 1,431, 1,654 | 18.3 to 19.2 |
+| Nodes at nice 19 | 389, 592 | 143, 303 | 1,326, 1,614 | The same |
+| Chunks of 1 MiB for all downloads together, links' buffers sized once, nodes at nice 12 (`c2f875c`) | 311, 327 | 88, 100 | 1,605, 1,642 | The same |
+| The host raised in place of the nodes lowered | 408, 390, 392 | 111, 98, 96 | 1,563, 1,333, 1,193 | The same |
+| **A reserve of 24 MiB of touched heap for each busy lane** | 255, 252 | 78, 68 | 1,617, 1,390 | 18.8 to 19.7 |
+
+The last two runs of each of the last two rows were made alternately.
+
+**Wrong guess.** After the bins, lanes still stalled for 40 to 75 ms, and we were about to touch the bins ahead of time.
+The profile showed that every one of those faults was a huge page of the lane's own heap: logs, gates and links' buffers
+growing for the burst. Hence the reserve, which another thread touches once a second.
+
+**Left alone.** A shard that is loaded from disk, after a node's death or a blackout, is still copied into its bin in one turn.
+Killing a node of six primaries at full size, 108 s into the journal, cost those shards 1.1 s.
