@@ -111,6 +111,7 @@ void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
                "{}Shards that wait for a disk, or whose log has a hole, will go on from the best copy that is left.\n"
                "If the lost disks held the only up-to-date copy of a shard, acknowledged inputs are lost, and output\n"
                "that readers have seen may be contradicted. A shard with no copy left starts empty.\n"
+               "Be sure that the boxes are off: if most are only cut off, what they acknowledge from now on is lost.\n"
                "This cannot be undone. If a box can still be started with its disk, do that instead.\n",
                gone.empty() ? "" : printable(fmt::format("{} will be removed for good. ", fmt::join(gone, ", "))));
     if (confirmed) return;

@@ -16,6 +16,7 @@ namespace {
 
 // Up to this many boxes get a new map straight from its proposer. Beyond that it spreads between neighbours.
 constexpr std::size_t direct_pushes = 32;
+constexpr std::chrono::seconds longest_journal_stall{3};
 constexpr std::chrono::hours latest_credible_clock{24 * 365 * 1000};
 
 }  // namespace
@@ -73,7 +74,7 @@ public:
         const Box* own = own_entry();
         if (own == nullptr || own->incarnation != config_.incarnation) return false;
         return (own->serves() || own->state == BoxState::drained) && roster_.in_touch(now) &&
-               maps_.journal_stall(now) < config_.tuning.busy_stall;
+               maps_.journal_stall(now) < longest_journal_stall;
     }
 
 private:

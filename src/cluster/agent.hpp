@@ -32,7 +32,7 @@ public:
     // Make these bytes durable in place of the last, then call `on_journaled`. One at a time.
     virtual void journal(Blob bytes) = 0;
     // Hand this map to the lanes and gateways. It is journaled and carries this host's incarnation. Versions rise,
-    // but some may be skipped.
+    // but some may be skipped. None comes once the box has been removed.
     virtual void adopt(MapPtr map) = 0;
     // Ends a `request`. With no refusal, the change is in `Agent::newest()`. A refusal that starts with "unknown"
     // means that no coordinator answered in time, and that the change may yet be made.

@@ -33,10 +33,11 @@ void count_shard(const Map& map, ShardId shard, Health& health, std::set<BoxId>&
     health.spare_boxes = std::min<std::uint32_t>(health.spare_boxes, std::max<std::size_t>(complete, 1) - 1);
     if (complete >= copies_per_shard) {
         ++health.safe;
-    } else if (std::ranges::binary_search(map.lost, shard)) {
-        ++health.lost;
+    } else if (complete > 0 && serving >= copies_per_shard) {
+        ++health.degraded;
     } else {
-        ++(complete > 0 && serving >= copies_per_shard ? health.degraded : health.stopped);
+        ++(std::ranges::binary_search(map.lost, shard) ? health.lost : health.stopped);
+        health.halted.push_back(shard);
     }
 }
 

@@ -21,6 +21,7 @@ struct Health {
     std::uint32_t lost = 0;      // Shards that only `tandem recover` can start again.
     std::uint32_t moving = 0;
     std::uint32_t spare_boxes = 0;    // How many more can fail at once while every shard keeps its data and resumes.
+    std::vector<ShardId> halted;      // Those stopped or lost, in order.
     std::vector<BoxId> awaited;       // Boxes that are down and that a stopped shard waits for.
     std::vector<OfBox> boxes;         // By BoxId.
     std::vector<std::string> advice;  // Sentences for an operator. Empty if all is well.

@@ -82,7 +82,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         const Witness& witness = witnesses_[box];
         if (now - witness.received <= reports_missed * tuning_.report) standings[box].report = &witness.report;
     }
-    judge_silence(standings, now);
+    judge_silence(map, standings, now);
     note_overload(standings, now);
     judge_slowness(map, standings, now);
     for (const BoxId box : roster_.boxes()) {
@@ -99,10 +99,10 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
     return standings;
 }
 
-void Jury::judge_silence(std::vector<Standing>& standings, Instant now) {
+void Jury::judge_silence(const Map& map, std::vector<Standing>& standings, Instant now) {
     for (const BoxId box : roster_.boxes()) {
         Witness& witness = witnesses_[box];
-        if (!is_silent(box, standings, now)) {
+        if (!is_silent(box, map, standings, now)) {
             witness.silent_since = far_ahead;
             continue;
         }
@@ -112,7 +112,7 @@ void Jury::judge_silence(std::vector<Standing>& standings, Instant now) {
     }
 }
 
-bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const {
+bool Jury::is_silent(BoxId box, const Map& map, const std::vector<Standing>& standings, Instant now) const {
     const auto takes_part = [&](BoxId witness) {
         return standings[witness].report != nullptr && standings[witness].report->in_touch;
     };
@@ -123,7 +123,8 @@ bool Jury::is_silent(BoxId box, const std::vector<Standing>& standings, Instant 
     std::size_t observers = 0;
     std::size_t accusers = 0;
     for (const BoxId neighbour : roster_.neighbours(box)) {
-        if (!roster_.hears_of(neighbour, now)) continue;
+        // Those unheard count too, or two boxes that were cut off together would be enough on their return.
+        if (!map.boxes[neighbour].serves()) continue;
         ++observers;
         if (takes_part(neighbour) && std::ranges::count(standings[neighbour].report->accused, box) > 0) ++accusers;
     }

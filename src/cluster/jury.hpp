@@ -54,8 +54,8 @@ private:
     };
 
     Witness& witness_of(BoxId box);
-    [[nodiscard]] bool is_silent(BoxId box, const std::vector<Standing>& standings, Instant now) const;
-    void judge_silence(std::vector<Standing>& standings, Instant now);
+    [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Standing>& standings, Instant now) const;
+    void judge_silence(const Map& map, std::vector<Standing>& standings, Instant now);
     void note_overload(std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::string describe(const Trouble& trouble, const Map& map, Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);

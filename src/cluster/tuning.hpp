@@ -19,7 +19,7 @@ struct ClusterTuning {
     Duration report = Ms(250);         // Between a box's reports to the council, unless it has news.
     Duration stall = Ms(600);          // Until a box that several others wait for counts. Its own word counts sooner.
     Duration lone_stall = Ms(1500);    // The same where only two boxes cannot work together.
-    Duration busy_stall = Ms(2500);    // The same for a box that is running or copying.
+    Duration busy_stall = Ms(2000);    // The same for a box that is running, copying or overloaded.
     Duration longest_stall = Ms(15'000);  // The same whatever speaks for the box.
     Duration swap_gap = Ms(20);           // Between swaps, other than a failover's.
     Duration swap_retry = Ms(40);         // Until an unanswered swap is tried again.

@@ -197,13 +197,9 @@ private:
 
     [[nodiscard]] json::object shards() const {
         std::array<std::size_t, copies_per_shard + 1> by_copies{};
-        json::array stopped;
-        for (ShardId shard = 0; shard < map_.shards.size(); ++shard) {
-            const ShardPlan& plan = map_.shards[shard];
-            ++by_copies.at(std::min(plan.complete_count(), copies_per_shard));
-            const bool runs = plan.phase == Phase::running && plan.members.size() >= copies_per_shard;
-            if (!runs && stopped.size() < most_listed_shards) stopped.emplace_back(shard);
-        }
+        for (const ShardPlan& plan : map_.shards) ++by_copies.at(std::min(plan.complete_count(), copies_per_shard));
+        std::vector<ShardId> stopped = health_.halted;
+        stopped.resize(std::min(stopped.size(), most_listed_shards));
         return {{"total", map_.shards.size()},
                 {"safe", health_.safe},
                 {"degraded", health_.degraded},
@@ -211,7 +207,7 @@ private:
                 {"lost", health_.lost},
                 {"moving", health_.moving},
                 {"by_complete_copies", json::value_from(by_copies)},
-                {"stopped_ids", stopped},
+                {"stopped_ids", json::value_from(stopped)},
                 {"waiting_for", json::value_from(names(view_.quorum ? health_.awaited : unheard_))}};
     }
 

@@ -65,6 +65,7 @@ TEST_F(OneShard, WaitsForItsLastCompleteMemberAndRecoversIfThatRestarts) {
     map = after_deaths(map, {third});
     EXPECT_EQ(plan(), before);
     EXPECT_THAT(health_of(map).awaited, ElementsAre(third));
+    EXPECT_THAT(health_of(map).halted, ElementsAre(0));
 
     map = after_restart(map, third);
     EXPECT_EQ(plan().phase, Phase::recovering);

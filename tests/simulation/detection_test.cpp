@@ -200,6 +200,35 @@ TEST(Detection, ACutBetweenTwoBoxesTakesOneDownForAsLongAsItLasts) {
     story.finish();
 }
 
+TEST(Detection, TwoBoxesThatWereCutOffTogetherCondemnNobodyOnTheirReturn) {
+    for (Duration length = 950ms; length < 1100ms; length += 1ms) {
+        Story story(with_boxes(5, static_cast<std::uint64_t>(length.count())));
+        story.cluster.partition({1, 2});
+        story.cluster.run_for(length);
+        story.cluster.network().heal_all();
+        story.cluster.run_for(300ms);
+        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(1, 2)) << seconds(length);
+    }
+}
+
+TEST(Detection, ABoxThatWaitsForTwoDeadOnesIsNotBlamed) {
+    Story story(with_boxes(5), busy);
+    story.workload.start();
+    for (int outage = 0; outage < 3; ++outage) {  // These make it slow to accuse.
+        story.cluster.partition({1});
+        story.cluster.run_for(400ms);
+        story.cluster.reconnect(1);
+        story.cluster.run_for(50ms);
+    }
+    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.plan_of(story.cell).find(1) != nullptr; }));
+    story.cluster.run_for(600ms);
+    const std::uint32_t before = story.cluster.map().failovers;
+    story.cluster.power_off(2);
+    story.cluster.power_off(3);
+    story.cluster.run_for(2s);
+    EXPECT_EQ(story.cluster.map().failovers, before + 2);
+}
+
 TEST(Detection, NobodyFailsOverIfTheMajoritiesAreOnDifferentSides) {
     Story story(with_boxes(12));
     story.cluster.partition({0, 1, 2, 3, 4});  // All the seats of the map store.

@@ -41,12 +41,12 @@ protected:
     World& world = cluster.world();
 };
 
-TEST_F(Overload, ALaneThatRunsForTwoSecondsStaysAndOneThatNeverEndsItsTurnGoes) {
-    cluster.host(4)->overwork_until(world.now() + 2s);
+TEST_F(Overload, ALaneThatRunsForLongStaysAndOneThatNeverEndsItsTurnGoes) {
+    cluster.host(4)->overwork_until(world.now() + 1800ms);
     cluster.run_for(4s);
     EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
     cluster.host(4)->overwork_until(world.now() + 10s);
-    cluster.run_for(2700ms);
+    cluster.run_for(2200ms);
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
     story.finish();
 }
@@ -68,13 +68,13 @@ TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
     story.finish();
 }
 
-TEST_F(Overload, WhileManyNodesLagALaneMayBlockForTwoSeconds) {
+TEST_F(Overload, WhileManyNodesLagALaneMayBlockForLong) {
     const auto slow_nodes = [&](Duration per_turn) {
         for (BoxId box = 0; box < 12; ++box) cluster.host(box)->lane(0).node(0).slow_down(per_turn);
     };
     slow_nodes(450ms);
     cluster.run_for(2s);
-    cluster.host(4)->lane(0).pause_until(world.now() + 2s);
+    cluster.host(4)->lane(0).pause_until(world.now() + 1800ms);
     cluster.run_for(3s);
     slow_nodes({});
     EXPECT_THAT(story.boxes_ever_down(), IsEmpty());

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "base/rare.hpp"
+#include "cluster/map_codec.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -307,6 +308,26 @@ TEST(Scenario, AReaderThatStopsResumesAtTheNextRecordOrIsToldWhatItMissed) {
     story.cluster.run_for(1s);
     EXPECT_GT(missed, 0);
     EXPECT_EQ(seen + missed, story.workload.history().notes_seen(story.cell));
+}
+
+TEST(Recover, ABoxThatWasOnlyCutOffKeepsItsFilesWhenItLearnsOfItsRemoval) {
+    Story story;
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.run_for(1s);
+    cluster.partition({4});
+    cluster.run_for(1500ms);
+    ASSERT_EQ(cluster.change(change::Recover{{"b4"}}), std::nullopt);
+    const std::size_t shards = cluster.machine(4).disk.shards.size();
+    ASSERT_GT(shards, 0);
+
+    const std::string map = encode_map(cluster.map());
+    cluster.host(4)->on_stored_map(std::make_shared<const std::string>(map), cluster.world().now());
+    cluster.reconnect(4);
+    cluster.run_for(2s);
+    EXPECT_FALSE(cluster.host(4)->may_serve());
+    EXPECT_EQ(cluster.machine(4).disk.shards.size(), shards);
+    story.finish();
 }
 
 }  // namespace
