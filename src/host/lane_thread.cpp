@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "os/cpu_clock.hpp"
+#include "os/spill_file.hpp"
 #include "pipe/shelf_memory.hpp"
 #include "protocol/gateway_frames.hpp"
 
@@ -28,7 +29,9 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
                        Control& control)
     : id_(id),
       control_(control),
-      store_({storage::lane_folder(data, id), config.cluster_id, config.journal_bytes}),
+      folder_(storage::lane_folder(data, id)),
+      spill_({.file = os::spill_file_in(folder_)}),
+      store_({folder_, config.cluster_id, config.journal_bytes}),
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
@@ -199,7 +202,7 @@ void LaneThread::adopt_maps() {
     if (!nodes_.started()) {
         nodes_.start({"/proc/self/exe",
                       {"node", "--shards", std::to_string(map->shards.size()), "--modules", control_.module_folder(),
-                       "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
+                       "--spill", folder_, "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
                       {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
     }
     lane_.on_map(map);

@@ -62,6 +62,7 @@ private:
     Buffer& node_outbox(NodeId node) override { return nodes_.outbox(node); }
     Buffer& gateway_outbox() override { return to_gateway_; }
     Shelf& shelf() override { return shelf_; }
+    Spill& spill() override { return spill_; }
     std::uint64_t random_seed() override { return std::uniform_int_distribution<std::uint64_t>()(entropy_); }
     void on_packet(Endpoint from, ByteView packet) override { lane_.on_packet(from, packet); }
     void on_link_fault(Endpoint peer, net::LinkFault fault) override;
@@ -70,6 +71,8 @@ private:
     Control& control_;
     std::random_device entropy_;
     HostShelf shelf_;
+    std::filesystem::path folder_;
+    Spill spill_;
     storage::DiskStore store_;
     net::Links log_links_;
     net::Links bulk_links_;

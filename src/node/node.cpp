@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "node/guard.hpp"
+#include "os/spill_file.hpp"
 #include "pipe/node_pipe.hpp"
 #include "pipe/shelf_memory.hpp"
 #include "runtime/module_folder.hpp"
@@ -36,16 +37,19 @@ constexpr Duration longest_burst{500};
 int run_node(int argc, char** argv) {
     NodeOptions options;
     std::filesystem::path modules;
+    std::filesystem::path spill;
     std::string first_module;
     {
         CLI::App app("Runs processes for the host that started it");
         app.add_option("--shards", options.shard_count, "How many shards the cluster has")->required();
         app.add_option("--modules", modules, "The folder of module files")->required();
+        app.add_option("--spill", spill, "The folder on whose disk backlogs wait")->required();
         app.add_option("--first-module", first_module, "The hash of the module that shards begin with")->expected(0, 1);
         CLI11_PARSE(app, argc, argv);
     }
     options.first_module = parse_module_hash(first_module);
     options.modules = modules_in(modules);
+    options.spill.file = os::spill_file_in(spill);
     options.clock = steady_now;
     InheritedShelf shelf;
     options.shelf = &shelf;

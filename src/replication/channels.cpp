@@ -14,9 +14,22 @@ void Channels::send(const output::Send& send) {
     if (fresh) {
         renew_patience(channel);
         channel.unconfirmed = lane_.spare_buffers.take();
+    } else if (channel.waiting || channel.unconfirmed.size() >= lane_.tuning.window_bytes ||
+               channel.patience >= lane_.tuning.longest_retry) {  // Its receiver has long been silent.
+        if (!channel.waiting) channel.waiting = std::make_unique<Spool<Queued>>();
+        return channel.waiting->push_back(lane_.ports.spill(), {send.number, send.payload});
     }
     wire::put(channel.unconfirmed, Queued{send.number, send.payload});
     transmit(send.to, channel);
+}
+
+void Channels::take_waiting(Channel& channel, SendNumber confirmed) const {
+    TANDEM_RARE("waiting sends go on");
+    Spool<Queued>& waiting = *channel.waiting;
+    for (; !waiting.empty() && channel.unconfirmed.size() < lane_.tuning.window_bytes; waiting.pop_front()) {
+        if (const Queued next = waiting.front(); next.number > confirmed) wire::put(channel.unconfirmed, next);
+    }
+    if (waiting.empty()) channel.waiting.reset();
 }
 
 void Channels::transmit(ShardId to, Channel& channel) {
@@ -38,14 +51,15 @@ void Channels::on(const peer::Confirm& confirm) {
     wire::Reader queue(channel.unconfirmed.view());
     ByteView left = queue.rest();
     while (!queue.done() && queue.get<Queued>().number <= confirm.number) left = queue.rest();
-    if (left.empty()) {
+    const std::size_t confirmed_bytes = channel.unconfirmed.size() - left.size();
+    if (confirmed_bytes == 0) return;
+    channel.unconfirmed.consume(confirmed_bytes);
+    if (channel.waiting) take_waiting(channel, confirm.number);
+    if (channel.unconfirmed.empty()) {
         lane_.spare_buffers.give(std::move(channel.unconfirmed));
         return channels_.erase(found);
     }
 
-    const std::size_t confirmed_bytes = channel.unconfirmed.size() - left.size();
-    if (confirmed_bytes == 0) return;
-    channel.unconfirmed.consume(confirmed_bytes);
     // After a promotion the receiver may confirm more than this primary has sent.
     channel.sent_bytes -= std::min(channel.sent_bytes, confirmed_bytes);
     if (channel.sent_bytes == 0) channel.last_sent = 0;

@@ -1,12 +1,14 @@
 // The sending half of exactly-once delivery: keeps each released message until its receiver has committed it.
-// There is a channel for each receiving shard, so a stopped one holds up no other. The runtime bounds them, by
-// pressing on the processes whose sends it sees lagging in event::Confirmed.
+// There is a channel for each receiving shard, so a stopped one holds up no other. What a channel cannot send yet
+// spills to disk. The runtime bounds that, by pressing on the processes whose sends it sees lagging in
+// event::Confirmed.
 #pragma once
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
+#include "base/spool.hpp"
 #include "replication/context.hpp"
 
 namespace tandem {
@@ -31,7 +33,8 @@ private:
         ByteView payload;
     };
     struct Channel {
-        Buffer unconfirmed;  // Of Queued.
+        Buffer unconfirmed;                      // Of Queued. Never empty.
+        std::unique_ptr<Spool<Queued>> waiting;  // Later sends, for which it is too soon. Null if there are none.
         std::size_t sent_bytes = 0;
         SendNumber last_sent = 0;  // 0 if nothing sent is unconfirmed.
         Instant probe_at;
@@ -39,6 +42,7 @@ private:
         Duration patience{};
     };
 
+    void take_waiting(Channel& channel, SendNumber confirmed) const;
     void transmit(ShardId to, Channel& channel);
     void restart(ShardId to, Channel& channel);
     void renew_patience(Channel& channel) const;

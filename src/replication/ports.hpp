@@ -5,6 +5,7 @@
 
 #include "base/buffer.hpp"
 #include "base/ids.hpp"
+#include "base/spill.hpp"
 #include "protocol/shelf.hpp"
 
 namespace tandem {
@@ -23,6 +24,7 @@ public:
     // Frames of to_gateway::Any.
     virtual Buffer& gateway_outbox() = 0;
     virtual Shelf& shelf() = 0;
+    virtual Spill& spill() = 0;  // It must outlive the lane.
     virtual std::uint64_t random_seed() = 0;
 };
 

@@ -55,44 +55,57 @@ ByteView Outbox::close_entry(Postbag& postbag, bool in_format_1) {
     return recent_.view().substr(start);
 }
 
-DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now) {
+DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now, Spill& spill) {
     const Confirmations confirmations(confirmed);
     DebtChanges changes;
     for (auto at = lagging_.begin(); at != lagging_.end();) {
-        settle(at->second, confirmations.through(at->first), now, changes);
-        at = at->second.sends.empty() ? lagging_.erase(at) : std::next(at);
+        Backlog& backlog = at->second;
+        backlog.drop_through(confirmations.through(at->first), changes);
+        backlog.charge_overdue(now, changes, spill);
+        at = backlog.overdue.empty() && backlog.later.empty() ? lagging_.erase(at) : std::next(at);
     }
-    if (confirmed.through >= last_number_ && confirmed.lagging.empty()) recent_.clear();
-    while (!recent_.empty()) {
-        wire::Reader frames(recent_.view());
+    ByteView left = confirmed.through >= last_number_ && confirmed.lagging.empty() ? ByteView{} : recent_.view();
+    for (wire::Reader frames(left); !left.empty(); left = frames.rest()) {
         frames.varint();  // The tag: all are sends.
         const auto send = frames.get<output::Send>();
         if (send.number > confirmed.through) break;
-        if (send.number > confirmations.through(send.to)) {
-            lagging_[send.to].sends.push_back({send.number, now, std::string(send.payload)});
-            charge_authors(changes, Parcel::open(send.payload).letters, {1, 0});
-        }
-        recent_.consume(recent_.size() - frames.rest().size());
+        if (send.number <= confirmations.through(send.to)) continue;
+        lagging_[send.to].later.push_back(spill, {send.number, now, send.payload});
+        charge_authors(changes, Parcel::open(send.payload).letters, {1, 0});
     }
+    shrinker_.consume(recent_, recent_.size() - left.size());
     return changes;
 }
 
-void Outbox::settle(Backlog& backlog, SendNumber through, WallTime now, DebtChanges& changes) {
-    auto& [sends, overdue] = backlog;
-    for (; !sends.empty() && sends.front().number <= through; sends.pop_front()) {
-        charge_authors(changes, Parcel::open(sends.front().parcel).letters, {-1, overdue > 0 ? -1 : 0});
-        if (overdue > 0) --overdue;
+void Outbox::Backlog::drop_through(SendNumber number, DebtChanges& changes) {
+    const auto drop = [&](Spool<LaggingSend>& sends, Debt each) {
+        for (; !sends.empty() && sends.front().number <= number; sends.pop_front()) {
+            charge_authors(changes, Parcel::open(sends.front().parcel).letters, each);
+        }
+    };
+    drop(overdue, {-1, -1});
+    drop(later, {-1, 0});
+}
+
+void Outbox::Backlog::charge_overdue(WallTime now, DebtChanges& changes, Spill& spill) {
+    while (!later.empty() && now - later.front().since >= limits::press_unconfirmed_age) {
+        charge_authors(changes, Parcel::open(later.front().parcel).letters, {0, 1});
+        make_first_overdue(spill);
     }
-    for (; overdue < sends.size() && now - sends[overdue].since >= limits::press_unconfirmed_age; ++overdue) {
-        charge_authors(changes, Parcel::open(sends[overdue].parcel).letters, {0, 1});
-    }
+}
+
+void Outbox::Backlog::make_first_overdue(Spill& spill) {
+    overdue.push_back(spill, later.front());
+    later.pop_front();
 }
 
 void Outbox::append_unconfirmed(Buffer& outputs) const {
     for (const auto& [to, backlog] : lagging_) {
-        for (const LaggingSend& send : backlog.sends) {
+        const auto append = [&outputs, to = to](const LaggingSend& send) {
             wire::put_frame<output::Any>(outputs, output::Send{to, send.number, send.parcel});
-        }
+        };
+        backlog.overdue.for_each(append);
+        backlog.later.for_each(append);
     }
     outputs.append(recent_.view());
 }
@@ -104,15 +117,24 @@ void Outbox::save(Buffer& out) const {
     wire::put(out, lagging_.size());
     for (const auto& [to, backlog] : lagging_) {
         wire::put(out, to);
-        wire::put(out, backlog);
+        wire::put(out, backlog.overdue.size() + backlog.later.size());
+        backlog.overdue.save(out);
+        backlog.later.save(out);
+        wire::put(out, backlog.overdue.size());
     }
 }
 
-void Outbox::load(wire::Reader& in, std::uint32_t format) {
+void Outbox::load(wire::Reader& in, std::uint32_t format, Spill& spill) {
     in.read(last_number_);
     numbers_spent_ = format == 1 ? last_number_ : in.varint();
     recent_.append(in.get<ByteView>());
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) in.read(lagging_[in.get<ShardId>()]);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        Backlog& backlog = lagging_[in.get<ShardId>()];
+        backlog.later.load(spill, in);
+        const std::uint64_t overdue = in.varint();
+        if (overdue > backlog.later.size()) return in.fail();
+        for (std::uint64_t moved = 0; moved < overdue; ++moved) backlog.make_first_overdue(spill);
+    }
 }
 
 void Taken::fold() {

@@ -4,11 +4,11 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "base/shrinker.hpp"
 #include "protocol/node_frames.hpp"
 #include "runtime/postbag.hpp"
 #include "runtime/ties.hpp"
@@ -26,7 +26,7 @@ public:
     void skip_numbers_to(SendNumber number) { numbers_spent_ = std::max(numbers_spent_, number); }
 
     // Drops what is confirmed. A send that lags is charged to its author until it is confirmed too.
-    DebtChanges confirm(const event::Confirmed& confirmed, WallTime now);
+    DebtChanges confirm(const event::Confirmed& confirmed, WallTime now, Spill& spill);
     [[nodiscard]] bool lags(ShardId to) const { return lagging_.contains(to); }
 
     // Where the next send will be written, for prefetching.
@@ -36,24 +36,27 @@ public:
     void append_unconfirmed(Buffer& outputs) const;
 
     void save(Buffer& out) const;
-    void load(wire::Reader& in, std::uint32_t format);
+    void load(wire::Reader& in, std::uint32_t format, Spill& spill);
 
 private:
     struct LaggingSend {
         SendNumber number = 0;
         WallTime since;
-        std::string parcel;
+        ByteView parcel;
     };
     struct Backlog {
-        std::deque<LaggingSend> sends;
-        std::uint64_t overdue = 0;  // How many of the first sends have been charged as overdue.
-    };
+        Spool<LaggingSend> overdue;  // These have been charged as such.
+        Spool<LaggingSend> later;
 
-    static void settle(Backlog& backlog, SendNumber through, WallTime now, DebtChanges& changes);
+        void drop_through(SendNumber number, DebtChanges& changes);
+        void charge_overdue(WallTime now, DebtChanges& changes, Spill& spill);
+        void make_first_overdue(Spill& spill);
+    };
 
     SendNumber numbers_spent_ = 0;  // By the entries so far, whatever they sent.
     SendNumber last_number_ = 0;    // Above that only while an entry's borrowing has not been made up.
     Buffer recent_;                 // output::Send frames that no confirmation has covered yet.
+    Shrinker shrinker_;
     // Moved aside so that one stopped shard does not keep everyone else's sends from being dropped.
     std::map<ShardId, Backlog> lagging_;
 };

@@ -65,7 +65,7 @@ public:
     }
 
     void operator()(const event::Confirmed& confirmed) {
-        apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now));
+        apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill));
     }
 
     void operator()(const event::Park& /*park*/) {}

@@ -19,7 +19,7 @@ struct Candidate {
 Parking describe_parking(const Turn& turn, const Ties& ties, const Parked& parked, Detail detail) {
     Parking parking{.reason = parked.reason, .since = parked.since, .kept = ties.mail.size()};
     if (parked.why == Parked::Why::event && !ties.mail.empty()) {
-        const Mail& failed = ties.mail.front();
+        const Event failed = ties.mail.front();
         parking.sender = failed.sender;
         parking.message_type =
             name_of_message(turn.shard, turn.workspace.programs, schema::fingerprint_in(failed.message));

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/spill.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 
@@ -22,6 +23,7 @@ struct NodeOptions {
     ModuleSource modules;
     Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
     NodeShelf* shelf = nullptr;
+    SpillOptions spill;
 };
 
 // Whose code the node is running, for signal handlers. The other fields hold only while `serial` is odd.

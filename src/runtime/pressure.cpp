@@ -9,7 +9,7 @@
 namespace tandem::runtime {
 namespace {
 
-std::uint64_t bytes_of(const Mail& mail) {
+std::uint64_t bytes_of(const Event& mail) {
     constexpr std::uint64_t bookkeeping = 128;
     return bookkeeping + mail.sender.size() + mail.message.size();
 }
@@ -82,21 +82,30 @@ void unpark(Turn& turn, Process& process) {
 
 void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     Ties& ties = ensure(process.ties);
-    Mail mail{event.cause, std::string(event.sender), std::string(event.message), event.producer, event.seq};
-    ties.mail_bytes += bytes_of(mail);
+    ties.mail_bytes += bytes_of(event);
     ties.inputs_in_mail += event.cause == Cause::input ? 1 : 0;
-    ties.mail.insert(end == MailEnd::front ? ties.mail.begin() : ties.mail.end(), std::move(mail));
+    if (end == MailEnd::front) {
+        ties.mail.push_front(event);
+    } else {
+        ties.mail.push_back(turn.workspace.spill, event);
+    }
     reconsider(turn, process);
     if (event.cause == Cause::message) press_feeder(turn, process, event.sender);
 }
 
 Mail take_mail(Process& process) {
     Ties& ties = *process.ties;
-    Mail mail = std::move(ties.mail.front());
+    const Event first = ties.mail.front();
+    Mail mail{first.cause, std::string(first.sender), std::string(first.message), first.producer, first.seq};
+    ties.mail_bytes -= bytes_of(first);
+    ties.inputs_in_mail -= first.cause == Cause::input ? 1 : 0;
     ties.mail.pop_front();
-    ties.mail_bytes -= bytes_of(mail);
-    ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
     return mail;
+}
+
+void drop_mail(Ties& ties) {
+    ties.mail.clear();
+    ties.mail_bytes = ties.inputs_in_mail = 0;
 }
 
 void reconsider(Turn& turn, Process& process) {

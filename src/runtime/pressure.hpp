@@ -17,6 +17,7 @@ void unpark(Turn& turn, Process& process);
 enum class MailEnd : std::uint8_t { front, back };
 void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end);
 Mail take_mail(Process& process);
+void drop_mail(Ties& ties);
 
 // Call after any change to the process's ties.
 void reconsider(Turn& turn, Process& process);

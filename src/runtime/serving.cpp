@@ -66,7 +66,7 @@ public:
         command(kill.process, kill.once, [&](Process& process) -> schema::Problem {
             end_process(turn_, process);
             if (process.ties) {
-                while (!process.ties->mail.empty()) take_mail(process);
+                drop_mail(*process.ties);
                 unpark(turn_, process);
             }
             return std::nullopt;

@@ -70,10 +70,11 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.slice, ties.slice_used, pressed,
                              ties.debt, std::move(holds), ties.signal, views_of(ties.feeders), views_of(ties.watchers),
                              views_of(ties.watching)});
-    wire::put(out, ties.mail);
+    wire::put(out, ties.mail.size());
+    ties.mail.save(out);
 }
 
-void load_ties(ShardState& shard, Process& process, wire::Reader& in) {
+void load_ties(ShardState& shard, Process& process, wire::Reader& in, Spill& spill) {
     const auto saved = in.get<SavedTies>();
     Ties& ties = ensure(process.ties);
     ties.parked = saved.parked;
@@ -87,7 +88,7 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in) {
     ties.feeders = names_of(saved.feeders);
     ties.watchers = names_of(saved.watchers);
     ties.watching = names_of(saved.watching);
-    in.read(ties.mail);
+    ties.mail.load(spill, in);
     process.pressed = saved.pressed;
     if (ties.parked) shard.parked.insert(process.name);
     if (ties.awaits_tick()) shard.awaiting_tick.insert(process.name);
@@ -133,12 +134,12 @@ void save_process(const ShardState& shard, const Process& process, Buffer& out) 
     if (process.ties) save_ties(*process.ties, process.pressed, out);
 }
 
-void load_process(ShardState& shard, wire::Reader& in, Programs& programs) {
+void load_process(ShardState& shard, wire::Reader& in, Workspace& workspace) {
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
     process.producers.load(in);
-    if (in.get<bool>()) load_life(shard, process, in, programs);
+    if (in.get<bool>()) load_life(shard, process, in, workspace.programs);
     if (in.get<bool>()) ensure(process.output).log.load(in);
-    if (in.get<bool>()) load_ties(shard, process, in);
+    if (in.get<bool>()) load_ties(shard, process, in, workspace.spill);
     rest_idle_processes(shard, process.place);
 }
 
@@ -236,9 +237,9 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     shard.in_format_1 = format == 1 || in.get<bool>();
     load_head(shard, in, workspace.programs);
     shard.digests.load(in);
-    shard.outbox.load(in, format);
+    shard.outbox.load(in, format, workspace.spill);
     shard.keys.load(in);
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace.programs);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace);
     shard.subscriptions.load(in, shard.processes);
     load_draining(shard, in);
     if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");

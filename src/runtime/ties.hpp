@@ -1,12 +1,12 @@
 // The parts of a process that most never need: its kept mail, its parking, its share in back pressure and its watches.
 #pragma once
 
-#include <list>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 
+#include "base/spool.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/letters.hpp"
 
@@ -14,7 +14,7 @@ namespace tandem::runtime {
 
 enum class Cause : std::uint8_t { input, message, timer, exit };
 
-// Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them in kept mail.
+// Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them when taken from the mail.
 template <class Text>
 struct BasicEvent {
     Cause cause = Cause::input;
@@ -48,7 +48,7 @@ using Names = std::set<std::string, std::less<>>;
 
 struct Ties {
     std::optional<Parked> parked;
-    std::list<Mail> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
+    Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
     bool draining = false;  // It is in ShardState::draining.

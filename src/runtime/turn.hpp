@@ -32,7 +32,8 @@ struct Workspace {
         : shard_count(options.shard_count),
           stopwatch(options.clock),
           first_module(options.first_module),
-          programs(options.modules) {}
+          programs(options.modules),
+          spill(options.spill) {}
 
     std::uint32_t shard_count;
     Stopwatch stopwatch;
@@ -48,6 +49,7 @@ struct Workspace {
     std::string refusal;  // Why the running handler's latest call was turned down.
     ModuleHash first_module;
     Programs programs;
+    Spill spill;
 };
 
 // The first byte of an event::Note.

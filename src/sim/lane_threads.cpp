@@ -22,8 +22,9 @@ NodeOptions node_options(const Options& options, NodeShelf& shelf) {
     const auto source = [&options](ModuleHash hash) {
         return hash == Options::first_module ? options.module : options.modules_to_deploy.at(hash);
     };
-    return {options.shards, options.module ? Options::first_module : ModuleHash{}, source, options.handler_clock,
-            &shelf};
+    return {options.shards, options.module ? Options::first_module : ModuleHash{},
+            source,         options.handler_clock,
+            &shelf,         eager_spill()};
 }
 
 }  // namespace

@@ -73,6 +73,11 @@ private:
     bool retired_ = false;
 };
 
+// So that the small backlogs of a simulation take the way that large ones do.
+inline SpillOptions eager_spill() {
+    return {.memory_bytes = 256, .page_bytes = 64};
+}
+
 class LaneThread final : public Thread, private Ports {
 public:
     // `agent` belongs to the thread `control`.
@@ -104,6 +109,7 @@ private:
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
     Buffer& node_outbox(NodeId node) override { return node_outboxes_[node]; }
     Buffer& gateway_outbox() override { return gateway_outbox_; }
+    Spill& spill() override { return spill_; }
     std::uint64_t random_seed() override { return world().random().bits(); }
 
     const Site& site_;
@@ -111,6 +117,7 @@ private:
     Thread& control_;
     Agent& agent_;
     HeapShelf shelf_;
+    Spill spill_{eager_spill()};
     SimStore store_;
     Lane lane_;
     GatewayThread gateway_;

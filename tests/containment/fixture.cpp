@@ -7,10 +7,10 @@
 namespace tandem::containment {
 namespace {
 
-support::ClusterShape five_small_boxes() {
+support::ClusterShape small_boxes(std::size_t boxes) {
     // AddressSanitizer's quarantine of freed memory would look like growth.
     ::setenv("ASAN_OPTIONS", "quarantine_size_mb=4", 0);
-    return {.module = SUSPECTS_MODULE, .nodes = 2, .shards = 20};
+    return {.module = SUSPECTS_MODULE, .boxes = boxes, .nodes = 2, .shards = 20};
 }
 
 }  // namespace
@@ -31,7 +31,17 @@ std::uint64_t memory_of(pid_t process) {
     return (resident - backed) * static_cast<std::uint64_t>(::getpagesize());
 }
 
-Contained::Contained() : cluster(five_small_boxes()), client(client_of(cluster)) {}
+std::uint64_t spilled_by(pid_t process) {
+    std::uint64_t sum = 0;
+    for (const auto& open : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process))) {
+        std::error_code closed;
+        if (!read_symlink(open, closed).filename().native().starts_with('#')) continue;
+        if (const std::uint64_t size = file_size(open, closed); !closed) sum += size;
+    }
+    return sum;
+}
+
+Contained::Contained(std::size_t boxes) : cluster(small_boxes(boxes)), client(client_of(cluster)) {}
 
 json::value Contained::summary_of(const std::string& name) {
     return cluster.client().get(rest::process_path(name) + "?state=false");

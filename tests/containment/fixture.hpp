@@ -1,4 +1,4 @@
-// Five real boxes that run the suspects, and the questions that these tests ask of them.
+// Real boxes, usually five, that run the suspects, and the questions that these tests ask of them.
 #pragma once
 
 #include <fmt/format.h>
@@ -28,9 +28,12 @@ void report(std::string_view what, Duration length);
 // What the process holds in memory that no file backs.
 std::uint64_t memory_of(pid_t process);
 
+// The size of its open files that have no name on a disk, and so are spill files.
+std::uint64_t spilled_by(pid_t process);
+
 class Contained : public testing::Test {
 protected:
-    Contained();
+    explicit Contained(std::size_t boxes = 5);
 
     std::int64_t total_of(const std::string& name) { return cluster.state(name).at("total").as_int64(); }
     json::value summary_of(const std::string& name);

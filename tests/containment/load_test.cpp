@@ -12,18 +12,26 @@ TANDEM_FIELDS(FlooderState, traffic)
 
 class Load : public Contained {
 protected:
+    using Contained::Contained;
+
+    // Over the hosts and nodes that run.
+    std::uint64_t sum_of(std::uint64_t (*measure)(pid_t)) {
+        std::uint64_t sum = 0;
+        for (const BoxId box : cluster.boxes()) {
+            if (!cluster.is_running(box)) continue;
+            sum += measure(cluster.pid(box));
+            for (const pid_t node : nodes_of(box)) sum += measure(node);
+        }
+        return sum;
+    }
+
     Traffic traffic_of(const std::string& name) { return client.read<FlooderState>(name).value().traffic; }
 
     // The most that all hosts and nodes together hold during that time.
     std::uint64_t peak_memory(Duration length) {
         std::uint64_t peak = 0;
         for (const Instant end = steady_now() + length; steady_now() < end; std::this_thread::sleep_for(250ms)) {
-            std::uint64_t sum = 0;
-            for (const BoxId box : cluster.boxes()) {
-                sum += memory_of(cluster.pid(box));
-                for (const pid_t node : nodes_of(box)) sum += memory_of(node);
-            }
-            peak = std::max(peak, sum);
+            peak = std::max(peak, sum_of(memory_of));
         }
         return peak;
     }
@@ -67,6 +75,125 @@ TEST_F(Load, FloodsSlowTheirSendersAndMemoryLevelsOff) {
     EXPECT_GT(traffic_of("flooder/self").received, 1000);
     EXPECT_THAT(cluster.tandem({"kill", "flooder/self"}), prints("Killed"));
     EXPECT_EQ(failovers(), 0);
+}
+
+// Many senders, each of which stays below every quota.
+class Backlog : public Load {
+protected:
+    using Load::Load;
+
+    static constexpr int waves = 6;
+    static constexpr int senders_in_a_wave = 80;
+    static constexpr std::int64_t parcels_each = 1500;
+    static constexpr std::uint64_t bytes_of_a_wave = 75 * mib;  // On three copies, and a little less than the truth.
+
+    void send_wave(const std::function<std::string()>& next_sender, const std::function<std::string()>& receiver) {
+        for (int started = 0; started < senders_in_a_wave; ++started) {
+            const std::string to = receiver();
+            client.call(senders[to].emplace_back(next_sender()), Flood{to, parcels_each, 1ms, 1ms});
+        }
+        std::this_thread::sleep_for(1s);
+    }
+
+    std::uint64_t memory_after(std::string_view what) {
+        const std::uint64_t memory = sum_of(memory_of);
+        report(fmt::format("memory after {}", what), static_cast<double>(memory) / mib, "MiB");
+        report(fmt::format("spilled after {}", what), static_cast<double>(sum_of(spilled_by)) / mib, "MiB");
+        return memory;
+    }
+
+    void expect_memory_to_level_off(const std::function<void()>& wave) {
+        std::vector<std::uint64_t> memory{memory_after("the start")};
+        for (int sent = 1; sent <= waves; ++sent) {
+            wave();
+            memory.push_back(memory_after(fmt::format("wave {}", sent)));
+        }
+        EXPECT_LT(memory.back(), memory.at(waves - 3) + 3 * bytes_of_a_wave / 2) << "over the last three waves";
+        EXPECT_GT(sum_of(spilled_by), waves * bytes_of_a_wave / 2);
+    }
+
+    void expect_all_delivered_and_the_disk_freed() {
+        for (const auto& [receiver, its_senders] : senders) {
+            EXPECT_EQ(expect_all_delivered(its_senders, receiver), parcels_each * std::ssize(its_senders));
+        }
+        EXPECT_TRUE(eventually([&] { return sum_of(spilled_by) == 0; }));
+        memory_after("delivery");
+        EXPECT_EQ(figure("divergences"), 0);
+    }
+
+    std::map<std::string, std::vector<std::string>> senders;  // By receiver.
+    int names = 0;
+};
+
+TEST_F(Backlog, MailForParkedProcessesWaitsOnDiskThroughAFailover) {
+    constexpr int sinks = 20;
+    const auto sink = [&](int nth) { return name_on(cluster, nth % sinks, "flooder/sink"); };
+    for (int nth = 0; nth < sinks; ++nth) client.call(sink(nth), Flood{"nobody/1", 1, 1ms, 1ms});
+    expect_memory_to_level_off(
+        [&] { send_wave([&] { return fmt::format("flooder/{}", ++names); }, [&] { return sink(names); }); });
+
+    cluster.kill_silently(cluster.boxes_of(sink(0)).front());
+    cluster.wait_healthy();
+    memory_after("a failover");
+    for (const auto& [parked, its_senders] : senders) {
+        cluster.client().ask({"POST", rest::process_path(parked) + "/resume", R"({"skip":true})"});
+    }
+    expect_all_delivered_and_the_disk_freed();
+}
+
+// Enough boxes that a majority is left without one shard's three and one more.
+class StoppedShard : public Backlog {
+protected:
+    StoppedShard() : Backlog(9) {}
+
+    // One whose boxes can all die and leave etcd its quorum.
+    std::string find_sink() {
+        const json::array seats = cluster.status().at("etcd").at("seats").as_array();
+        const auto has_seat = [&](BoxId box) { return std::ranges::count(seats, cluster.name(box).c_str()) != 0; };
+        for (int key = 0;; ++key) {
+            std::string sink = fmt::format("flooder/sink{}", key);
+            client.call(sink, Flood{});
+            if (std::ranges::count_if(cluster.boxes_of(sink), has_seat) < 3) return sink;
+        }
+    }
+
+    std::string next_sender_on_a_running_shard() {
+        const json::array shards = cluster.client().get("/v1/shards").at("shards").as_array();
+        const auto runs = [&](const json::value& box) {
+            return cluster.is_running(cluster.box_named(box.as_string()));
+        };
+        for (;;) {
+            std::string name = fmt::format("flooder/{}", ++names);
+            if (std::ranges::all_of(shards.at(shard(name)).as_array(), runs)) return name;
+        }
+    }
+
+    void await_repair_of_the_others() {
+        EXPECT_TRUE(eventually([&] {
+            const json::value status = cluster.status();
+            const auto is_noticed = [&](BoxId box) {
+                return cluster.is_running(box) == (status.at("boxes").at(box).at("state") == "up");
+            };
+            return std::ranges::all_of(cluster.boxes(), is_noticed) && status.at("shards").at("degraded") == 0 &&
+                   status.at("etcd").at("seats").as_array().size() == 5;
+        }));
+    }
+};
+
+TEST_F(StoppedShard, SendsToItWaitOnDiskThroughAFailoverOfTheirOwn) {
+    const std::string sink = find_sink();
+    const std::vector<BoxId> holders = cluster.boxes_of(sink);
+    for (const BoxId box : holders) cluster.freeze(box);
+    for (const BoxId box : holders) cluster.kill(box);
+    await_repair_of_the_others();
+    expect_memory_to_level_off(
+        [&] { send_wave([&] { return next_sender_on_a_running_shard(); }, [&] { return std::string(sink); }); });
+
+    cluster.kill_silently(cluster.boxes_of(senders[sink].front()).front());
+    await_repair_of_the_others();
+    memory_after("a failover");
+    cluster.start_all();
+    expect_all_delivered_and_the_disk_freed();
 }
 
 class Consoles : public Load {

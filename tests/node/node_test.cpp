@@ -25,9 +25,10 @@ class RealNode {
 public:
     explicit RealNode(const std::vector<event::Park>& parks = {}) {
         std::filesystem::copy_file(WRECKER, modules_ / "00000000000000ab.so");
-        child_.emplace(os::Command{TANDEM_PROGRAM,
-                                   {"node", "--shards", "1", "--modules", modules_.path(), "--first-module", "ab"},
-                                   {{pipe_.memory_fd(), pipe_memory_fd}}});
+        child_.emplace(os::Command{
+            TANDEM_PROGRAM,
+            {"node", "--shards", "1", "--modules", modules_.path(), "--spill", modules_.path(), "--first-module", "ab"},
+            {{pipe_.memory_fd(), pipe_memory_fd}}});
         order(to_node::Load{.generation = 3, .parks = parks});
         order(to_node::Lead{.generation = 3});
     }

@@ -20,6 +20,7 @@ public:
     Buffer& node_outbox(NodeId /*node*/) override { return orders_; }
     Buffer& gateway_outbox() override { return to_gateway_; }
     Shelf& shelf() override { return shelf_; }
+    Spill& spill() override { return spilled; }
     std::uint64_t random_seed() override { return 7; }
 
     WriteNumber append(ShardId /*shard*/, Position /*position*/, ByteView entry) override {
@@ -52,6 +53,7 @@ public:
                              [](const auto&) {}});
     }
 
+    Spill spilled;
     Lane lane;
     MapPtr map;
     Holdings disk;

@@ -100,6 +100,39 @@ TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
     EXPECT_EQ(rig.state(b).total, 140);
 }
 
+TEST_F(Pressure, MailAndStuckSendsWaitOnDiskThroughSnapshotsAndFailovers) {
+    std::vector<Report> expected;
+    rig.stopped = {1};
+    rig.run(c, {{fail}});
+    for (int round = 0; round < 8; ++round) {
+        const std::string text(10'000, static_cast<char>('a' + round));
+        for (const std::string& to : {b, c}) rig.run(a, {{send, 0, to}, {emit, 1, text}});
+        expected.push_back({0, text});
+        rig.pass(200ms);
+    }
+    restart_from_snapshots();
+    EXPECT_GT(rig.spill_file->contents.size(), 130'000);
+
+    rig.fail_over();
+    rig.stopped.clear();
+    rig.ask(request::Resume{c, true, rig.fresh_key()});
+    rig.pass(200ms);
+    EXPECT_EQ(rig.records(b), expected);
+    EXPECT_EQ(rig.records(c), expected);
+    EXPECT_THAT(rig.spill_file->contents, IsEmpty());
+}
+
+TEST(Spilling, ACopyWhoseFileIsDamagedStopsAndSaysWhy) {
+    Rig rig;
+    const std::string parked = name_on(0);
+    rig.run(parked, {{fail}});
+    rig.run(parked, {{add, 1, std::string(10'000, 'x')}});
+    rig.spill_file->contents.at(5000) ^= 1;
+    rig.ask(request::Resume{parked, true, rig.fresh_key()});
+    EXPECT_THAT(rig.divergences, ElementsAre(HasSubstr("spilled to disk fails its checksum")));
+    EXPECT_EQ(rig.state(parked).total, 1);
+}
+
 TEST_F(Pressure, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
     const auto flood = [&](std::int64_t count, std::int64_t microseconds) {
         rig.run(b, {{send_each, count, a}, {toil, microseconds}, {add, 1}});

@@ -33,8 +33,9 @@ void Rig::order(NodeCore& node, const Order& order) {
 }
 
 Rig::Rig(ModuleHash first_module, bool in_format_1) {
-    const NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
+    NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     primary_ = std::make_unique<NodeCore>(options);
+    options.spill = {spill_file, 0, 1000};  // Unlike the other node's, since that must not make them differ.
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
         replay(shard);

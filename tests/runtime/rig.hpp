@@ -105,6 +105,7 @@ public:
     std::size_t wakes = 0;
     std::size_t notes = 0;
     bool drops_notes = false;
+    std::shared_ptr<HeapSpillFile> spill_file = std::make_shared<HeapSpillFile>();  // Of the first backup.
 
 private:
     template <class Order>
