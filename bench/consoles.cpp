@@ -30,9 +30,9 @@ void Consoles::poll(Instant now) {
     if (now >= next_check_) {
         next_check_ = now + check_interval;
         for (std::size_t place = 0; place < boxes_.size(); ++place) check(place, now);
-        rehouse();
         bring_one_home();
     }
+    if (!homeless_.empty()) rehouse();
     std::array<epoll_event, 4096> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): the kernel fills it.
     const int count = ::epoll_wait(descriptor(), events.data(), events.size(), 0);
     for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(count, 0)))) {
@@ -65,36 +65,34 @@ void Consoles::check(std::size_t place, Instant now) {
 
 // A few at a time, so that the thread keeps its schedule and no box's queue of new connections overflows.
 void Consoles::rehouse() {
-    constexpr int most_at_once = 128;
+    constexpr int most_at_once = 4;
     // Otherwise all would crowd onto the box that happened to answer first.
     const auto is_untried = [](const Box& box) { return !box.is_alive && box.next_attempt == Instant{}; };
     if (std::ranges::any_of(boxes_, is_untried) || std::ranges::none_of(boxes_, &Box::is_alive)) return;
     for (int count = 0; count < most_at_once && !homeless_.empty(); ++count) {
         Console& console = *homeless_.front();
         homeless_.pop_front();
-        // A box that has just turned the console away may do so again.
-        const std::optional<std::size_t> nearest = nearest_box(console);
-        connect(console, nearest && !(console.is_displaced && nearest == console.box) ? *nearest : next_live_box());
+        // A dead box's backups are few, and have enough to do without taking in all its consoles.
+        const std::optional<std::size_t> home = console.is_displaced ? std::nullopt : home_of(console);
+        connect(console, home ? *home : next_live_box());
     }
 }
 
 void Consoles::bring_one_home() {
     while (placement_ && reviewed_ < consoles_.size()) {
         Console& console = consoles_[reviewed_++];
-        const std::optional<std::size_t> nearest = nearest_box(console);
-        if (!console.since || !nearest || nearest == console.box) continue;
+        const std::optional<std::size_t> home = home_of(console);
+        if (!console.since || !home || home == console.box) continue;
         disconnect(console);
-        return connect(console, *nearest);
+        return connect(console, *home);
     }
 }
 
-// When a primary has died, a backup is about to take its place.
-std::optional<std::size_t> Consoles::nearest_box(const Console& console) const {
+std::optional<std::size_t> Consoles::home_of(const Console& console) const {
     if (!placement_) return std::nullopt;
-    for (const std::size_t box : placement_->holders_of(console.process)) {
-        if (box < boxes_.size() && boxes_[box].is_alive) return box;
-    }
-    return std::nullopt;
+    const Placement::Holders& holders = placement_->holders_of(console.process);
+    if (holders.empty() || holders.front() >= boxes_.size() || !boxes_[holders.front()].is_alive) return std::nullopt;
+    return holders.front();
 }
 
 std::size_t Consoles::next_live_box() {

@@ -61,7 +61,7 @@ private:
     void check(std::size_t place, Instant now);
     void rehouse();
     void bring_one_home();
-    [[nodiscard]] std::optional<std::size_t> nearest_box(const Console& console) const;
+    [[nodiscard]] std::optional<std::size_t> home_of(const Console& console) const;
     std::size_t next_live_box();
     void connect(Console& console, std::size_t box);
     void disconnect(Console& console);

@@ -23,6 +23,8 @@ std::shared_ptr<SSL_CTX> trust(const std::string& authority) {
     X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), certificate.get());
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+    // A dead box's clients all reconnect at once, and P-384 costs each side 15 times as much. A box can still insist.
+    SSL_CTX_set1_groups_list(context.get(), "X25519:P-256:P-384:P-521");
     return context;
 }
 
