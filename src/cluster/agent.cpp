@@ -17,6 +17,7 @@ namespace {
 // Up to this many boxes get a new map straight from its proposer. Beyond that it spreads between neighbours.
 constexpr std::size_t direct_pushes = 32;
 constexpr std::chrono::seconds longest_journal_stall{3};
+constexpr std::chrono::seconds wait_for_clocks{2};
 constexpr std::chrono::hours latest_credible_clock{24 * 365 * 1000};
 
 }  // namespace
@@ -32,6 +33,7 @@ public:
           reporter_(config, post_, shell),
           requester_(config, post_, shell),
           coordinator_(config, roster_, post_, shell, now),
+          started_(now),
           next_beat_(now),
           wake_(now),
           scout_(config.self) {}
@@ -93,6 +95,11 @@ private:
         return own != nullptr && own->state == BoxState::down && own->fault == BoxFault::unreachable;
     }
 
+    // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
+    [[nodiscard]] bool knows_the_time(Instant now) const {
+        return clock_.has_median() || roster_.boxes().size() < copies_per_shard || now - started_ > wait_for_clocks;
+    }
+
     void notice_own_stall(Instant now) {
         const Duration late = now - wake_;
         if (late < config_.tuning.heartbeat / 2) return;
@@ -139,7 +146,7 @@ private:
         if (own == nullptr) return;
         agent_frame::Report seen{.recorded = own->incarnation,
                                  .in_touch = roster_.in_touch(now),
-                                 .reaches_all = !must_probe() || reaches_all(now),
+                                 .ready = knows_the_time(now) && (!must_probe() || reaches_all(now)),
                                  .disk_stall = maps_.journal_stall(now)};
         for (const BoxId box : neighbours()) {
             const Instant deadline = detector_.deadline(box);
@@ -221,6 +228,7 @@ private:
     std::vector<BoxId> council_;
     boost::container::flat_set<BoxId> asking_for_ages_;
     Duration wall_offset_{};
+    Instant started_;
     Instant next_beat_;
     Instant wake_;  // When the shell was asked to call again. A much later call shows that this box was stalled.
     std::size_t scout_;

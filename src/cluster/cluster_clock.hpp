@@ -18,6 +18,9 @@ public:
     }
     void forget(BoxId box) { offsets_.erase(box); }
 
+    // With fewer than three readings, one wrong clock can decide.
+    [[nodiscard]] bool has_median() const { return offsets_.size() >= 3; }
+
     // Of two middle readings it takes the earlier, because a logged time that ran ahead cannot be taken back.
     [[nodiscard]] Duration offset() const {
         if (offsets_.empty()) return {};

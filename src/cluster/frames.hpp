@@ -46,7 +46,8 @@ struct Report {
     // The sender's incarnation as its map has it. It keeps a late report from before a restart from being recorded.
     std::uint64_t recorded = 0;
     bool in_touch = false;
-    bool reaches_all = false;  // False while a box that was taken down as unreachable still misses another.
+    // False while it is new and has read too few clocks, or was taken down as unreachable and still misses a box.
+    bool ready = false;
     std::vector<BoxId> accused;
     std::vector<Stall> stalls;
     Duration disk_stall{};

@@ -91,8 +91,8 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         Witness& witness = witnesses_[box];
         if (standing.fault != BoxFault::none || witness.silent_at == now) witness.at_fault = now;
         // A report from before the fault may be the last words of a host that has since been replaced.
-        standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
-                        report->reaches_all && !is_stuck(*report, tuning_);
+        standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch && report->ready &&
+                        !is_stuck(*report, tuning_);
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
         standing.well_for = now - witness.well_since;
     }

@@ -246,6 +246,19 @@ TEST(Detection, AHealthyClusterRunsOnWithoutItsMapStore) {
     EXPECT_LT(story.finish(), 100ms);
 }
 
+TEST(Clock, NoShardIsBornOnABoxThatHasReadOnlyItsOwnWrongClockAndOneOther) {
+    Cluster cluster(with_boxes(3));
+    Workload workload(cluster, busy);
+    cluster.machine(2).clock_error = -1h;
+    cluster.network().cut(1, 2);
+    workload.start();
+    cluster.run_for(500ms);
+    cluster.network().heal_all();
+    cluster.run_for(1s);
+    workload.finish();
+    EXPECT_THAT(cluster.problems(), IsEmpty());
+}
+
 TEST(Clock, FollowsTheMedianWhenOneBoxSteps) {
     Story story;
     story.workload.start();
