@@ -273,7 +273,7 @@ private:
     }
 
     bool note_if_full() {
-        const bool full = connection().unsent_bytes() + frames_.size() > limits::unsent_bytes;
+        const bool full = reader_is_behind(frames_.size());
         was_full_ = was_full_ || full;
         return full;
     }

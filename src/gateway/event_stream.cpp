@@ -84,9 +84,7 @@ public:
         append_id(last).append(fmt::format("data: {{\"first\":{},\"last\":{}}}\n\n", first, last));
     }
 
-    [[nodiscard]] bool is_full() const override {
-        return connection().unsent_bytes() + events_.size() > limits::unsent_bytes;
-    }
+    [[nodiscard]] bool is_full() const override { return reader_is_behind(events_.size()); }
 
 private:
     Buffer& events() {

@@ -26,6 +26,7 @@ constexpr std::size_t turn_bytes = std::size_t{128} << 10U;
 
 // For each connection.
 constexpr std::size_t unsent_bytes = std::size_t{256} << 10U;       // Beyond this its requests and records wait.
+constexpr std::size_t burst_bytes = std::size_t{2} << 20U;          // Records for one write, if it has kept up.
 constexpr std::size_t most_unsent_bytes = std::size_t{512} << 20U;  // Answers already asked for cannot wait.
 constexpr std::size_t subscriptions = 100'000;
 constexpr std::size_t pending_reads = 1024;

@@ -6,6 +6,7 @@
 
 #include "base/buffer.hpp"
 #include "base/ids.hpp"
+#include "gateway/limits.hpp"
 
 namespace tandem::gateway {
 
@@ -57,6 +58,11 @@ protected:
     virtual void on_detach() {}
     [[nodiscard]] bool attached() const { return connection_ != nullptr; }
     [[nodiscard]] Connection& connection() const { return *connection_; }
+    // `gathered` is for this turn's write. The client has had no chance to read that, and pausing it costs a commit.
+    [[nodiscard]] bool reader_is_behind(std::size_t gathered) const {
+        const std::size_t unsent = connection_->unsent_bytes();
+        return unsent > limits::unsent_bytes || unsent + gathered > limits::burst_bytes;
+    }
 
 private:
     Connection* connection_;
