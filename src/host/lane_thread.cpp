@@ -113,7 +113,6 @@ void LaneThread::cycle_on_the_beat() {
 
 void LaneThread::take_entries() {
     turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::leave_open);
-    log_links_.flush(partners_);
     store_.flush();
 }
 

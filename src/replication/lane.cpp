@@ -32,7 +32,6 @@ void Lane::begin_turn(Instant now, WallTime wall) {
 }
 
 void Lane::end_turn(Entries entries) {
-    on_synced(std::numeric_limits<WriteNumber>::max());  // The journal is written behind.
     if (lane_.now >= sweep_at_) {
         sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
         uploads_.forget_stale();
