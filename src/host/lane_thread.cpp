@@ -58,7 +58,7 @@ void LaneThread::run(const std::stop_token& stop) {
         while (!stop.stop_requested()) {
             const std::uint64_t wakeups_before = wakeups();
             cores_.keep_to_own(pace_.keeps_the_beat());
-            if (false) {
+            if (pace_.keeps_the_beat()) {
                 cycle_on_the_beat();
             } else {
                 cycle_freely();
@@ -81,7 +81,7 @@ void LaneThread::cycle_freely() {
     store_.flush();
     flush_links();
     flush_nodes();
-    std::this_thread::sleep_until(now_ + 2ms);
+    std::this_thread::sleep_until(now_ + pace_.rest());
 }
 
 // All busy lanes of the cluster take these steps together, so that a commit needs one cycle, and each node, journal
