@@ -58,7 +58,7 @@ void LaneThread::run(const std::stop_token& stop) {
         while (!stop.stop_requested()) {
             const std::uint64_t wakeups_before = wakeups();
             cores_.keep_to_own(pace_.keeps_the_beat());
-            if (false) {
+            if (pace_.keeps_the_beat()) {
                 cycle_on_the_beat();
             } else {
                 cycle_freely();

@@ -20,7 +20,7 @@ public:
 
     void note_cycle(std::uint64_t wakeups, Duration cpu_time) {
         // Both are bounded, so that one burst, such as a new map, does not slow the cycles after it.
-        rest_ += (std::min<Duration>(rest_per_wakeup * wakeups, beat) - rest_) / 8;
+        rest_ += (std::min<Duration>(rest_per_wakeup * wakeups, 2 * longest_rest) - rest_) / 8;
         work_ += (std::min(cpu_time, period_) - work_) / 16;
         // A cycle of twice the length takes about 1.6 times the work, so the two bounds leave a margin between them.
         if (period_ == beat && work_ > beat * 6 / 10) {
