@@ -29,7 +29,7 @@ struct ClusterTuning {
     Duration forgiveness = Ms(120'000);  // A box that stays up for this long loses its strikes.
     Duration move_gap = Ms(100);         // Between rounds of moves.
     std::size_t moves_per_box = 4;       // How many moves may copy to one box, or from one, between two rests.
-    std::size_t scatter_width = 4;       // With how many others a box shares shards, at most.
+    std::size_t scatter_width = 8;       // With how many others a box shares shards, at most.
 };
 
 }  // namespace tandem
