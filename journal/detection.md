@@ -18,6 +18,10 @@ for a random time up to the one given.
 The simulator's code takes no time, so 250 ms would leave nothing for promotion and backlog. A link on which gaps have
 ended by themselves earns a third more than its longest recent gap. An observer that was itself stalled discounts that time.
 
+At full size, in a run that was seconds behind, heartbeats came up to 124 ms apart, and in most seconds under 80. A shorter
+silence would gain 30 ms of a wait of 300 and halve that margin, so it stays. An idle cluster of 1,000 nodes uses 0.51
+cores: 0.22 for etcd, 0.20 for control threads and 0.08 for lanes.
+
 ## Who decides (reasoned)
 
 | Option | Verdict |
@@ -27,7 +31,7 @@ ended by themselves earns a third more than its longest recent gap. An observer 
 | Flood every opinion to every box | A stall of all disks makes every box talk to every other |
 | **Every box reports to the first three in line** | The second holds the very reports that condemn the first |
 
-Three accusers of about six observers condemn, so two deaf boxes cannot. Before it takes a box down, the coordinator
+Three accusers of about six observers that serve condemn, so two deaf boxes cannot. Before it takes a box down, the coordinator
 calls the roll and needs a majority within 90 ms. That costs a round trip. Without it, the minority side of a fresh
 partition could fail over in the second before it notices that it is one.
 
@@ -54,8 +58,8 @@ The three boxes of the council are the exception to flat cost: each takes four s
 ## Slowness
 
 Stalls form a graph of who waits for whom, and the fewest boxes that explain it are blamed: after 600 ms with several
-partners, 1.5 s with one. If more than two boxes look slow, the cause is probably shared, such as one disk under them all,
-and nothing happens for 3 s. A box taken down as unreachable has no traffic and so looks well. It must reach every other
+partners, 1.5 s with one, and [later when boxes are overworked](patience.md).
+A box taken down as unreachable has no traffic and so looks well. It must reach every other
 box before it returns, and each recent failure doubles its probation, up to 30 s.
 
 A box's word on its own disk or lane counts after 450 ms. Lowering that for the disk alone changed nothing on real boxes, because
@@ -100,6 +104,8 @@ seen waiting for a descriptor. It was seen runnable for up to 176 ms, by a sampl
 boxes, and one needless "stuck lane" later in a test on an overloaded machine, are put down to the machine without proof.
 
 ## Work that looks like a stall
+
+These exceptions were not enough, and [one rule](patience.md) has replaced them.
 
 The first full run of CI, on a machine at a load of 80, took sound boxes down in two situations. Within 1.4 s of a
 cluster's first map, while links, nodes and etcd were all starting, a box counted as unreachable. And under

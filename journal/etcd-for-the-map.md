@@ -59,6 +59,23 @@ swaps and slow syncs have been logged since.
 A timeout of 100 ms gained nothing (174 to 211 ms, 20 runs on 45 boxes): detection is the longer of the two by then.
 The price of the short heartbeat is 0.4 of a core for the whole cluster, whatever its size.
 
+### Shorter ticks
+
+At full size one death of the first coordinator, which also leads etcd, took 0.39 s to reach the map. A split vote, which
+costs a second timeout, fits that; the logs were not kept. Five seats alone, without TLS, on a machine at a load of 50 to
+90, with the leader frozen again and again:
+
+| Heartbeat, election timeout, Go threads | Elections | Median, p90 and longest, ms | Cores when idle |
+|---|---|---|---|
+| 20 ms, 120 ms, 2 | 149 | 123, 167, 218 | 0.24 |
+| 20, 100, 2 | 166 | 99, 127, 152 | 0.25 |
+| 15, 75, 2 | 183 | 77, 99, 167 | 0.31 |
+| **15, 75, 1** | 184 | 79, 101, 167 | 0.24 |
+| 10, 50, 1 | 208 | 54, 71, 120 | 0.31 |
+
+At least seven votes split. At 75 ms even those ended before detection does, which is all that matters. 50 ms would leave a
+leader little room on a slow network (reasoned). With the change, that death took 191 ms, in one run.
+
 ## Memory and disk
 
 etcd keeps its last 5,000 log entries whatever it is told, which would be over a gigabyte with a 100 KB map. The map

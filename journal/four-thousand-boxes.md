@@ -32,7 +32,7 @@ time in milliseconds on a busy 32-core EPYC virtual machine, at `-O2`: medians o
    All three of the council run it when a box is added or removed, and so does a box that enters the council. A stall of
    147 ms is past the 130 ms that [detection](detection.md) tolerates. At 1.4 s the newcomer is taken down, the next in
    line enters and does the same: one death could walk through the cluster. Each founder's first arrival repeats the
-   work too. *Remedy:* compute it on another thread, or keep homes in the map and change only those that must move.
+   work too. *Mended:* it is now [done in steps](placement.md#homes-in-steps).
 2. **The council hears from everyone.** Four reports a second from each box are 16,000 packets, or 0.18 of a core at the
    [measured](links.md) 11 µs for each end. A box that sees trouble reports 25 times a second, so a shared hiccup
    makes that 1.1 cores, on that same thread, just when it is needed. A roll call takes 44 ms to send and 22 ms to read
@@ -48,7 +48,8 @@ time in milliseconds on a busy 32-core EPYC virtual machine, at `-O2`: medians o
    of shards whose epoch changed.
 4. **Three slow boxes are normal.** The jury takes more than two slow boxes for a shared cause and waits 3 s. Among 4,000
    that is the usual state, so a stuck disk would be hidden in over 3 s, not 1 s. Its patience also starts again whenever
-   any box comes or goes. *Remedy:* make both relative to a box's own partners.
+   any box comes or goes. *Mended:* [patience](patience.md) is now in proportion to the third worst stall. Three boxes that
+   stop at once still wait 15 s.
 5. **Placement knows no racks.** There are 8,000 triples among 10¹⁰, so three random losses almost never share a shard.
    But losing a rack of 40 at once stops some shard with a chance of 0.7%, and losing a tenth of the fleet stops about
    eight, until one of their boxes returns. *Remedy:* a failure domain for each box, which the rings keep apart.

@@ -32,6 +32,17 @@ None of these was a wrong answer. All but one are of liveness.
 It missed three bugs that real processes showed: a refused change that a standby coordinator granted later, a double
 failover on a quick restart, and slow detection with many boxes down. It had no check for any of them. Each is now a story.
 
+## A later round
+
+New seeds, run while [patience](patience.md) was being written, found these.
+
+| Finding | Cure |
+|---|---|
+| Two boxes were cut off together for just over a second. On their return each was the only observer that the other had heard of, so two accusers were enough, and three sound boxes fell | Accusers are counted against every observer that serves |
+| A box was blamed for waiting on two dead ones, and a shard lost its last live copy for 6 s | Nobody is blamed for awaiting a box that has not reported since |
+| A disk stuck during a repair, and the next copy went over a slow link: 5.04 s | Such a disk gets 2 s, not 2.5 |
+| A new box had read only its own wrong clock and one other, and dated a shard's first events 23 minutes early | It gets no shard until it has read three, or for 2 s |
+
 ## Checks that had been loosened
 
 Three checks were switched off where seeds failed them. A second look, independent of those changes, found each gap too wide.
