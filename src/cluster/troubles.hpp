@@ -23,8 +23,8 @@ struct Trouble {
 // The longest trouble that is left, however well `boxes` boxes are chosen to take the blame for the rest.
 Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes);
 
-// The box that may be to blame for trouble with most others, if those are `partners` or more. `past` counts each box's recent troubles:
-// where one link stalls, the end that has had trouble with others too is the likelier culprit.
+// The box that may be to blame for trouble with most others, if those are `partners` or more. `past` counts each box's
+// recent troubles: where one link stalls, the end that has had trouble with others too is the likelier culprit.
 std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, std::size_t partners,
                                        const std::vector<std::size_t>& past, const Map& map);
 
