@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "dispatch/state_reader.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
 #include "gateway/text.hpp"
@@ -234,8 +235,7 @@ private:
         if (static_cast<std::size_t>(read_caller_.use_count()) > limits::pending_reads) {
             return on_failure(read.id, Failure::busy);
         }
-        Calls& calls = services_.calls();
-        calls.call(calls.shard_of(read.process), request::Read{read.process}, read_caller_, read.id);
+        read_state(services_.calls(), read.process, read_caller_, read.id);
     }
 
     template <class Frame>

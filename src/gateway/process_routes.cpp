@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "dispatch/state_reader.hpp"
 #include "gateway/fan_out.hpp"
 #include "gateway/json_fields.hpp"
 #include "gateway/process_json.hpp"
@@ -84,16 +85,17 @@ void command(const Exchange& exchange, const std::string& process, const request
 void get_process(Exchange& exchange) {
     const std::string process = exchange.process();
     const bool with_state = exchange.target.flag("state").value_or(true);
-    exchange.ask(
-        process, request::Read{process, with_state},
-        [&services = exchange.services, reply = exchange.reply, process, with_state](const answer::Any& answer) {
-            if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
-                return reply.problem(Status::payload_too_large, refused->detail);
-            }
-            const auto* state = std::get_if<answer::State>(&answer);
-            if (state == nullptr) return reply_not_running(reply, process);
-            reply_with_state(services, reply, *state, with_state);
-        });
+    const auto on_answer = [&services = exchange.services, reply = exchange.reply, process,
+                            with_state](const answer::Any& answer) {
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+            return reply.problem(Status::payload_too_large, refused->detail);
+        }
+        const auto* state = std::get_if<answer::State>(&answer);
+        if (state == nullptr) return reply_not_running(reply, process);
+        reply_with_state(services, reply, *state, with_state);
+    };
+    if (!with_state) return exchange.ask(process, request::Read{process, false}, on_answer);
+    read_state(exchange.services.calls(), process, caller_for(exchange.reply, on_answer));
 }
 
 void kill_process(Exchange& exchange) {

@@ -106,8 +106,16 @@ struct Switch {
 // Answered by Modules.
 struct WhichModules {};
 
+// Reads a state of any readable size. At offset zero it is answered like Read, or by the first StatePart. Later parts
+// are asked for with that one's checksum, and answered by StatePart, or by NotFound if the reader must start again.
+struct ReadPart {
+    ByteView process;
+    std::uint64_t offset = 0;
+    wire::Fixed64 checksum{};
+};
+
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Prepare,
-                         Switch, WhichModules>;
+                         Switch, WhichModules, ReadPart>;
 
 }  // namespace request
 
@@ -201,8 +209,14 @@ struct Modules {
     std::vector<ModuleHash> known;  // Every module that the shard has run or prepared.
 };
 
+struct StatePart {
+    State part;  // Only the first has the summary and the module.
+    std::uint64_t total = 0;
+    wire::Fixed64 checksum{};  // Of the whole.
+};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
-                         Renewed, Processes, Modules>;
+                         Renewed, Processes, Modules, StatePart>;
 
 }  // namespace answer
 }  // namespace tandem

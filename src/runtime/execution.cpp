@@ -129,7 +129,10 @@ void execute(Turn& turn, const Entry& entry) {
     shard.position = entry.position;
     shard.subscriptions.excuse_silence(entry.time - shard.now);
     shard.now = std::max(shard.now, entry.time);
-    if (shard.now >= shard.next_sweep) sweep(shard);
+    if (shard.now >= shard.next_sweep) {
+        sweep(shard);
+        turn.workspace.held_state.drop_if_abandoned(shard.now);
+    }
     begin_overdue_slices(turn);
     const std::size_t known = shard.processes.size();
     for (ByteView events = entry.events; !events.empty();) {

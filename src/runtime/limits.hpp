@@ -35,7 +35,10 @@ inline constexpr std::uint64_t output_records = 1000;
 inline constexpr std::size_t output_bytes = 256 * mib;  // Overrides the two above.
 inline constexpr std::size_t backlog_answer_bytes = 256 * kib;
 // An answer shares one packet with the log, and a link drops a packet of over 64 MiB whole.
-inline constexpr std::size_t read_state_bytes = 16 * mib;
+inline constexpr std::size_t answer_bytes = 16 * mib;
+inline constexpr std::size_t state_part_bytes = 2 * mib;
+inline constexpr Duration state_part_patience = std::chrono::seconds(1);
+inline constexpr std::size_t read_state_bytes = 80 * mib;  // 64 MiB of data, with room for its encoding.
 inline constexpr std::uint32_t listed_processes = 10'000;
 
 inline constexpr Duration key_age = std::chrono::hours(24);

@@ -20,19 +20,14 @@ public:
     void operator()(const request::Input& input) { take_input(turn_, client_, input); }
 
     void operator()(const request::Read& read) {
+        if (turn_.outputs != nullptr) answer_read(read, limits::answer_bytes);
+    }
+
+    void operator()(const request::ReadPart& read) {
         if (turn_.outputs == nullptr) return;
-        const Process* const process = find_alive(read.process);
-        if (process == nullptr) return;
-        if (read.with_state && turn_.outputs->size() > limits::read_state_bytes) return answer(answer::Busy{});
-        Buffer state;
-        if (read.with_state && process->instance) process->instance.save(state);
-        if (state.size() > limits::read_state_bytes) {
-            return refuse(fmt::format("its state of {} bytes is over the {} MiB that can be read", state.size(),
-                                      limits::read_state_bytes / limits::mib));
-        }
-        const Program* const program = process->instance ? process->instance.type().program : shard_.program;
-        answer(answer::State{summarize(turn_, *process, Detail::full),
-                             program == nullptr ? ModuleHash{} : program->hash(), state.view()});
+        if (read.offset == 0) return answer_read({read.process}, limits::read_state_bytes);
+        const auto send = [&](const answer::StatePart& part) { answer(part); };
+        if (!turn_.workspace.held_state.serve(read.checksum, read.offset, shard_.now, send)) answer(answer::NotFound{});
     }
 
     void operator()(const request::Subscribe& subscribe) {
@@ -95,6 +90,33 @@ public:
 
 private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    void answer_read(const request::Read& read, std::size_t most_bytes) {
+        const Process* const process = find_alive(read.process);
+        if (process == nullptr) return;
+        if (read.with_state && turn_.outputs->size() > limits::answer_bytes) return answer(answer::Busy{});
+        Buffer state;
+        if (read.with_state && process->instance) process->instance.save(state);
+        if (state.size() > most_bytes) {
+            return refuse(fmt::format("its state of {} bytes is over the {} MiB that can be read", state.size(),
+                                      most_bytes / limits::mib));
+        }
+        const Program* const program = process->instance ? process->instance.type().program : shard_.program;
+        const answer::State whole{summarize(turn_, *process, Detail::full),
+                                  program == nullptr ? ModuleHash{} : program->hash(), state.view()};
+        if (state.size() <= limits::answer_bytes) return answer(whole);
+        answer_first_part(whole, std::move(state));
+    }
+
+    void answer_first_part(const answer::State& whole, Buffer state) {
+        HeldState& held = turn_.workspace.held_state;
+        if (held.is_in_use(shard_.now)) return answer(answer::Busy{});
+        held.serve(held.hold(std::move(state)), 0, shard_.now, [&](answer::StatePart first) {
+            first.part.process = whole.process;
+            first.part.module = whole.module;
+            answer(first);
+        });
+    }
 
     // Returns null once it has answered.
     Process* find_alive(std::string_view name) {

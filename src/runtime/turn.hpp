@@ -4,6 +4,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "runtime/held_state.hpp"
 #include "runtime/pacing.hpp"
 #include "runtime/shard_state.hpp"
 
@@ -50,6 +51,7 @@ struct Workspace {
     ModuleHash first_module;
     Programs programs;
     Spill spill;
+    HeldState held_state;
 };
 
 // The first byte of an event::Note.

@@ -12,6 +12,11 @@
 namespace tandem::containment {
 namespace {
 
+struct Ballast {
+    std::string ballast;
+};
+TANDEM_FIELDS(Ballast, ballast)
+
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
@@ -157,8 +162,19 @@ TEST_F(Clients, AStateThatOutgrowsItsLimitParksItsProcess) {
     EXPECT_THAT(await_parking("account/a"), HasSubstr("256 MiB"));
     EXPECT_GE(grown, 256);
     EXPECT_THAT(cluster.tandem({"inspect", "account/a"}), AllOf(prints("over the limit"), prints("not shown")));
-    EXPECT_THAT([&] { client.read<Total>("account/a"); }, testing::ThrowsMessage<ClientError>(HasSubstr("16 MiB")));
+    EXPECT_THAT([&] { client.read<Total>("account/a"); }, testing::ThrowsMessage<ClientError>(HasSubstr("80 MiB")));
     EXPECT_THAT(cluster.tandem({"kill", "account/a"}), prints("Killed"));
+    expect_no_long_pause(bystanders);
+    EXPECT_EQ(failovers(), 0);
+}
+
+TEST_F(Clients, AStateOf64MebibytesCanBeReadThroughAnotherBoxWhileItsShardIsBusy) {
+    client.call("account/a", Grow{64 * mib});
+    Bystanders bystanders(cluster);
+    const rest::Response read = cluster.call(box_without("account/a"), {.target = "/v1/processes/account/a"});
+    ASSERT_EQ(read.status, 200);
+    EXPECT_EQ(rest::parse_json(read.body).at("state").at("ballast").as_string().size(), 64 * mib);
+    EXPECT_TRUE(client.read<Ballast>("account/a").value().ballast == std::string(64 * mib, 'x'));
     expect_no_long_pause(bystanders);
     EXPECT_EQ(failovers(), 0);
 }

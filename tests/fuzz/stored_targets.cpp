@@ -159,6 +159,7 @@ Seeds request_seeds() {
         add(request::Input{name, {}, static_cast<std::uint64_t>(number), message});
     }
     add(request::Read{name});
+    add(request::ReadPart{name, 1});
     add(request::List{.limit = 5});
     add(request::Prepare{rig::second_version, 1});
     add(request::Switch{rig::second_version, 1});

@@ -199,6 +199,34 @@ TEST_F(Processes, AStateTooLargeToSendIsRefusedButItsSummaryIsNot) {
     EXPECT_EQ(rig.summary(a).events, 1);
 }
 
+TEST_F(Processes, ALargeStateIsReadInPartsAsItWasWhenTheReadBegan) {
+    rig.run(a, {{grow, 17 << 20}, {add, 1}});
+    const auto first = std::get<answer::StatePart>(rig.ask(request::ReadPart{a}));
+    EXPECT_EQ(first.part.process.name, a);
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(request::ReadPart{a})));
+    std::string bytes(first.part.state);
+    while (bytes.size() < first.total) {
+        rig.run(a, {{add, 1}, {grow, 1}});
+        bytes += std::get<answer::StatePart>(rig.ask(request::ReadPart{a, bytes.size(), first.checksum})).part.state;
+    }
+    Worker worker;
+    ASSERT_TRUE(decode_value(bytes, worker));
+    EXPECT_EQ(worker.total, 1);
+    EXPECT_EQ(worker.ballast.size(), 17 << 20);
+}
+
+TEST_F(Processes, AReadInPartsStartsAgainIfItWasAbandonedOrMetAFailover) {
+    rig.run(a, {{grow, 17 << 20}});
+    const auto abandoned = std::get<answer::StatePart>(rig.ask(request::ReadPart{a}));
+    rig.run(a, {{add, 1}});
+    rig.pass(1s);
+    const auto next = std::get<answer::StatePart>(rig.ask(request::ReadPart{a}));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::ReadPart{a, 1, abandoned.checksum})));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::ReadPart{a, next.total + 1, next.checksum})));
+    rig.fail_over();
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::ReadPart{a, 1, next.checksum})));
+}
+
 TEST_F(Processes, AListIsFilteredSortedAndPaged) {
     std::set<std::string> sorted;
     for (int nth = 0; nth < 5; ++nth) rig.run(*sorted.insert(name_on(0, nth)).first, {});
