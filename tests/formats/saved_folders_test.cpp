@@ -1,6 +1,8 @@
 // Every later version must open the data folders that `save-folders` kept, and find in them all that it put there.
 // If this fails, teach the new version to read the old format: do not save the folders again.
 #include "cluster/map_codec.hpp"
+#include "cluster/placement.hpp"
+#include "cluster/tuning.hpp"
 #include "control/map_journal.hpp"
 #include "os/child.hpp"
 #include "os/file.hpp"
@@ -62,10 +64,22 @@ protected:
             ASSERT_EQ(record.at("body").at("total"), number * (number + 1) / 2);
         }
         const json::value repeat = post(name, inputs);
-        // Primaries still move after a restart, and a repeat that meets a move is answered `saved`. The totals tell.
-        EXPECT_THAT(repeat.at("status").as_string().c_str(), testing::MatchesRegex("duplicate|saved"));
+        EXPECT_EQ(repeat.at("status"), "duplicate");
         EXPECT_EQ(repeat.at("reply").at("total"), total);
         EXPECT_EQ(post(name, inputs + 1).at("reply").at("total"), total + 1);
+    }
+
+    // Until then primaries move, and a repeat that meets a move is answered `saved`.
+    bool is_every_primary_at_home() {
+        return std::ranges::all_of(cluster().boxes(), [&](BoxId box) {
+            ClusterFile only_this_box = cluster().cluster_file();
+            only_this_box.endpoints = {cluster().endpoint(box)};
+            const json::value members = rest::Client(only_this_box, patience).get("/v1/shards").at("shards");
+            for (ShardId shard = 0; shard < shards; ++shard) {
+                if (members.at(shard).at(0).as_string() != cluster().name(placement_.home(shard))) return false;
+            }
+            return true;
+        });
     }
 
 private:
@@ -77,8 +91,10 @@ private:
         Map map = *saved;
         for (const BoxId each : cluster().boxes()) map.boxes.at(each).port = config.boxes.at(each).port;
         journal.write(encode_map(map));
+        while (!placement_.follow(map)) continue;
     }
 
+    Placement placement_{ClusterTuning{}.scatter_width};
     TempFolder scratch_;
     FreePorts ports_{boxes * ports_per_box};
     std::unique_ptr<LocalCluster> cluster_;
@@ -98,7 +114,7 @@ TEST_P(SavedFolders, HoldSnapshotsAndEntriesAfterThem) {
 
 TEST_P(SavedFolders, OpenWhole) {
     cluster().start_all();
-    cluster().wait_healthy(patience);
+    ASSERT_TRUE(eventually([&] { return cluster().is_healthy() && is_every_primary_at_home(); }));
     for (const char* name : {"ledger/a", "ledger/b", "ledger/c", "ledger/d"}) expect_whole(name);
     EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
 
@@ -116,7 +132,7 @@ TEST_P(SavedFolders, OpenWhole) {
     for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(1, 2), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tandem::support
