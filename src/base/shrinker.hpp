@@ -1,5 +1,4 @@
-// Gives a buffer's memory back after a burst, so that quiet links stay small, but not between the packets of a busy
-// one.
+// Gives a buffer's memory back after a burst, but not between one busy moment and the next.
 #pragma once
 
 #include <algorithm>
@@ -10,14 +9,16 @@ namespace tandem {
 
 class Shrinker {
 public:
-    // Use in place of Buffer::consume, always on the same buffer.
+    // Use in place of Buffer::consume, always on the same buffer. It ends the life of earlier views.
     void consume(Buffer& buffer, std::size_t count) {
         if (count == 0) return;
         peak_ = std::max(peak_, buffer.size());
         small_uses_ = peak_ > modest_bytes && buffer.size() < peak_ / 4 ? small_uses_ + 1 : 0;
         buffer.consume(count);
-        if (!buffer.empty() || (peak_ < huge_bytes && small_uses_ < patience)) return;
-        buffer = Buffer();
+        if (small_uses_ < patience && (peak_ < huge_bytes || !buffer.empty())) return;
+        Buffer smaller;
+        smaller.append(buffer.view());
+        buffer = std::move(smaller);
         *this = {};
     }
 

@@ -36,10 +36,12 @@ public:
     [[nodiscard]] bool keeps_the_beat() const { return rest_ > longest_rest; }
 
     // Beats fall on multiples of the cluster's clock. A lane that is late for one joins it at once.
-    [[nodiscard]] Beat next_beat(Instant now, WallTime wall) const {
+    Beat next_beat(Instant now, WallTime wall) {
         const Duration into = wall.time_since_epoch() % period_;
         const Duration release = period_ * 5 / 6;
-        const Instant start = into < release ? now - into : now - into + period_;
+        // The cluster's clock wobbles, which must not bring the same beat twice.
+        const bool is_over = into >= release || now - into < last_start_ + beat / 2;
+        const Instant start = last_start_ = now - into + (is_over ? period_ : Duration{});
         return {start, start + period_ / 5, start + release};
     }
 
@@ -52,6 +54,7 @@ private:
     Duration rest_{};
     Duration work_{};
     Duration period_ = beat;
+    Instant last_start_ = Instant::min();
 };
 
 }  // namespace tandem

@@ -23,6 +23,7 @@ asio::ssl::context link_tls_context(const Keys& keys) {
 
     SSL_CTX* const handle = context.native_handle();
     TANDEM_CHECK(SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") == 1);
+    TANDEM_CHECK(SSL_CTX_set1_groups_list(handle, "X25519") == 1);  // A tenth of the work of the usual first choice.
     SSL_CTX_set_num_tickets(handle, 0);
     SSL_CTX_set_read_ahead(handle, 1);
     // Idle links keep no record buffers. The peer has the CA already, and parsing it again slows each handshake.

@@ -21,7 +21,7 @@ constexpr Duration longest_burst{500};
 [[noreturn]] void serve_host(NodeCore& core, NodePipe& pipe) {
     for (;;) {
         pipe.receive(/*wait=*/!core.has_backlog());
-        pipe.inbox().consume(core.receive(pipe.inbox().view(), pipe.outbox()));
+        pipe.consume(core.receive(pipe.inbox(), pipe.outbox()));
         if (core.has_backlog()) {
             const Instant until = steady_now() + longest_burst;
             while (core.has_backlog() && steady_now() < until) core.work(pipe.outbox());

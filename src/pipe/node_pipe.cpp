@@ -14,7 +14,7 @@ void NodePipe::receive(bool wait) {
 
 void NodePipe::flush() {
     send(outbox_.view());
-    outbox_.clear();
+    outbox_shrinker_.consume(outbox_, outbox_.size());
 }
 
 void NodePipe::send(ByteView bytes) {

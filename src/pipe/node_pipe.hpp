@@ -2,13 +2,15 @@
 // Frames may arrive in pieces: consume the whole ones from the inbox and leave the rest.
 #pragma once
 
+#include "base/shrinker.hpp"
 #include "pipe/pipe_memory.hpp"
 
 namespace tandem {
 
 class NodePipe {
 public:
-    Buffer& inbox() { return inbox_; }
+    [[nodiscard]] ByteView inbox() const { return inbox_.view(); }
+    void consume(std::size_t count) { inbox_shrinker_.consume(inbox_, count); }
     Buffer& outbox() { return outbox_; }
 
     // Adds what has arrived to the inbox. With `wait`, sleeps until something has. A node dies with its host.
@@ -22,6 +24,8 @@ private:
     MappedPipe memory_ = map_pipe(pipe_memory_fd);
     Buffer inbox_;
     Buffer outbox_;
+    Shrinker inbox_shrinker_;
+    Shrinker outbox_shrinker_;
 };
 
 }  // namespace tandem

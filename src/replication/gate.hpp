@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/fifo.hpp"
+#include "base/shrinker.hpp"
 #include "protocol/node_frames.hpp"
 
 namespace tandem {
@@ -46,7 +47,7 @@ public:
                                                                    return let_out(answer);
                                                                wire::put_frame<output::Any>(acknowledgements_, answer);
                                                            }});
-        outputs_.consume(size);
+        shrinker_.consume(outputs_, size);
         for (; !confirmations_.empty() && confirmations_.front().cause <= committed; confirmations_.pop_front()) {
             let_out(confirmations_.front().confirmation);
         }
@@ -66,6 +67,7 @@ private:
     };
 
     Buffer outputs_;
+    Shrinker shrinker_;
     Fifo<Run> runs_;
     Fifo<HeldConfirmation> confirmations_;
     Buffer acknowledgements_;

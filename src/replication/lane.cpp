@@ -118,8 +118,6 @@ void Lane::place_shards(const Map* before) {
         by_shard_[shard].reset();
         return true;
     });
-    const auto boxes = std::max<std::ptrdiff_t>(1, std::ranges::count_if(map.boxes, &Box::serves));
-    const std::size_t fair_share = copies_per_shard * map.shards.size() / map.lanes / static_cast<std::size_t>(boxes);
     for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
         const ShardPlan& plan = map.shards[shard];
         if (plan.find(lane_.self.box) == nullptr) {
@@ -129,29 +127,17 @@ void Lane::place_shards(const Map* before) {
         }
         may_have_files_[shard] = true;
         if (!by_shard_[shard]) {
-            const std::size_t copies = std::max(fair_share, memberships_.size() + 1);
-            by_shard_[shard] = std::make_unique<Membership>(lane_, shard, choose_node(shard, copies));
+            by_shard_[shard] = std::make_unique<Membership>(lane_, shard, choose_node(shard));
             memberships_.push_back(by_shard_[shard].get());
         }
         touch(shard)->follow_map(before);
     }
 }
 
-// Shards that will be led here fill the nodes from one end, and the others from the other. Every node has as much to
-// execute, but only a third of them must be woken for each entry, and no primary waits behind a backup's run.
-NodeId Lane::choose_node(ShardId shard, std::size_t copies_in_all) {
-    placement_.follow(*lane_.map);
+NodeId Lane::choose_node(ShardId shard) {
     std::vector<std::size_t> loads(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) ++loads[membership->replica.node()];
-    const auto has_room = [&](std::size_t load) { return load * loads.size() < copies_in_all; };
-    bool led_here = false;
-    placement_.walk(shard, [&](BoxId home) {
-        led_here = home == lane_.self.box;
-        return false;
-    });
-    const auto place = led_here ? std::ranges::find_if(loads, has_room)
-                                : std::find_if(loads.rbegin(), loads.rend(), has_room).base() - 1;
-    return static_cast<NodeId>(place - loads.begin());
+    return seating_.choose(*lane_.map, lane_.self.box, shard, loads);
 }
 
 // Shards that are down to one complete copy go first.

@@ -6,9 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/placement.hpp"
-#include "cluster/tuning.hpp"
 #include "replication/context.hpp"
+#include "replication/seating.hpp"
 #include "replication/transfer.hpp"
 
 namespace tandem {
@@ -54,7 +53,7 @@ private:
     Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }
     Membership* touch(ShardId shard);
     void place_shards(const Map* before);
-    NodeId choose_node(ShardId shard, std::size_t copies_in_all);
+    NodeId choose_node(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);
     template <class Frame>
     void handle(Endpoint from, const Frame& frame);
@@ -71,7 +70,7 @@ private:
     std::vector<bool> may_have_files_;
     std::vector<ShardId> touched_;
     std::vector<ShardId> open_;
-    Placement placement_{ClusterTuning{}.scatter_width};  // Only to foresee which shards will be led here.
+    Seating seating_;
     std::map<Endpoint, Buffer> awaiting_map_;
     Buffer from_self_;
     bool fetches_may_start_ = false;

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/fifo.hpp"
+#include "base/shrinker.hpp"
 #include "protocol/store.hpp"
 
 namespace tandem {
@@ -57,7 +58,7 @@ public:
         const std::size_t size = end_of(committed_);
         const Position base{epoch_at(committed_), committed_};
         for (auto count = committed_ - base_.index; count > 0; --count) slots_.pop_front();
-        bytes_.consume(size);
+        shrinker_.consume(bytes_, size);
         forgotten_bytes_ += size;
         base_ = base;
     }
@@ -82,6 +83,7 @@ private:
     LogIndex durable_{};
     std::uint64_t forgotten_bytes_ = 0;
     Buffer bytes_;
+    Shrinker shrinker_;
     Fifo<Slot> slots_;
 };
 

@@ -13,17 +13,20 @@ wire::Fixed64 checksum_of(peer::Chunk chunk) {
 
 }  // namespace
 
-// Downloads share one chunk's worth, which bounds what a turn spends on them.
+// Small chunks keep each turn short, so downloads ask for more only as far as the round trip calls for it.
 void Download::fetch(Duration patience) {
-    patience_ = std::min(patience, lane_.tuning.longest_retry);
-    retry_at_ = lane_.now + patience_;
-    const std::uint64_t share = length_ / std::max<std::size_t>(1, lane_.downloads) + 1;
+    const Tuning& tuning = lane_.tuning;
+    patience_ = std::min(patience, tuning.longest_retry);
+    asked_at_ = lane_.now;
+    const std::uint64_t in_flight = tuning.copy_bytes_per_ms * lane_.chunk_round_trip / std::chrono::milliseconds(1);
+    const std::uint64_t of_all = std::min(length_, std::max(in_flight, tuning.chunk_bytes / 4));
+    const std::uint64_t share = of_all / std::max<std::size_t>(1, lane_.downloads) + 1;
     lane_.send(source_, peer::Fetch{shard_, epoch_, received_, share}, Traffic::bulk);
 }
 
 void Download::retry_if_overdue() {
-    if (lane_.now < retry_at_) return;
-    length_ = std::max(length_ / 2, lane_.tuning.chunk_bytes / 8);
+    if (lane_.now < asked_at_ + patience_) return;
+    length_ = std::max(length_ / 2, lane_.tuning.chunk_bytes / 32);
     fetch(2 * patience_);
 }
 
@@ -42,6 +45,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     }
     if (chunk.offset != received_) return std::nullopt;
     if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
+    if (received_ != 0) lane_.chunk_round_trip = lane_.now - asked_at_;  // The first waits for a snapshot too.
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     lane_.figures.bytes_copied += chunk.bytes.size();
     if (received_ < chunk.total) {

@@ -33,7 +33,7 @@ private:
     std::uint64_t received_ = 0;
     wire::Fixed64 upload_{};
     Duration patience_{};
-    Instant retry_at_;
+    Instant asked_at_;
 };
 
 // What this lane is handing out: a snapshot to each joiner, or its holdings to a box that recovers a shard.

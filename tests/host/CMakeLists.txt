@@ -1,1 +1,1 @@
-tandem_test(host tandem_base)
+tandem_test(host tandem_pipe tandem_support)

@@ -11,7 +11,7 @@ void run_cycles(Pace& pace, std::uint64_t wakeups, Duration work) {
     for (int cycle = 0; cycle < 100; ++cycle) pace.note_cycle(wakeups, work);
 }
 
-Duration time_to_release(const Pace& pace) {
+Duration time_to_release(Pace pace) {
     const Pace::Beat beat = pace.next_beat({}, {});
     return beat.release_step - beat.start;
 }
@@ -36,12 +36,18 @@ TEST(Pace, AStrainedLaneHalvesItsBeatUntilTheStrainEnds) {
 }
 
 TEST(Pace, LanesAgreeOnTheBeatWhateverTheirOwnClocksSay) {
-    const Pace pace;
     const Instant early{5s};
     const Instant late{900s};
-    EXPECT_EQ(pace.next_beat(early, WallTime{7ms}).start, early + 2ms);
-    EXPECT_EQ(pace.next_beat(late, WallTime{8ms}).start, late + 1ms);
-    EXPECT_EQ(pace.next_beat(late, WallTime{10ms}).start, late - 1ms);
+    EXPECT_EQ(Pace().next_beat(early, WallTime{7600us}).start, early + 1400us);
+    EXPECT_EQ(Pace().next_beat(late, WallTime{8ms}).start, late + 1ms);
+    EXPECT_EQ(Pace().next_beat(late, WallTime{10ms}).start, late - 1ms);
+}
+
+TEST(Pace, AClockThatSlipsBackBringsNoBeatTwice) {
+    Pace pace;
+    const Instant start{5s};
+    EXPECT_EQ(pace.next_beat(start, WallTime{9ms}).start, start);
+    EXPECT_EQ(pace.next_beat(start + 8ms, WallTime{16ms}).start, start + 10ms);
 }
 
 }  // namespace

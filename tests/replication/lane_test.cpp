@@ -32,6 +32,22 @@ TEST(Commit, NothingLeavesUntilEveryMemberHasTheEntryOnDisk) {
     }
 }
 
+TEST(Commit, AnOpenEntryGathersEventsAndReachesNobody) {
+    Shard shard;
+    shard.boxes[0].entries = Lane::Entries::leave_open;
+    const std::string on_disk = shard.boxes[1].disk.entries;
+    for (const char* text : {"a", "b"}) {
+        shard.submit(3, text);
+        shard.run();
+    }
+    EXPECT_EQ(shard.boxes[0].state, "");
+    EXPECT_EQ(shard.boxes[1].disk.entries, on_disk);
+
+    shard.boxes[0].entries = Lane::Entries::close;
+    shard.run();
+    EXPECT_THAT(shard.boxes[3].heard, ElementsAre("record a", "saved a", "record ab", "saved ab"));
+}
+
 TEST(Birth, ASnapshotOfAnEarlierAttemptIsNeverLoaded) {
     Shard shard(Holdings{{Epoch{0}, LogIndex{1}}, "abandoned", {}});
     shard.boxes[0].lane.on_node_restarted(0);

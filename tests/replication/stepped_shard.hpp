@@ -42,7 +42,7 @@ public:
         for (; !inbox.empty(); inbox.pop_front()) lane.on_packet({inbox.front().first, 0}, inbox.front().second);
         if (!node_stuck) run_node();
         lane.on_gateway_frames(std::exchange(requests, {}).view());
-        lane.end_turn();
+        lane.end_turn(entries);
         if (auto report = lane.take_report()) {
             petitions = report->petitions;
             stalls = report->stalls;
@@ -59,6 +59,7 @@ public:
     Holdings disk;
     bool disk_stuck = false;
     bool node_stuck = false;
+    Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
     std::deque<std::pair<BoxId, std::string>> inbox;
     Buffer requests;

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "pipe/host_shelf.hpp"
+#include "pipe/shelf_memory.hpp"
+#include "support/eventually.hpp"
+
+namespace tandem {
+namespace {
+
+std::size_t bytes_in_use(const HostShelf& shelf) {
+    struct stat status {};
+    ::fstat(shelf.memory_fd(), &status);
+    return static_cast<std::size_t>(status.st_blocks) * 512;
+}
+
+TEST(Shelf, TheLaneSeesWhatANodeWroteAndOtherBinsAreUntouched) {
+    HostShelf shelf;
+    const BinPtr other = shelf.shelve("other");
+    const BinPtr bin = shelf.take_bin();
+    const std::string snapshot(std::size_t{20} << 20U, 's');
+    {
+        const MappedBin memory = map_bin(shelf.memory_fd(), bin->number(), bin_capacity);
+        BorrowedBuffer(memory.get(), bin_capacity).buffer().append(snapshot);
+    }
+    bin->open(snapshot.size());
+    EXPECT_TRUE(bin->view() == snapshot);
+    EXPECT_EQ(other->view(), "other");
+}
+
+TEST(Shelf, ABinIsUsedAgainOnlyOnceNobodyHoldsIt) {
+    HostShelf shelf;
+    BinPtr bin = shelf.shelve("state");
+    const BinNumber number = bin->number();
+    BinPtr second_holder = std::exchange(bin, nullptr);
+    EXPECT_NE(shelf.take_bin()->number(), number);
+    second_holder.reset();
+    EXPECT_EQ(shelf.take_bin()->number(), number);
+}
+
+TEST(Shelf, ALargeBinsMemoryIsGivenBack) {
+    HostShelf shelf;
+    BinPtr bin = shelf.shelve(std::string(std::size_t{40} << 20U, 's'));
+    EXPECT_EQ(bytes_in_use(shelf), bin->view().size());
+    bin.reset();
+    EXPECT_TRUE(support::eventually([&] { return bytes_in_use(shelf) == 0; }));
+}
+
+}  // namespace
+}  // namespace tandem
