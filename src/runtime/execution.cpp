@@ -113,7 +113,7 @@ void begin_overdue_slices(Turn& turn) {
 // The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
 ByteView take_next_events(const ShardState& shard, ByteView& events) {
     constexpr std::size_t fit_in_cache = 256;
-    if (events.size() < 4 * limits::kib || shard.processes.size() < fit_in_cache) return std::exchange(events, {});
+    if (events.size() < limits::kib || shard.processes.size() < fit_in_cache) return std::exchange(events, {});
     Prefetcher prefetcher;
     const ByteView next = prefetcher.add(shard, events);
     prefetcher.run();

@@ -27,6 +27,7 @@ void prefetch_parts(const Process& process) {
     if (process.instance) {
         prefetch(process.instance.object(), std::min(process.instance.type().code.size, most_of_a_state));
     }
+    prefetch(process.name.data());
     if (process.timers) prefetch(process.timers.get(), sizeof(TimerSet));
 }
 
