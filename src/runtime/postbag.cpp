@@ -1,6 +1,7 @@
 #include "runtime/postbag.hpp"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "protocol/node_frames.hpp"
 #include "protocol/parcel.hpp"
@@ -15,7 +16,10 @@ void Postbag::clear() {
 }
 
 SendNumber Postbag::pack(SendNumber after, SendNumber closing, Buffer& sends) {
-    std::ranges::sort(items_, {}, [](const Item& item) { return std::pair(item.to, item.start); });
+    // By shard and then by start, without a branch: shards come in no order, so half of them would be mispredicted.
+    boost::sort::pdqsort_branchless(items_.begin(), items_.end(), [](const Item& one, const Item& other) {
+        return one.to < other.to + std::uint64_t{one.start < other.start};
+    });
     SendNumber highest = after;
     SendNumber number = after;
     for (std::span<const Item> left = items_; !left.empty();) {
