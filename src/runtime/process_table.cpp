@@ -30,7 +30,7 @@ Process& ProcessTable::add(std::string_view name) {
 }
 
 Process& ProcessTable::wake(Record record) {
-    Process* const process = record.resting()->wake(resting_types_).release();
+    Process* const process = record.resting()->wake(habits_).release();
     replace(record, Record(process));
     return *process;
 }

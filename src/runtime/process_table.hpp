@@ -3,7 +3,6 @@
 // The index is not a library's because a lookup must come apart into steps, so that many can wait for memory at once.
 #pragma once
 
-#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
@@ -52,7 +51,7 @@ public:
     // Puts the process to rest, if it can, and then calls `farewell(process)` just before freeing its record.
     template <class Farewell>
     void rest(Process& process, Farewell&& farewell) {
-        std::unique_ptr<Resting> resting = Resting::pack(process, resting_types_, scratch_);
+        std::unique_ptr<Resting> resting = Resting::pack(process, habits_, scratch_);
         if (!resting) return;
         farewell(std::as_const(process));
         replace(Record(&process), Record(resting.release()));
@@ -61,7 +60,7 @@ public:
     // Calls `look(process)` without waking it. The record lasts only for that call.
     template <class Look>
     void peek(std::size_t place, Look&& look) const {
-        if (all_[place].rests()) return all_[place].resting()->peek(resting_types_, look);
+        if (all_[place].rests()) return all_[place].resting()->peek(habits_, look);
         look(std::as_const(*all_[place].process()));
     }
     template <class Look>
@@ -86,13 +85,13 @@ private:
     public:
         Record() = default;
         explicit Record(std::uint64_t bits) : bits_(bits) {}
-        explicit Record(Process* process) : bits_(std::bit_cast<std::uint64_t>(process)) {}
-        explicit Record(Resting* resting) : bits_(std::bit_cast<std::uint64_t>(resting) + 1) {}
+        explicit Record(Process* process) : bits_(reinterpret_cast<std::uint64_t>(process)) {}
+        explicit Record(Resting* resting) : bits_(reinterpret_cast<std::uint64_t>(resting) + 1) {}
 
         [[nodiscard]] std::uint64_t bits() const { return bits_; }
         [[nodiscard]] bool rests() const { return bits_ % 2 == 1; }
-        [[nodiscard]] Process* process() const { return std::bit_cast<Process*>(bits_); }
-        [[nodiscard]] Resting* resting() const { return std::bit_cast<Resting*>(bits_ - 1); }
+        [[nodiscard]] Process* process() const { return reinterpret_cast<Process*>(bits_); }
+        [[nodiscard]] Resting* resting() const { return reinterpret_cast<Resting*>(bits_ - 1); }
         [[nodiscard]] std::string_view name() const { return rests() ? resting()->name() : process()->name; }
         [[nodiscard]] std::uint32_t& place() const { return rests() ? resting()->place : process()->place; }
         void destroy() const;
@@ -142,7 +141,7 @@ private:
     std::vector<Record> all_;
     // Linear probing. A power of two of them, at most three quarters full.
     boost::container::small_vector<Slot, fewest_slots> slots_{fewest_slots};
-    Resting::Types resting_types_;
+    Resting::Habits habits_;
     Buffer scratch_;
 };
 

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/fifo.hpp"
@@ -35,6 +36,11 @@ public:
     }
 
     void forget(ProducerId producer);
+
+    // Empty unless this is the usual case.
+    [[nodiscard]] std::optional<ProducerId> only_one() const {
+        return first_seq_ != 0 && !others_ ? std::optional(first_) : std::nullopt;
+    }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);

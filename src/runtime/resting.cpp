@@ -12,10 +12,9 @@ constexpr std::size_t largest_block = 512;
 
 struct Head {
     ByteView name;
-    std::size_t type = 0;
+    std::size_t habit = 0;
     std::uint64_t events = 0;
     std::uint32_t audited_size = 0;
-    std::uint16_t tally = 0;
     std::uint8_t audit_shift = 0;
 };
 
@@ -25,17 +24,31 @@ bool can_rest(const Process& process) {
     return process.instance && may_be_small && !has_timers && !process.ties && !process.output;
 }
 
+std::size_t habit_of(const Process& process, Resting::Habits& habits) {
+    constexpr std::size_t most_with_producers = 100;  // Every process may have a producer of its own.
+    Resting::Habit habit{&process.instance.type(), process.tally, process.producers.only_one()};
+    auto found = std::ranges::find(habits, habit);
+    if (found == habits.end() && habits.size() >= most_with_producers) {
+        habit.only_producer.reset();
+        found = std::ranges::find(habits, habit);
+    }
+    if (found == habits.end()) found = habits.insert(found, habit);
+    return static_cast<std::size_t>(found - habits.begin());
+}
+
 }  // namespace
 
-std::unique_ptr<Resting> Resting::pack(Process& process, Types& types, Buffer& scratch) {
+std::unique_ptr<Resting> Resting::pack(Process& process, Habits& habits, Buffer& scratch) {
     if (!can_rest(process)) return nullptr;
-    auto type = std::ranges::find(types, &process.instance.type());
-    if (type == types.end()) type = types.insert(type, &process.instance.type());
+    const std::size_t habit = habit_of(process, habits);
     scratch.clear();
-    wire::put(scratch, Head{process.name, static_cast<std::size_t>(type - types.begin()), process.events,
-                            process.audited_size, process.tally, process.audit_shift});
+    wire::put(scratch, Head{process.name, habit, process.events, process.audited_size, process.audit_shift});
     process.rate.save(scratch);
-    process.producers.save(scratch);
+    if (const std::optional<ProducerId>& producer = habits[habit].only_producer) {
+        wire::put(scratch, process.producers.latest(*producer).seq);
+    } else {
+        process.producers.save(scratch);
+    }
     process.instance.save(scratch);
     if (scratch.size() > largest_block) {
         process.outgrew_rest = true;
@@ -49,23 +62,28 @@ Resting::Resting(std::uint32_t at, ByteView bytes) : place(at), size_(static_cas
     bytes.copy(reinterpret_cast<char*>(this + 1), bytes.size());
 }
 
-Instance::Saved Resting::unpack(const Types& types, Process& process) const {
+Instance::Saved Resting::unpack(const Habits& habits, Process& process) const {
     wire::Reader in(bytes());
     const auto head = in.get<Head>();
+    const Habit& habit = habits[head.habit];
     process.name = head.name;
     process.place = place;
     process.events = head.events;
     process.audited_size = head.audited_size;
-    process.tally = head.tally;
+    process.tally = habit.tally;
     process.audit_shift = head.audit_shift;
     process.rate.load(in);
-    process.producers.load(in);
-    return {types[head.type], in.rest()};
+    if (habit.only_producer) {
+        process.producers.record(*habit.only_producer, in.varint(), {});
+    } else {
+        process.producers.load(in);
+    }
+    return {habit.type, in.rest()};
 }
 
-std::unique_ptr<Process> Resting::wake(const Types& types) const {
+std::unique_ptr<Process> Resting::wake(const Habits& habits) const {
     auto process = std::make_unique<Process>();
-    const Instance::Saved saved = unpack(types, *process);
+    const Instance::Saved saved = unpack(habits, *process);
     if (const schema::Problem problem = process->instance.load(*saved.type, saved.state)) {
         throw std::runtime_error(fmt::format("the saved state of {} cannot be read: {}", process->name, *problem));
     }

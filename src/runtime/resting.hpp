@@ -11,19 +11,25 @@ namespace tandem::runtime {
 
 class Resting {
 public:
-    // The types of a shard's resting processes, so that each names its own in one byte.
-    using Types = std::vector<const ProcessType*>;
+    // What many of a shard's resting processes have in common, so that each names its own in one byte.
+    struct Habit {
+        const ProcessType* type = nullptr;
+        std::uint16_t tally = 0;
+        std::optional<ProducerId> only_producer;  // If empty, the block has all the producers.
+        friend bool operator==(const Habit&, const Habit&) = default;
+    };
+    using Habits = std::vector<Habit>;
 
     // Null unless the process is small and has nothing but a state and producers. `scratch` is overwritten.
-    static std::unique_ptr<Resting> pack(Process& process, Types& types, Buffer& scratch);
+    static std::unique_ptr<Resting> pack(Process& process, Habits& habits, Buffer& scratch);
     // Throws std::runtime_error if the module cannot read the state that it saved.
-    [[nodiscard]] std::unique_ptr<Process> wake(const Types& types) const;
+    [[nodiscard]] std::unique_ptr<Process> wake(const Habits& habits) const;
 
     // Calls `look(process)` with a passing record, whose state can be saved but not run. No user code is called.
     template <class Look>
-    void peek(const Types& types, Look&& look) const {
+    void peek(const Habits& habits, Look&& look) const {
         Process process;
-        const Instance::Saved saved = unpack(types, process);
+        const Instance::Saved saved = unpack(habits, process);
         process.instance.stand_for(saved);
         look(std::as_const(process));
     }
@@ -41,7 +47,7 @@ private:
 
     [[nodiscard]] ByteView bytes() const { return {reinterpret_cast<const char*>(this + 1), size_}; }
     // Fills in all but the instance.
-    Instance::Saved unpack(const Types& types, Process& process) const;
+    Instance::Saved unpack(const Habits& habits, Process& process) const;
 
     std::uint32_t size_ = 0;
 };

@@ -44,6 +44,15 @@ TEST_F(Crowd, ASnapshotIsTheSameWhoeverRests) {
     EXPECT_TRUE(rig.snapshot_of(0, /*primary=*/true) == rig.snapshot_of(0, /*primary=*/false));
 }
 
+TEST_F(Crowd, EachMayHaveAProducerOfItsOwn) {
+    const auto pay_as_itself = [&](int nth) {
+        return rig.ask(request::Input{account(nth), producer_id(account(nth)), 1, encode_message(v1::Pay{1})});
+    };
+    for (int nth = size / 2; nth < 2 * size; ++nth) EXPECT_TRUE(is<answer::Saved>(pay_as_itself(nth)));
+    sit_out_a_sweep();
+    for (int nth = size / 2; nth < 2 * size; ++nth) EXPECT_TRUE(is<answer::Duplicate>(pay_as_itself(nth)));
+}
+
 TEST_F(Crowd, TheyAreListed) {
     pay(150, 2, 1);
     sit_out_a_sweep();
