@@ -22,28 +22,13 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     prefetch(shard.outbox.end(), bytes + 1);
 }
 
-// As much of the object as is worth loading on a guess.
-ByteView head_of_state(const Process& process) {
-    constexpr std::size_t most = 256;
-    if (!process.instance) return {};
-    return {static_cast<const char*>(process.instance.object()), std::min(process.instance.type().code.size, most)};
-}
-
 void prefetch_parts(const Process& process) {
-    const ByteView state = head_of_state(process);
-    prefetch(state.data(), state.size());
+    constexpr std::size_t most_of_a_state = 256;
+    if (process.instance) {
+        prefetch(process.instance.object(), std::min(process.instance.type().code.size, most_of_a_state));
+    }
     prefetch(process.name.data());
     if (process.timers) prefetch(process.timers.get(), sizeof(TimerSet));
-}
-
-// A state's strings and vectors are a miss further on. A word that is near its own address is probably a pointer.
-void prefetch_pointees(ByteView state) {
-    constexpr std::uintptr_t near = std::uintptr_t{1} << 32U;
-    const auto home = reinterpret_cast<std::uintptr_t>(state.data());
-    for (std::size_t at = 0; at + sizeof home <= state.size(); at += sizeof home) {
-        const auto word = word_at<std::uintptr_t>(state.data() + at);
-        prefetch_line(word - home + near < 2 * near ? word : home);
-    }
 }
 
 }  // namespace
@@ -76,7 +61,6 @@ void Prefetcher::run() const {
     for (const Process* const process : processes) prefetch(process, sizeof(Process));
     for (const auto& [shard, event_bytes] : entries_) prefetch_ends(*shard, event_bytes);
     for (const Process* const process : processes) prefetch_parts(*process);
-    for (const Process* const process : processes) prefetch_pointees(head_of_state(*process));
 }
 
 }  // namespace tandem::runtime
