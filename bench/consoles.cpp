@@ -53,19 +53,20 @@ void Consoles::check(std::size_t place, Instant now) {
                            });
     heartbeat.send();
     if (heartbeat.failure().empty()) return;
+    box.next_attempt = now + 250ms;
     if (std::exchange(box.is_alive, false)) {
+        box.next_attempt = now + 2s;  // Until its consoles have other boxes, since it may be only half dead.
         for (Console& console : consoles_) {
             if (console.socket && console.box == place) evict(console, heartbeat.failure());
         }
     }
     trouble_ = fmt::format("{}: {}", box.target.url, heartbeat.failure());
     box.heartbeat.reset();
-    box.next_attempt = now + 250ms;
 }
 
 // A few at a time, so that the thread keeps its schedule and no box's queue of new connections overflows.
 void Consoles::rehouse() {
-    constexpr int most_at_once = 4;
+    const int most_at_once = boxes_.front().target.tls ? 4 : 32;
     // Otherwise all would crowd onto the box that happened to answer first.
     const auto is_untried = [](const Box& box) { return !box.is_alive && box.next_attempt == Instant{}; };
     if (std::ranges::any_of(boxes_, is_untried) || std::ranges::none_of(boxes_, &Box::is_alive)) return;

@@ -9,14 +9,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The end of the last slot in which the p99 was over twice what it had been before the fault.
+// The start of the first half second in which no slot's p99 was over twice what it had been before the fault.
 Instant end_of_backlog(const Episode& episode, const Timeline& timeline, Instant limit) {
     const Duration usual = timeline.between(episode.felt_from() - 3s, episode.felt_from()).waits.quantile(0.99);
-    Instant end = timeline.align(limit);
-    for (; end > episode.began; end -= Timeline::slot_length) {
-        if (timeline.between(end - Timeline::slot_length, end).waits.quantile(0.99) > 2 * usual) return end;
+    Instant end = episode.began;
+    for (Instant slot = timeline.align(end); slot < std::min(end + 500ms, limit); slot += Timeline::slot_length) {
+        const Instant next = slot + Timeline::slot_length;
+        if (timeline.between(slot, next).waits.quantile(0.99) > 2 * usual) end = next;
     }
-    return episode.began;
+    return end;
 }
 
 }  // namespace

@@ -21,6 +21,53 @@ The binary row's code did not change, so its two columns show how noisy these ru
 
 A small single input is mostly the kernel's time, for one read, one write and two wake-ups. Batching is the only cure.
 
+## Through a whole cluster
+
+`tandem bench --load interfaces --seconds 11`, five boxes, one run on a quiet machine.
+
+| Interface | Callers | 32 bytes | 16 KiB |
+|---|---|---|---|
+| HTTP, singly | 1 | p50 1.1 ms | p50 1.1 ms |
+| C++ `call` | 1 | p50 0.8 ms | p50 1.0 ms |
+| HTTP, singly | 64 | 35,000 a second | 369 MB/s |
+| HTTP batches | 4 | 2.1 M a second | 529 MB/s |
+| C++ `send` | 4 | 3.2 M a second | 703 MB/s |
+| Server-Sent Events | 4 | 1.7 M a second | 238 MB/s |
+| C++ `follow` | 4 | 2.1 M a second | 175 MB/s |
+
+Large records were the worst gap. A reader counted as behind once 256 KiB awaited it, even if all of that had come in the
+same turn, so every larger burst paused it and the rest was fetched again. Only bytes left from earlier writes count now,
+with 2 MiB as the bound on a burst. In two more runs `follow` read 250 and 244 MB/s, and a burst's p50 fell from 17 to 10 ms. The event
+stream did not gain (137 and 178 MB/s, with the same p50); its trial does not read while it sends. Both readers' trials have stalls of
+over 100 ms in most runs, which were not traced.
+
+## A gateway at full size
+
+Gateways took 1.8 cores, half of it in the kernel. Most of their own half was cache misses, since each wake-up finds the
+caches cold and brings only 40 inputs.
+
+| Change | Why |
+|---|---|
+| Pending calls are found through a ring indexed by their ids, with the payload inline, and are prefetched | No hash table, no second allocation, and misses overlap |
+| A tick looks at a shard's calls only once the oldest could be overdue | It read three cold lines for each busy shard, 50 times a second |
+| A small write is tried at once | Its completion handler was a turn of its own |
+| A record's JSON is made once for all its readers | They are now on one gateway |
+
+Together: 1.67 to 1.50 cores, one run each, with the first version of the table. That version kept the calls in the ring
+itself and doubled it in a backlog. In its one run at 5 million a second, clients left healthy boxes 28 times and consoles
+6,860 times, as they would if copying up to 100 MB had held up heartbeats. With calls in pages that never move, the next run had no such move, though
+it also had faster lanes. What is left is mostly the kernel: 50,000 stream writes a second, whose delivery on loopback is
+charged to the sender. Cumulative acknowledgements would save only a few bytes of an existing packet (reasoned).
+
+## Lossy networks and handshakes
+
+- A record is usually a lone packet, so only a timeout finds its loss, and each further loss doubles that. With 5% loss on
+  one box for 3 s, the longest wait was 1.51 s, which is three losses in a row. With `TCP_THIN_LINEAR_TIMEOUTS` on client
+  sockets it was 0.77 s in 10 s of loss.
+- The test machine's OpenSSL prefers P-384 for key exchange: 0.63 ms an operation against 0.04 for X25519, and a handshake
+  has two on each side. The C++ client offers X25519 first. A box keeps its system's policy, and so has the last word.
+- Reno in place of BBR changed nothing on loopback (p99 47 against 47 and 49 ms).
+
 ## Choices
 
 - **Sessions see no socket.** They append to a buffer, and the turn ends with one write for each connection and at most

@@ -27,6 +27,9 @@ At once when the primary changes or the link to it breaks, since both are known 
 and 4 s, and 3 s while the shard is short of copies: acknowledgements are then held on purpose, and a resend would log
 every input twice just when the cluster is busiest. After 10 s the answer is "unknown".
 
+At full size, one silent kill cost all the surviving gateways together about 8,000 resends, a sixtieth of one second's
+inputs. Filling the state, which overloads the primaries on purpose, cost 1.25 million for 300,000 inputs.
+
 ## "Duplicate"
 
 If the first attempt was saved and its answer lost, the shard calls the second a duplicate, though the client sent it

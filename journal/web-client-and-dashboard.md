@@ -38,10 +38,20 @@ reusing a number after giving up.
 ## Silence
 
 `EventSource` cannot send a token or report a silent box, so streams use `fetch` with a deadline on each read. A request
-has a deadline too, which doubles, because a gateway may rightly hold one for 10 s. A separate heartbeat would leave a
-dead box sooner, but costs one of a browser's six connections. With six boxes, about 4,500 inputs a second and a busy
-machine, the longest wait through the freeze of one box was 1.09 s and 1.14 s in two runs, against 0.15 s before it: the 1 s deadline, not the
-failover, sets the pause.
+has a deadline too, which doubles, because a gateway may rightly hold one for 10 s.
+
+At first that was all, and the 1 s deadline, not the failover, set the pause. A shorter one cannot tell a dead box from a
+slow shard, so the box itself has to be asked:
+
+| Option | Verdict |
+|---|---|
+| A heartbeat stream of its own | Reasoned. Takes one of a browser's six connections for good |
+| Ping a quiet box, with a fixed deadline | Reasoned. On a network slower than the deadline every box looks dead |
+| **Ping a quiet box, then two others, and leave only if one of those answers first** | Needs no estimate of the round trip. A slow network or a stalled page delays all three alike |
+
+Nothing is pinged while answers flow, and one stream on each box has keepalives quick enough to stand in for pings, so a page
+whose six connections are all streams does not queue one behind them. With six boxes and about 5,000 inputs a second, the longest
+wait through a freeze of the client's box was 211, 193 and 176 ms, against 1,025 ms with `heartbeatMs: Infinity`.
 
 ## What looking at the page found
 

@@ -12,6 +12,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 using ReusePort = asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>;
+using LinearTimeouts = asio::detail::socket_option::boolean<IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS>;
 
 constexpr std::size_t connections_to_refuse_politely = 32;
 
@@ -38,9 +39,11 @@ tcp::acceptor listen_on(asio::io_context& io, const BoxAddress& box) try {
     tcp::acceptor acceptor(io, endpoint.protocol());
     acceptor.set_option(tcp::acceptor::reuse_address(true));
     acceptor.set_option(ReusePort(true));
-    // Accepted sockets inherit these two.
+    // Accepted sockets inherit these three.
     acceptor.set_option(tcp::no_delay(true));
     acceptor.set_option(tcp::acceptor::keep_alive(true));
+    // A lone record has no later packet to show its loss, and each further loss would otherwise double its wait.
+    acceptor.set_option(LinearTimeouts(true));
     acceptor.bind(endpoint);
     acceptor.listen();
     return acceptor;

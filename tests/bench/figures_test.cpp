@@ -94,13 +94,14 @@ TEST(Figures, BreakUpThePauseAndKeepTheRejoinApart) {
     const Instant start = results.from;
     results.episodes[0].promoted = start + 5300ms;
     results.episodes[0].rejoin_began = start + 7s;
-    results.timeline.at(start + 5600ms).waits.add(25ms);
+    results.timeline.at(start + 5300ms).waits.add(25ms);
+    results.timeline.at(start + 6500ms).waits.add(25ms);
     results.timeline.at(start + 7500ms).waits.add(700ms);
     const boost::json::value fault = figures_of({.fault = Fault::kill}, results).at("faults").at(0);
     EXPECT_EQ(fault.at("longest_wait_ms"), 400.0);
     EXPECT_EQ(fault.at("failover_ms"), 200.0);
     EXPECT_EQ(fault.at("promoted_ms"), 300.0);
-    EXPECT_EQ(fault.at("caught_up_ms"), 700.0);
+    EXPECT_EQ(fault.at("caught_up_ms"), 400.0);
     EXPECT_EQ(fault.at("rejoin_longest_wait_ms"), 700.0);
     EXPECT_TRUE(fault.at("clients_moved_ms").is_null());
 }
