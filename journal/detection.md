@@ -31,7 +31,7 @@ cores: 0.22 for etcd, 0.20 for control threads and 0.08 for lanes.
 | Flood every opinion to every box | A stall of all disks makes every box talk to every other |
 | **Every box reports to the first three in line** | The second holds the very reports that condemn the first |
 
-Three accusers of about six observers that serve condemn, so two deaf boxes cannot. Before it takes a box down, the coordinator
+Three accusers of about six observers condemn, so two deaf boxes cannot. Before it takes a box down, the coordinator
 calls the roll and needs a majority within 90 ms. That costs a round trip. Without it, the minority side of a fresh
 partition could fail over in the second before it notices that it is one.
 

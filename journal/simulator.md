@@ -39,6 +39,8 @@ New seeds, run while [patience](patience.md) was being written, found these.
 | Finding | Cure |
 |---|---|
 | Two boxes were cut off together for just over a second. On their return each was the only observer that the other had heard of, so two accusers were enough, and three sound boxes fell | Accusers are counted against every observer that serves |
+| That cure left out a box on probation, so two deaf boxes were most of the other three observers | One that is heard counts too |
+| Every box died before any had synced the first map, and the simulator's stand-in for etcd never founded again | It now does, as the real one always did |
 | A box was blamed for waiting on two dead ones, and a shard lost its last live copy for 6 s | Nobody is blamed for awaiting a box that has not reported since |
 | A disk stuck during a repair, and the next copy went over a slow link: 5.04 s | Such a disk gets 2 s, not 2.5 |
 | A new box had read only its own wrong clock and one other, and dated a shard's first events 23 minutes early | It gets no shard until it has read three, or for 2 s |

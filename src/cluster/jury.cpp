@@ -124,7 +124,7 @@ bool Jury::is_silent(BoxId box, const Map& map, const std::vector<Standing>& sta
     std::size_t accusers = 0;
     for (const BoxId neighbour : roster_.neighbours(box)) {
         // Those unheard count too, or two boxes that were cut off together would be enough on their return.
-        if (!map.boxes[neighbour].serves()) continue;
+        if (!map.boxes[neighbour].serves() && !roster_.hears_of(neighbour, now)) continue;
         ++observers;
         if (takes_part(neighbour) && std::ranges::count(standings[neighbour].report->accused, box) > 0) ++accusers;
     }

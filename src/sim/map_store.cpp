@@ -14,14 +14,18 @@ constexpr std::size_t seat_count = 5;
 constexpr Duration upkeep_interval = 20ms;
 constexpr Duration seat_patience = 1500ms;
 
+Map new_cluster(const Options& options) {
+    std::vector<Box> founders;
+    for (BoxId box = 0; box < options.boxes; ++box)
+        founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
+    return first_map(std::move(founders), options.shards, options.lanes, "first");
+}
+
 }  // namespace
 
 MapStore::MapStore(World& world, const Options& options, Network& network, const std::vector<Host*>& hosts)
     : world_(world), options_(options), network_(network), hosts_(hosts) {
-    std::vector<Box> founders;
-    for (BoxId box = 0; box < options.boxes; ++box)
-        founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
-    map_ = std::make_shared<const Map>(first_map(std::move(founders), options.shards, options.lanes, "first"));
+    map_ = std::make_shared<const Map>(new_cluster(options));
     world_.after({}, [this] { keep_up(); });
 }
 
@@ -124,8 +128,8 @@ void MapStore::found_afresh() {
     if (world_.now() < found_at_ || down_) return;
     const auto version_at = [](Host* host) { return host->agent().newest() ? host->agent().newest()->version : 0; };
     const MapPtr newest = std::ranges::max(founders, {}, version_at)->agent().newest();
-    if (!newest && bytes_) return;
-    Map seed = newest ? refounded(*newest) : *map_;
+    // If no box has a map, none has acted on one.
+    Map seed = newest ? refounded(*newest) : new_cluster(options_);
     if (recover_ && apply_change(seed, *recover_)) world_.fail("a founding refused to go on without the boxes named");
     recover_.reset();
     world_.trace("the map store is founded with map {}", seed.version);
