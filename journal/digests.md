@@ -22,6 +22,9 @@ which is usually another process, and nothing would show that it had.
 The total and the count of events are in the snapshot; the trail of recent events is not. A copy compares whatever part of a
 note it remembers, so a reload, a new primary or a dropped note needs no special case.
 
+The trail first held a copy of each event's name, and was walked to propose and again to check: 130 instructions an event.
+It now points to the name, which is copied only when its process ends or goes to rest, and a total that matches ends the check.
+
 ## States
 
 Outputs alone miss a bad value that sits in a state. Saving 16 KiB costs as much as several events, so audits are rationed

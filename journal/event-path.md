@@ -35,7 +35,44 @@ from run to run, so the later rows ran side by side, twice.
 - The runtime was taken for the main cost of a node. With 200 real nodes at 10 events a wake-up, a wake-up cost 26 to 39 µs,
   spread flat over the kernel, the runtime and the handlers. Fewer wake-ups are worth more than any of the rows above.
 
+## Second round: instructions, and prefetches that were not there
+
+On a family 26 processor without counters, so instructions are callgrind's, for `runtime_benchmark`'s grouped case. Cluster
+figures are single runs of 3 or 4 s, the two sides of a row back to back. Rows do not compare: one binary cost 428 and 635 ns
+a message eight minutes apart. "Full" is `--full --state-bytes 1024`; the other two are the relay on five boxes.
+
+| Design | Load | Nodes before | After | Verdict |
+|---|---|---|---|---|
+| Fewer instructions, 1,770 to 1,260 an event (`50b15af`) | Grouped | 659 ns a message | 476 | Kept |
+| The same | Full | 5.34 cores | 5.25 | Nothing: a cold event waits, whatever it executes |
+| Branchless sort of an entry's letters, and prefetching through entries from 1 KiB, not 4 | Relay | 823 ns | 695 | Kept |
+| The prefetches that GCC had dropped (`085021d`) | Full | 4.62 cores | 4.21 | Kept |
+| The same | Grouped | 428 ns | 371 | |
+| Also prefetch each word of a state that looks like a pointer (`9fb7652`) | Full; grouped | 4.21 cores; 371 ns | 4.27; 359 | Dropped |
+| One address layout for all nodes (`setarch -R`, no commit) | Full, two pairs | 5.41, 5.00 cores | 4.16, 4.64 | Not taken; see below |
+
+The instructions went by measuring a frame and then writing it without checks, taking long varints as one word, comparing
+and copying names inline, reading a lone local message once where it lies, and a trail of digests with fixed items that
+point to names. What is left is spread thin: 250 for dispatch and accounts, 200 for hashes and the receiver's name, 390
+for frames and fields.
+
+**Half of the prefetcher had never run.** GCC 12 finds that a function which only prefetches has no effect, and removes the
+calls. The binary had two prefetch instructions where the source asks for ten. It came out when adding one more changed
+nothing at all. An empty `asm volatile` keeps them; `objdump -d` of `Prefetcher::run` is the only check. So the first
+round's guess that page walks set the pace rested partly on prefetches that did not exist.
+
+**Address layout.** Each node has its code at random addresses, so presumably none inherits the branch predictions of the
+node before it. Against the hosts' cost in the same runs, one layout saves the nodes 8%, or 0.45 core. Switching
+randomisation off would weaken a program that parses clients' bytes, and would hide an address used as a value from the
+digests. Forking a lane's nodes from one parent would keep both, and share 0.8 MB of relocated libraries for each node.
+It is the next thing to try.
+
+**Less work on backups** (reasoned). They already build no answers. They must keep the sends, to take over, and hash them,
+to find a difference, and that is nearly all that is left.
+
 ## Memory and snapshots
+
+[idle-processes.md](idle-processes.md) has the later work on memory.
 
 An idle process cost 209 bytes beyond its state with 16-byte slots in the index, and 195 with the address and a tag in eight.
 A snapshot of 75 processes of 16 KiB took 131 µs, and one of 2,500 of 100 bytes 83 µs, both warm: states are written
