@@ -67,6 +67,9 @@ randomisation off would weaken a program that parses clients' bytes, and would h
 digests. Forking a lane's nodes from one parent would keep both, and share 0.8 MB of relocated libraries for each node.
 It is the next thing to try.
 
+**The hot process is not dearer.** At 800,000 messages a second that shape took 9.7 cores and the grid 9.5, back to back. Set
+against the grid at 2 million it costs twice as much a message, but that is the beat's fixed cost spread over fewer of them.
+
 **Less work on backups** (reasoned). They already build no answers. They must keep the sends, to take over, and hash them,
 to find a difference, and that is nearly all that is left.
 
