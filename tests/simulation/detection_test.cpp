@@ -211,24 +211,6 @@ TEST(Detection, TwoBoxesThatWereCutOffTogetherCondemnNobodyOnTheirReturn) {
     }
 }
 
-TEST(Detection, ABoxThatWaitsForTwoDeadOnesIsNotBlamed) {
-    Story story(with_boxes(5), busy);
-    story.workload.start();
-    for (int outage = 0; outage < 3; ++outage) {  // These make it slow to accuse.
-        story.cluster.partition({1});
-        story.cluster.run_for(400ms);
-        story.cluster.reconnect(1);
-        story.cluster.run_for(50ms);
-    }
-    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.plan_of(story.cell).find(1) != nullptr; }));
-    story.cluster.run_for(600ms);
-    const std::uint32_t before = story.cluster.map().failovers;
-    story.cluster.power_off(2);
-    story.cluster.power_off(3);
-    story.cluster.run_for(2s);
-    EXPECT_EQ(story.cluster.map().failovers, before + 2);
-}
-
 TEST(Detection, NobodyFailsOverIfTheMajoritiesAreOnDifferentSides) {
     Story story(with_boxes(12));
     story.cluster.partition({0, 1, 2, 3, 4});  // All the seats of the map store.
@@ -246,17 +228,15 @@ TEST(Detection, AHealthyClusterRunsOnWithoutItsMapStore) {
     EXPECT_LT(story.finish(), 100ms);
 }
 
-TEST(Clock, NoShardIsBornOnABoxThatHasReadOnlyItsOwnWrongClockAndOneOther) {
+TEST(Clock, ABoxGetsNoShardWhileItHasReadOnlyItsOwnClockAndOneOther) {
     Cluster cluster(with_boxes(3));
-    Workload workload(cluster, busy);
-    cluster.machine(2).clock_error = -1h;
     cluster.network().cut(1, 2);
-    workload.start();
-    cluster.run_for(500ms);
-    cluster.network().heal_all();
     cluster.run_for(1s);
-    workload.finish();
-    EXPECT_THAT(cluster.problems(), IsEmpty());
+    EXPECT_FALSE(cluster.map().boxes[2].serves());
+    EXPECT_TRUE(cluster.map().boxes[0].serves());
+    cluster.network().heal_all();
+    cluster.run_for(500ms);
+    EXPECT_TRUE(cluster.map().boxes[2].serves());
 }
 
 TEST(Clock, FollowsTheMedianWhenOneBoxSteps) {

@@ -1,0 +1,29 @@
+#include "cluster/troubles.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Troubles, TwoBoxesExplainAllTheirStallsThoughASoundOneHasAsManyPartners) {
+    const std::vector<Trouble> troubles{{0, 1, 900ms}, {0, 2, 900ms}, {3, 1, 800ms}, {4, 2, 800ms}, {5, 5, 200ms}};
+    EXPECT_EQ(longest_unexplained(troubles, 0), 900ms);
+    EXPECT_EQ(longest_unexplained(troubles, 1), 800ms);
+    EXPECT_EQ(longest_unexplained(troubles, 2), 200ms);
+    EXPECT_EQ(longest_unexplained(troubles, 3), 0ms);
+}
+
+TEST(Troubles, ABoxIsBlamedForAwaitingTwoOthersOnlyIfTheyAreAlive) {
+    const Map map{.boxes = std::vector<Box>(3)};
+    const std::vector<std::size_t> past(3);
+    std::vector<Trouble> troubles{{0, 1, 900ms}, {0, 2, 900ms}};
+    EXPECT_EQ(likeliest_culprit(troubles, 2, past, map), 0);
+    for (Trouble& trouble : troubles) trouble.awaits_the_living = false;
+    EXPECT_EQ(likeliest_culprit(troubles, 2, past, map), std::nullopt);
+    EXPECT_THAT(likeliest_culprit(troubles, 1, past, map), testing::Optional(testing::Ne(0)));
+}
+
+}  // namespace
+}  // namespace tandem
