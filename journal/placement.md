@@ -52,7 +52,7 @@ Moves to a returning box ran eight at a time without a break, and a rejoin cost 
 
 A rest is 3 s at most, and that long for a box that is behind. The old copy is dropped only after the rest, so a newcomer
 that is to lead has had time to load its copy. A drain does not rest. At full size with 1 KiB states, the longest waits in
-two rejoins were 183 and 173 ms, and the box had three quarters of its share within about 12 s. Since the target depends
+two rejoins were 183 and 173 ms, and the box had three quarters of its share within about 12 s. With the full 16 KiB it was 100 ms and about 23 s. Since the target depends
 on the map alone, twenty simulated kills and rejoins leave every copy and primary where it began.
 
 ## Homes in steps

@@ -1,0 +1,74 @@
+# Patience: failing over only where it helps
+
+**Problem.** Sound boxes were taken down for being slow, and each such failover started more copying on boxes that were
+already busy. On [separate machines](separate-machines.md) one loss became a chain of twelve, with waits of 42 s, and an
+overloaded cluster of 400 took down 184. A [200 MB process](real-faults.md#the-check-repeated) was handed on 24 times.
+
+The jury then had one exception for each incident: more than two slow boxes, an unborn shard, a lagging lane during a copy.
+Each bought the same 3 s, after which every slow box fell at once. An overload lasts longer than that.
+
+## Options
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Longer limits | A stuck disk must be hidden in 1 s, and any fixed limit is passed by enough overload |
+| No failover for slowness during a repair | A stuck disk can be what stops the repair, and two faults must be hidden in 5 s |
+| A budget of failovers for each minute | Spent on the first wrong ones, and then missing for a real fault |
+| Have lanes report progress from inside long turns | Every long loop must remember to, and a page fault or a wait for a processor cannot |
+| **Ask whether a failover can cure it** | Chosen. It cures a box that has stopped while the others are well |
+
+## The rule
+
+**Only two boxes are faulty, so the third worst is sound.** Each stall is an edge between two boxes, or from a box to
+itself. Take away the two boxes that leave the shortest longest edge; that edge is what sound boxes suffer. A stall must
+last three times as long as the worst such edge of the last 2 s. Choosing the two greedily can pick a sound box that waits
+for both culprits, so the choice is exact: one end of the longest edge must go, which leaves four cases.
+
+**Work is not a stop.** When a lane's report is 150 ms late, the control thread reads the lane thread's state from
+`/proc`. Running, or waiting for a processor, is work. A frozen disk or a deadlock is not.
+
+| The trouble | Counts after |
+|---|---|
+| A disk or lane has stopped; links to several boxes have; one link has | 0.45 s; 0.6 s; 1.5 s |
+| The lane is running. Or it has stopped, but the box was copying or many boxes' nodes lag | 2 s |
+| Both; or two other boxes have fallen since every shard last had three copies; or a shard is unborn | 15 s |
+
+The last row is what ends a chain: the promise covers two faults, so a third may wait. At 15 s, links cost two boxes at
+most and then the count starts again. While half the boxes are stuck, no time counts.
+
+**Silence** gets the same treatment twice. An observer waits for three times the lateness that it, or its third worst
+link, has shown again and again, up to 1 s. The jury adds what sound boxes suffer beyond 300 ms, up to 2 s.
+
+## Measured
+
+One machine of 32 cores, one run each.
+
+| Run | Needless failovers | Other |
+|---|---|---|
+| 100 boxes of one node at 500,000 messages a second, beside builds. The median wait was 1.4 s | 0; about 10 before, in another run | The real death took 2.1 s to condemn, not 0.2 |
+| Full size with 1 KiB states, two kills and rejoins | 0 | New map after 164 and 191 ms |
+| Large state, one kill, at `4b98e3a` | 0; 8 before | Longest wait 0.39 s. Copying had been made gentler too, so the credit is shared |
+| Seven small boxes: a frozen file system; a pause; a cut | 0 | Longest waits of 0.62, 0.20 and 0.18 s |
+| Twelve boxes at 400,000 messages a second, a one-way cut | 0 | New map after 0.26 s, longest wait 0.57 s |
+| The same with 5% loss | 0 | Longest wait 1.49 s |
+
+The lossy box stays, since no stall of its lasts 0.6 s and a box with brief hiccups would look the same. Its long waits
+are the 200, 400 and 800 ms of TCP's retransmissions to consoles: with a floor of 50 ms on the client port and no doubling,
+the longest was 0.45 s.
+
+## What it costs
+
+- A death in an overloaded cluster is found in up to 3 s.
+- Three boxes that stick at once look like a common cause, and stay for 15 s.
+- A lane that spins for ever while its box copies stays for 15 s.
+
+## Wrong guesses
+
+- **That a lane which is not running is stuck.** In a full-size run that was seconds behind, the first version took down
+  two boxes as `stuck lane`. Its log did not say for how long, so blocking on a saturated machine is only the likeliest
+  cause. Lagging nodes now count as overload, and the log gives each verdict's evidence.
+- **That one long gap shows overload.** A box that had been cut off for 0.7 s saw it on every link, and then took a second
+  to accuse two dead partners. The jury blamed it for waiting on them. Lateness now at most doubles with each heartbeat,
+  and a box is never blamed for awaiting one that has not reported since.
+- **2.5 s for the middle row.** A second fault in a repair, and then a slow link for the copy, came to 5.04 s in the simulator.
+- **That strained boxes should take no moves.** A returning box may be what relieves them, so they only rest longer.
