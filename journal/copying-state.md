@@ -47,5 +47,20 @@ The last two runs of each of the last two rows were made alternately.
 The profile showed that every one of those faults was a huge page of the lane's own heap: logs, gates and links' buffers
 growing for the burst. Hence the reserve, which another thread touches once a second.
 
+## Over a network
+
+Chunks are asked for one at a time, and 1 MiB a round trip was chosen on loopback. With a 3 to 5 ms round trip
+([the set-up](separate-machines.md)) each took two or three beats, and once a single pair of boxes crawled until an
+acknowledgement had waited 5.3 s. Two runs of each, with ten boxes at the full load for each:
+
+| Step | Repair, s | Longest acknowledgement, s | Longest wait, s |
+|---|---|---|---|
+| `4f226b7` | 2.7, 3.2 | 3.1, 3.6 | 0.55, 0.57 |
+| Chunks sized for 80 MB/s at the latest round trip, up to 4 MiB | 1.8, 1.8 | 2.1, 2.2 | 0.60, 0.49 |
+| **Links start with a receive buffer of 2 MiB** | 1.6, 1.5 | 2.0, 1.9 | 0.67, 0.67 |
+
+Before the last step, most links offered a window of a single 60 KB segment, which matches the crawl's rate of one segment a
+beat. That is the likely cause, but the crawl was seen only once, so the cure is not proved.
+
 **Left alone.** A shard that is loaded from disk, after a node's death or a blackout, is still copied into its bin in one turn.
 Killing a node of six primaries at full size, 108 s into the journal, cost those shards 1.1 s.

@@ -20,6 +20,10 @@ void set_option(int socket, int level, int name, int value) {
 }
 
 void tune(int socket) {
+    // A lane reads once a beat, so the kernel may never see cause to grow its 128 KiB buffer. Raising the low-water
+    // mark for a moment grows it, where SO_RCVBUF would be capped at 208 KiB and end the kernel's own tuning.
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1 << 20);
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
     // From Linux 6.15 on. Older kernels refuse these two and recover more slowly.
     constexpr int tcp_rto_max_ms = 44;
     constexpr int tcp_rto_min_us = 45;
