@@ -81,5 +81,5 @@ every 100, for 15 s. Their hosts ran freely. One run each, load average 50 to 10
 
 ## Left open
 
-A backlog stays in memory and in snapshots; it does not spill to disk. The quotas are for each process, so very many
-producers that each stay below theirs are bounded only by the one-second rule.
+The quotas are for each process, so very many producers that each stay below theirs are bounded only by the one-second rule
+and by the disk that their backlogs [spill](spilling.md) to.

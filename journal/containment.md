@@ -14,8 +14,10 @@ runs on a shared 32-core machine at a load of 20 to 90.
 | 1,000 senders feed one slow process | 9 s on other shards, 14 s on its own | Pressure began only after a second, by when ten seconds of work were in the log | 0.3 to 1.2 s, by [pacing](back-pressure.md) the slow process |
 | `inspect` on a state of over 256 MiB | 38 s and 54 s, with 6 and 2 needless failovers | The answer shared a packet with the log. The link dropped it whole for its size, and the gateway asked again | 0.5 s: a state over 16 MiB is not sent |
 
-Sending a large state in pieces would lift that last limit. It was not built: the read would have to hold a copy of the state
-across entries, and `tandem replay` already shows a state offline.
+States of up to 80 MiB were later made readable in parts of 2 MiB. The node keeps one saved copy while the gateway fetches
+it, and parts are asked for by the copy's checksum, so a failover can only restart a read and never mix two states. Saving the
+state again for each part would need no copy, but would never end for a busy process. While 64 MiB were read twice, the longest
+wait was 20 ms in one run. A larger limit would hold up the gateway, which copies the whole in one turn.
 
 A wrong guess about the flood: that the node shared its time unfairly, because it counts steps and not their cost. Making slow
 shards rest for an eighth of the time changed nothing (9.2 s against 9.0 s), and was dropped. Pacing has a price: in the same
@@ -48,3 +50,5 @@ The test of a handler that crashes on some copies only lost one message in 4 of 
 time, and if no complete copy disagrees it is parked after the fact, which takes back its send. Now a primary that has once
 run the entry loads the shard again instead, up to 16 times, and raises an alert. After that 0 of 127 runs failed, and 10 of
 them raised the alert. A primary that had not yet run the entry itself can still park it.
+
+Whatever such a handler does, it no longer shifts its neighbours' messages: see [send-numbers.md](send-numbers.md).
