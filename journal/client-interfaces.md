@@ -63,7 +63,8 @@ charged to the sender. Cumulative acknowledgements would save only a few bytes o
 
 - A record is usually a lone packet, so only a timeout finds its loss, and each further loss doubles that. With 5% loss on
   one box for 3 s, the longest wait was 1.51 s, which is three losses in a row. With `TCP_THIN_LINEAR_TIMEOUTS` on client
-  sockets it was 0.77 s in 10 s of loss.
+  sockets it was 0.77 s in 10 s of loss. A 50 ms floor in place of 200 was added on top: with both, a run on 12 boxes went from
+  1.49 s to 0.45 s.
 - The test machine's OpenSSL prefers P-384 for key exchange: 0.63 ms an operation against 0.04 for X25519, and a handshake
   has two on each side. The C++ client offers X25519 first. A box keeps its system's policy, and so has the last word.
 - Reno in place of BBR changed nothing on loopback (p99 47 against 47 and 49 ms).

@@ -5,6 +5,7 @@
 
 #include "gateway/limits.hpp"
 #include "gateway/socket_connection.hpp"
+#include "os/retransmission.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 using ReusePort = asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>;
-using LinearTimeouts = asio::detail::socket_option::boolean<IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS>;
 
 constexpr std::size_t connections_to_refuse_politely = 32;
 
@@ -43,7 +43,7 @@ tcp::acceptor listen_on(asio::io_context& io, const BoxAddress& box) try {
     acceptor.set_option(tcp::no_delay(true));
     acceptor.set_option(tcp::acceptor::keep_alive(true));
     // A lone record has no later packet to show its loss, and each further loss would otherwise double its wait.
-    acceptor.set_option(LinearTimeouts(true));
+    os::retransmit_promptly(acceptor.native_handle(), std::chrono::milliseconds(50));  // Above a delayed ACK.
     acceptor.bind(endpoint);
     acceptor.listen();
     return acceptor;
