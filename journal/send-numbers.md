@@ -32,6 +32,7 @@ One run each of the same build with only the numbering switched, on five boxes o
 | Load | Journal bytes for each message and copy, before compression: format 1 | Parcels |
 |---|---|---|
 | The grid: 100 shards, 100,000 messages a second | 70.8 | 69.8 |
+| The relay: 1,000,000 messages a second, on 4.3 cores either way | 73.3 | 71.7 |
 
 The figures include entry headers and clients' inputs. A busy shard spends about 1,800 numbers a second, against 1,000
 at full size before, so a number's varint is about as long. Bytes between boxes were not measured.
