@@ -59,6 +59,10 @@ itself and doubled it in a backlog. In its one run at 5 million a second, client
 it also had faster lanes. What is left is mostly the kernel: 50,000 stream writes a second, whose delivery on loopback is
 charged to the sender. Cumulative acknowledgements would save only a few bytes of an existing packet (reasoned).
 
+On the grouped relay, at 4.9 million inputs a second, gateways take 2.9 of 14.1 cores, and half of that is in
+`Calls::enqueue` and `Calls::on_answer`. Untried: prefetching a call's neighbours in its shard's list, and holding the
+caller without an atomic count for each input.
+
 ## Lossy networks and handshakes
 
 - A record is usually a lone packet, so only a timeout finds its loss, and each further loss doubles that. With 5% loss on
