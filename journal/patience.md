@@ -53,8 +53,8 @@ One machine of 32 cores, one run each.
 | The same with 5% loss | 0 | Longest wait 1.49 s |
 
 The lossy box stays, since no stall of its lasts 0.6 s and a box with brief hiccups would look the same. Its long waits
-are the 200, 400 and 800 ms of TCP's retransmissions to consoles: with a floor of 50 ms on the client port and no doubling,
-the longest was 0.45 s.
+were the 200, 400 and 800 ms of TCP's retransmissions to consoles. The client port now has a floor of 50 ms and no
+doubling, and the longest wait was then 0.45 s.
 
 ## What it costs
 

@@ -45,6 +45,9 @@ New seeds, run while [patience](patience.md) was being written, found these.
 | A disk stuck during a repair, and the next copy went over a slow link: 5.04 s | Such a disk gets 2 s, not 2.5 |
 | A new box had read only its own wrong clock and one other, and dated a shard's first events 23 minutes early | It gets no shard until it has read three, or for 2 s |
 
+At 4b98e3a, with all these cures, 318,054 new seeds from 9,000,000 were clean, as were six of 1,000 nodes and two of 400
+boxes. The batches before it had failed one to three times each, so a rarer fault may well remain.
+
 ## Checks that had been loosened
 
 Three checks were switched off where seeds failed them. A second look, independent of those changes, found each gap too wide.
