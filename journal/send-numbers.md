@@ -50,3 +50,9 @@ hold, so an old journal yields its old numbers and draws. The new numbers start 
   event to another entry, and its messages can then be lost or repeated.
 - So can those of an entry that sent over 1 MiB to one shard, if the receiver had taken only some of its parcels, and those
   just after an entry that sent over 16 MiB to one.
+
+## What the test found next
+
+The same test with an extra send in place of the crash never ended. After the power cut the copy that was rebuilt from the
+disks failed the logged digests, was dismissed, and was rebuilt again, for ever. With no copy left that ran those entries,
+there is nobody to join. So a difference within the recovered log now raises an alert, and the shard goes on.

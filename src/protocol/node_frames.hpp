@@ -40,6 +40,7 @@ struct Load {
     Position position;
     Shelved snapshot;                // Empty for a shard's beginning.
     std::vector<event::Park> parks;  // Steps in the entries to come that must park in place of running.
+    LogIndex excused_through{};  // Up to here, differing from the logged digests is reported as Excused and no more.
 };
 
 struct Execute {
@@ -133,6 +134,13 @@ struct Diverged {
     ByteView detail;  // Names the process and the event.
 };
 
+// As Diverged, but the copy carries on. Sent at most once for each Load.
+struct Excused {
+    ShardId shard = 0;
+    Generation generation = 0;
+    ByteView detail;
+};
+
 // For status and metrics only: sent when the figures have changed, at most about once a second unless `parked` has.
 struct Census {
     struct OfType {
@@ -148,7 +156,7 @@ struct Census {
     std::vector<OfType> types;
 };
 
-using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, BinReturned, Faulted, Diverged, Census>;
+using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, BinReturned, Faulted, Diverged, Census, Excused>;
 
 }  // namespace from_node
 }  // namespace tandem

@@ -1,5 +1,7 @@
 #include "replication/lane.hpp"
 
+#include <fmt/core.h>
+
 #include <set>
 
 #include "base/rare.hpp"
@@ -236,6 +238,9 @@ void Lane::handle_node(const Frame& frame) {
     if (membership == nullptr) return;
     Replica& replica = membership->replica;
     if (replica.state() != Replica::State::live || frame.generation < replica.load_generation()) return;
+    if constexpr (std::is_same_v<Frame, from_node::Excused>) {
+        lane_.alert(fmt::format("shard {} goes on from its disks, although {}", frame.shard, frame.detail));
+    }
     if constexpr (std::is_same_v<Frame, from_node::Diverged>) {
         ++lane_.figures.divergences;
         replica.mark_damaged(frame.detail);

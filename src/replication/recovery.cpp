@@ -43,6 +43,7 @@ void Recovery::rebuild() {
     TANDEM_RARE("shard recovered from disks");
     // The entries stay uncommitted, so they reach the joiners' disks before anything that they cause is let out.
     replica_.start_log_after(chain.start);
+    replica_.excuse_through(chain.end.index);
     replica_.install({chain.start, lane_.ports.shelf().shelve(chain.snapshot)});
     for (const ByteView bytes : chain.entries) replica_.append(wire::Reader(bytes).get<Entry>(), bytes);
 }

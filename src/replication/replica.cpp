@@ -79,7 +79,7 @@ void Replica::load(Position position, const BinPtr& snapshot) {
         shelved = snapshot->contents();
         lane_.lend(node_, snapshot);
     }
-    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, verdicts_});
+    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, verdicts_, excused_through_});
 }
 
 void Replica::feed() {

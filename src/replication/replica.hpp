@@ -58,6 +58,8 @@ public:
     void execute_ahead(bool ahead);
     void reload();
     void mark_damaged(std::string_view why);
+    // No copy that ran the entries up to here is left, so there is nobody to join if they now run otherwise.
+    void excuse_through(LogIndex index) { excused_through_ = index; }
     void on_read(std::uint64_t ticket, const Holdings& holdings);
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);
@@ -109,6 +111,7 @@ private:
     std::optional<Position> installing_;
     std::uint64_t read_ticket_ = 0;
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
+    LogIndex excused_through_{};
     LogIndex latest_verdict_{};
     std::optional<event::Park> fault_;
 };

@@ -45,7 +45,11 @@ void Reports::flush(Buffer& out) {
 }
 
 Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out)
-    : workspace_(workspace), reports_(reports), generation_(load.generation), parks_(load.parks) {
+    : workspace_(workspace),
+      reports_(reports),
+      generation_(load.generation),
+      parks_(load.parks),
+      excused_through_(load.excused_through) {
     reports_.flush(out);
     state_.id = load.shard;
     state_.position = load.position;
@@ -63,7 +67,7 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
         return 0;
     }
     Buffer& outputs = reports_.begin_entry(state_.id, out);
-    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_};
+    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_, entry.position.index <= excused_through_};
     workspace_.activity.shard = state_.id;
     workspace_.activity.generation = generation_;
     try {
@@ -77,6 +81,9 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     }
     if (stopped_) return turn.steps;
     reports_.executed(generation_, entry.position.index);
+    if (!turn.excused_difference.empty() && !std::exchange(has_been_excused_, true)) {
+        reports_.put(out, from_node::Excused{state_.id, generation_, turn.excused_difference});
+    }
     if (leading_) {
         if (turn.ticked) wake_ = never;
         if (turn.new_pace) propose_pace(*turn.new_pace, out);

@@ -57,7 +57,9 @@ private:
     Generation generation_;
     bool leading_ = false;
     bool stopped_ = false;  // Has faulted or diverged.
+    bool has_been_excused_ = false;
     std::vector<event::Park> parks_;
+    LogIndex excused_through_{};
     WallTime wake_ = never;          // The Wake that the host holds.
     WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
     WallTime census_due_ = never;    // Never while the figures are unchanged.

@@ -74,7 +74,8 @@ public:
         wire::Reader reader(note.payload);
         if (reader.get<NoteKind>() == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
         if (const std::optional<Mismatch> mismatch = shard_.digests.check(reader.rest())) {
-            throw std::runtime_error(describe(turn_, *mismatch));
+            if (!turn_.is_excused) throw std::runtime_error(describe(turn_, *mismatch));
+            turn_.excused_difference = describe(turn_, *mismatch);
         }
         audit_sample(turn_);
     }

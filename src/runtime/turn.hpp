@@ -69,12 +69,14 @@ struct Turn {
     Workspace& workspace;
     Buffer* outputs = nullptr;  // Null unless leading.
     std::span<const event::Park> parks;
+    bool is_excused = false;        // Differing from the logged digests does not stop it.
     std::uint32_t steps = 0;        // Taken so far in this entry.
     std::int64_t budget = 0;        // How many more pieces of local work it may do.
     std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
     bool ticked = false;
     bool killed = false;
     std::optional<Pace> new_pace;  // For the primary to propose.
+    std::string excused_difference;
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
 

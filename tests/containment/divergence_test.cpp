@@ -87,28 +87,39 @@ TEST_F(Divergence, ACrashOnSomeCopiesOnlyEndsWithTheEventWhollyDoneOrUndone) {
     EXPECT_EQ(failovers(), 0);
 }
 
-TEST_F(Divergence, ACrashThatComesOnlyOnReplayCostsTheNeighboursNoMessage) {
+// The parameter is whether it crashes.
+class OnlyOnReplay : public Divergence, public testing::WithParamInterface<bool> {};
+
+TEST_P(OnlyOnReplay, CostsTheNeighboursNoMessage) {
     const std::string witness = "account/witness";
     const ShardId apart = (shard(witness) + 1) % cluster.config(0).shards;
     const std::string fickle = name_on(cluster, apart, "account/fickle");
     const std::string neighbour = name_on(cluster, apart, "account/neighbour");
     client.call(fickle, Add{0});
-    OnlyOn these_nodes;
+    OnlyOn these_nodes{.crashes = GetParam()};
     for (const BoxId box : cluster.boxes_of(fickle)) {
         for (const pid_t node : nodes_of(box)) these_nodes.stacks.push_back(stack_of(node));
     }
     client.call(fickle, these_nodes);
     client.call(neighbour, Relay{witness, {}, Add{10}});
     ASSERT_TRUE(eventually([&] { return client.ask<Total>(witness, Add{0}).total == 1 + 10; }));
+    std::this_thread::sleep_for(500ms);  // For the digests to be logged.
 
     for (const BoxId box : cluster.boxes()) cluster.kill(box);
     cluster.start_all();
-    EXPECT_THAT(await_parking(fickle), HasSubstr("OnlyOn"));
+    if (GetParam()) {
+        EXPECT_THAT(await_parking(fickle), HasSubstr("OnlyOn"));
+    } else {
+        EXPECT_THAT(await_alerts(), AllOf(HasSubstr("goes on from its disks"), HasSubstr(fickle)));
+    }
     client.call(neighbour, Relay{witness, {}, Add{100}});
     client.call(neighbour, Relay{witness, {}, Add{1000}});
     EXPECT_TRUE(eventually([&] { return total_of(witness) > 1000; }));
     EXPECT_EQ(total_of(witness), 1 + 10 + 100 + 1000);
+    cluster.wait_healthy();
 }
+
+INSTANTIATE_TEST_SUITE_P(ACrashOrAnExtraSend, OnlyOnReplay, testing::Bool());
 
 TEST_F(Divergence, ANameStaysTextInTheAlertAndTheLogs) {
     client.call("account/\x1b[2J\nforged line {}", Misbehave{Way::emits_an_address});

@@ -60,7 +60,8 @@ struct Account {
         for (const std::uint64_t stack : only.stacks) {
             if (stack - here < mib / 8) return;
         }
-        total = *reinterpret_cast<volatile std::int64_t*>(zero);
+        if (only.crashes) total = *reinterpret_cast<volatile std::int64_t*>(zero);
+        ctx.send("account/witness", Add{0});
     }
 
     // It first changes its state, emits and sends, so that a test can see whether the event was undone.

@@ -41,8 +41,9 @@ TANDEM_FIELDS(Misbehave, way, words)
 // Sends to the witness, and then crashes unless its node's stack starts at one of these addresses.
 struct OnlyOn {
     std::vector<std::uint64_t> stacks;
+    bool crashes = true;  // Or else it sends again.
 };
-TANDEM_FIELDS(OnlyOn, stacks)
+TANDEM_FIELDS(OnlyOn, stacks, crashes)
 
 // Asks for a message to be passed on, so that it comes from a process and not from a client.
 struct Relay {
