@@ -15,7 +15,10 @@ public:
         peak_ = std::max(peak_, buffer.size());
         small_uses_ = peak_ > modest_bytes && buffer.size() < peak_ / 4 ? small_uses_ + 1 : 0;
         buffer.consume(count);
-        if (small_uses_ < patience && (peak_ < huge_bytes || !buffer.empty())) return;
+        if (small_uses_ >= patience || (peak_ >= huge_bytes && buffer.empty())) shrink(buffer);
+    }
+
+    void shrink(Buffer& buffer) {
         Buffer smaller;
         smaller.append(buffer.view());
         buffer = std::move(smaller);

@@ -146,7 +146,8 @@ void Calls::transmit(Call& call) {
     if (call.series != 0) call.attempt = (call.attempt + 1U) & attempt_mask;
     const RequestId id = call.number << attempt_bits | call.attempt;
     const ByteView payload(call.payload.data(), call.payload.size());
-    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, id, payload});
+    const bool is_input = wire::Reader(payload).varint() == wire::tag_of<request::Any, request::Input>;
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, id, payload, is_input});
 }
 
 void Calls::expect_answer(RequestId id) {

@@ -226,6 +226,7 @@ void LaneThread::report() {
     }
     if (now_ < figures_at_) return;
     figures_at_ = now_ + 1s;
+    if (!lane_.is_copying()) bulk_links_.shrink_buffers();
     if (pace_.keeps_the_beat()) heap_reserve_.top_up();
     LaneFigures figures = lane_.take_figures();
     figures.longest_turn = std::exchange(longest_turn_, {});

@@ -7,6 +7,8 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "os/retransmission.hpp"
+
 namespace tandem::net {
 namespace {
 
@@ -24,11 +26,10 @@ void tune(int socket) {
     // mark for a moment grows it, where SO_RCVBUF would be capped at 208 KiB and end the kernel's own tuning.
     set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1 << 20);
     set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
-    // From Linux 6.15 on. Older kernels refuse these two and recover more slowly.
+    // From Linux 6.15 on. Older kernels refuse this and recover more slowly.
     constexpr int tcp_rto_max_ms = 44;
-    constexpr int tcp_rto_min_us = 45;
     set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 1000);
-    set_option(socket, IPPROTO_TCP, tcp_rto_min_us, 20'000);
+    os::retransmit_promptly(socket, 20ms);
     // Dialling afresh is quicker than waiting out TCP's doubling pauses.
     set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
     set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -41,6 +41,11 @@ public:
     [[nodiscard]] const std::string& failure() const { return failure_; }
     PacketReader& packets() { return packets_; }
 
+    void shrink_buffers() {
+        shrinker_.shrink(unsent_);
+        packets_.shrink();
+    }
+
 private:
     static const BIO_METHOD* memory_transport();
     void encrypt(ByteView bytes);

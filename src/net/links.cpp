@@ -68,6 +68,13 @@ public:
         for (const Endpoint to : only) send_outbox(peer_at(to));
     }
 
+    void shrink_buffers() {
+        for (const auto& peer : peers_) {
+            if (peer) peer->shrinker.shrink(peer->outbox);
+            if (peer && peer->connection) peer->connection->shrink_buffers();
+        }
+    }
+
     void poll(LinkHandler& handler) {
         const int count = ::epoll_wait(fd(), ready_.data(), static_cast<int>(ready_.size()), 0);
         for (const epoll_event& event : std::span(ready_).first(static_cast<std::size_t>(std::max(count, 0)))) {
@@ -220,6 +227,10 @@ void Links::flush() {
 
 void Links::flush(std::span<const Endpoint> only) {
     peers_->flush(only);
+}
+
+void Links::shrink_buffers() {
+    peers_->shrink_buffers();
 }
 
 std::size_t Links::backlog(Endpoint to) const {

@@ -60,6 +60,8 @@ public:
     void flush();
     // The same for some peers only. The others' outboxes go on filling.
     void flush(std::span<const Endpoint> only);
+    // Gives back the memory of earlier packets, for links that will be silent for long. Not from inside a handler.
+    void shrink_buffers();
     // Bytes that were flushed but that the kernel has not taken yet.
     [[nodiscard]] std::size_t backlog(Endpoint to) const;
 

@@ -23,6 +23,7 @@ public:
     // The next whole packet, valid until the next call.
     std::optional<ByteView> next();
     [[nodiscard]] bool damaged() const { return damaged_; }
+    void shrink() { shrinker_.shrink(input()); }
 
 private:
     Buffer input_;

@@ -15,6 +15,7 @@ struct Request {
     ShardId shard = 0;
     std::uint64_t id = 0;  // Answers meant for an earlier run of the gateway can arrive, so ids start at random.
     ByteView payload;
+    bool is_input = false;  // Under overload, inputs are turned away before reads and commands are.
 };
 
 using Any = std::variant<Request>;

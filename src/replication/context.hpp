@@ -105,8 +105,8 @@ struct LaneContext {
     SpareBuffers spare_buffers;
     PeerWatch peers;
     std::map<BinNumber, LentBin> lent_bins;
-    std::size_t downloads = 0;    // Under way.
-    Duration chunk_round_trip{};  // The latest.
+    std::size_t downloads = 0;  // Under way.
+    Duration chunk_round_trip{};
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;

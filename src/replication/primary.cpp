@@ -4,7 +4,6 @@
 
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
-#include "protocol/requests.hpp"
 #include "replication/verdict.hpp"
 
 namespace tandem {
@@ -161,8 +160,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     const Service* serving = service();
     if (serving == nullptr) return defer(from, request);
     // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
-    const bool is_input = wire::Reader(request.payload).varint() == wire::tag_of<request::Any, request::Input>;
-    if (is_input ? overloaded(*serving) : full()) {
+    if (request.is_input ? overloaded(*serving) : full()) {
         TANDEM_RARE("request refused as busy");
         ++lane_.figures.requests_refused;
         return lane_.send(from, peer::Busy{request.id});

@@ -45,7 +45,10 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     }
     if (chunk.offset != received_) return std::nullopt;
     if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
-    if (received_ != 0) lane_.chunk_round_trip = lane_.now - asked_at_;  // The first waits for a snapshot too.
+    // The first chunk also waits for a snapshot. And a busy moment must not make chunks larger, and the lane busier.
+    const Duration took = lane_.now - asked_at_;
+    Duration& round_trip = lane_.chunk_round_trip;
+    if (received_ != 0) round_trip = std::min(took, round_trip + (took - round_trip) / 4);
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     lane_.figures.bytes_copied += chunk.bytes.size();
     if (received_ < chunk.total) {
