@@ -1,6 +1,7 @@
 #include "os/spill_file.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <optional>
 #include <tuple>
@@ -20,7 +21,14 @@ public:
     void clear() noexcept override { file_.reset(); }
 
 private:
-    const File& file() { return file_ ? *file_ : file_.emplace(folder_, O_TMPFILE | O_RDWR); }
+    // Not O_TMPFILE, which a container's overlay refuses before Linux 6.10.
+    const File& file() {
+        if (!file_) {
+            file_.emplace(folder_ / ("spill-" + std::to_string(::getpid())), O_CREAT | O_TRUNC | O_RDWR);
+            std::filesystem::remove(file_->path());
+        }
+        return *file_;
+    }
 
     std::filesystem::path folder_;
     std::optional<File> file_;

@@ -35,7 +35,7 @@ std::uint64_t spilled_by(pid_t process) {
     std::uint64_t sum = 0;
     for (const auto& open : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process))) {
         std::error_code closed;
-        if (!read_symlink(open, closed).filename().native().starts_with('#')) continue;
+        if (!read_symlink(open, closed).filename().native().starts_with("spill-")) continue;
         if (const std::uint64_t size = file_size(open, closed); !closed) sum += size;
     }
     return sum;

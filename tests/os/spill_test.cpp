@@ -5,6 +5,7 @@
 
 #include "base/spool.hpp"
 #include "os/spill_file.hpp"
+#include "support/temp_folder.hpp"
 
 namespace tandem {
 namespace {
@@ -92,6 +93,18 @@ TEST_F(Spilled, TheFileIsUsedAgainAndEmptiedAtTheEnd) {
 TEST_F(Spilled, AFlippedBitIsNoticed) {
     file->contents.at(5000) ^= 1;
     EXPECT_THAT([&] { spool.for_each([](ByteView) {}); }, ThrowsMessage<std::runtime_error>(HasSubstr("checksum")));
+}
+
+TEST(SpillFile, TwoInOneFolderAreSeparateAndLeaveNoName) {
+    const support::TempFolder folder;
+    const auto one = os::spill_file_in(folder.path());
+    const auto other = os::spill_file_in(folder.path());
+    one->write(0, "one");
+    other->write(0, "two");
+    std::string read(3, ' ');
+    one->read(0, read);
+    EXPECT_EQ(read, "one");
+    EXPECT_TRUE(std::filesystem::is_empty(folder.path()));
 }
 
 TEST(SpillFile, AFailureNamesTheFolder) {
