@@ -7,6 +7,7 @@
 import csv
 import json
 import math
+import statistics
 import sys
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,7 +23,7 @@ class Plot:
     x_label: str
     lines: dict[str, list[tuple[float, float]]]
     marks: list[tuple[float, str]] = field(default_factory=list)
-    dots: bool = False
+    dots: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
 
 
 def wait_over_time(file: Path) -> Plot:
@@ -36,16 +37,25 @@ def wait_over_time(file: Path) -> Plot:
     return Plot("Wait from a reading to its decision", "seconds at which the reading was due", lines, marks)
 
 
+def through_medians(dots: list[tuple[float, float]]) -> list[tuple[float, float]]:
+    """One corner for each set of runs whose rates agree to two digits, so that repeats do not make the line zigzag."""
+    repeats: dict[float, list[float]] = {}
+    for rate, wait in sorted(dots):
+        repeats.setdefault(float(f"{rate:.2g}"), []).append(wait)
+    return [(rate, statistics.median(waits)) for rate, waits in repeats.items()]
+
+
 def wait_against_rate(files: list[Path]) -> Plot:
     runs = [json.loads(file.read_text()) for file in files]
     for file, run in zip(files, runs):
         if not run["ok"]:
             raise ValueError(f"{file} is a failed run, which has no figures")
-    lines = {
-        name: sorted((run["messages_per_second"] / 1e6, run[figure]) for run in runs)
+    dots = {
+        name: [(run["messages_per_second"] / 1e6, run[figure]) for run in runs]
         for name, figure in {"p99": "p99_ms", "median": "p50_ms"}.items()
     }
-    return Plot("Steady wait against load", "million messages a second", lines, dots=True)
+    lines = {name: through_medians(points) for name, points in dots.items()}
+    return Plot("Steady wait against load", "million messages carried a second", lines, dots=dots)
 
 
 def text(x: float, y: float, words: str, anchor: str = "middle", colour: str = "#111827") -> str:
@@ -64,7 +74,7 @@ def round_step(span: float) -> float:
 
 
 def draw(plot: Plot) -> str:
-    points = [point for line in plot.lines.values() for point in line]
+    points = [point for line in (*plot.lines.values(), *plot.dots.values()) for point in line]
     if not points:
         raise ValueError("there is nothing to plot")
     step = round_step(max(max(x for x, _ in points), 1e-6))
@@ -90,7 +100,8 @@ def draw(plot: Plot) -> str:
     for place, ((name, line), colour) in enumerate(zip(plot.lines.items(), COLOURS)):
         corners = [(across(x), up(y)) for x, y in line]
         parts += [path(corners, colour, 'stroke-width="1.5"'), text(RIGHT - 70 * place, 24, name, "end", colour)]
-        parts += [f'<circle cx="{x:.1f}" cy="{y:.1f}" r="3" fill="{colour}"/>' for x, y in corners if plot.dots]
+        for x, y in plot.dots.get(name, []):
+            parts.append(f'<circle cx="{across(x):.1f}" cy="{up(y):.1f}" r="3" fill="{colour}"/>')
     return "\n".join([
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" '
         f'font-size="13"><rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>',
