@@ -2,6 +2,7 @@
 // must be quick, and a virtual machine takes about 3 ms for each megabyte that it touches for the first time.
 #pragma once
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <bit>
@@ -21,6 +22,11 @@ public:
         const auto block = std::make_unique_for_overwrite<char[]>(reserve_bytes + page_bytes);
         const std::uintptr_t start = (std::bit_cast<std::uintptr_t>(block.get()) / page_bytes + 1) * page_bytes;
         toucher_.post([start] { ::madvise(std::bit_cast<void*>(start), reserve_bytes, MADV_POPULATE_WRITE); });
+    }
+
+    // After such a burst: gives the system back what all threads have freed. The next `top_up` restores the reserve.
+    void release_the_rest() {
+        toucher_.post([] { ::malloc_trim(0); });
     }
 
 private:

@@ -67,6 +67,7 @@ void LaneThread::run(const std::stop_token& stop) {
             pace_.note_cycle(wakeups() - wakeups_before,
                              std::chrono::floor<Duration>(cpu_time - std::exchange(cpu_time_, cpu_time)));
             report();
+            tend_memory();
             if (nodes_.launching()) nodes_.launch_next();
         }
     } catch (const std::exception& error) {
@@ -215,6 +216,18 @@ void LaneThread::on_link_fault(Endpoint peer, net::LinkFault /*fault*/) {
     wire::put_frame<to_gateway::Any>(to_gateway_, to_gateway::LinkBroke{peer.box});
 }
 
+void LaneThread::tend_memory() {
+    if (lane_.is_copying()) release_memory_at_ = now_ + 3s;
+    if (now_ >= release_memory_at_) {
+        release_memory_at_ = Instant::max();
+        bulk_links_.shrink_buffers();
+        heap_reserve_.release_the_rest();
+    }
+    if (now_ < top_up_at_ || !pace_.keeps_the_beat()) return;
+    top_up_at_ = now_ + 1s;
+    heap_reserve_.top_up();
+}
+
 void LaneThread::report() {
     if (auto report = lane_.take_report()) {
         report->disk_stall = store_.unsynced_age(now_);
@@ -226,8 +239,6 @@ void LaneThread::report() {
     }
     if (now_ < figures_at_) return;
     figures_at_ = now_ + 1s;
-    if (!lane_.is_copying()) bulk_links_.shrink_buffers();
-    if (pace_.keeps_the_beat()) heap_reserve_.top_up();
     LaneFigures figures = lane_.take_figures();
     figures.longest_turn = std::exchange(longest_turn_, {});
     control_.report(id_, std::move(figures));

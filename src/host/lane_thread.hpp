@@ -53,6 +53,7 @@ private:
     void flush_links();
     void flush_gateway();
     void flush_nodes();
+    void tend_memory();
     void report();
     [[nodiscard]] std::uint64_t wakeups() const { return node_wakeups_ + log_links_.counters().packets_sent; }
 
@@ -94,6 +95,8 @@ private:
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;
     Instant figures_at_;
+    Instant top_up_at_;
+    Instant release_memory_at_ = Instant::max();
     Duration longest_turn_{};
     std::jthread thread_;
 };
