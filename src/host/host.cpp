@@ -22,8 +22,19 @@ namespace {
 constexpr std::chrono::seconds longest_drain{60};
 constexpr rlim_t usual_descriptors = 16384;
 
+// A lane's shelf is a vast sparse file, of which a node maps 256 GiB at a time. Under a limit the kernel would kill the
+// host without a word, or no snapshot could ever be taken.
+void require_no_limit(int resource, std::string_view what) {
+    rlimit limit{};
+    ::getrlimit(resource, &limit);
+    if (limit.rlim_cur == RLIM_INFINITY) return;
+    throw std::runtime_error(fmt::format("a host cannot run under a limit on {}: make that unlimited", what));
+}
+
 // Threads and children inherit all of this, so it comes before any is started.
 sigset_t prepare_process(const BoxConfig& config) {
+    require_no_limit(RLIMIT_FSIZE, "the size of files (`ulimit -f`, LimitFSIZE)");
+    require_no_limit(RLIMIT_AS, "address space (`ulimit -v`, LimitAS)");
     os::checked(keep_to_cpus(config.cpus), "cannot keep to the configured cpus");
     ask_for_prompt_turns();
     rlimit files{};

@@ -1,18 +1,29 @@
 #include "host/nodes.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
 namespace tandem {
+namespace {
+
+// A crash that no handler answers for may come from a destructor, as its process was put to rest. A replay would put
+// it to rest again, on every copy, and the node's shards would never run.
+os::Command command_after(int status, os::Command command) {
+    if (WIFSIGNALED(status) && WTERMSIG(status) != SIGKILL) command.arguments.emplace_back("--keep-awake");
+    return command;
+}
+
+}  // namespace
 
 void Nodes::start(os::Command command) {
     command_ = std::move(command);
     for (auto& node : nodes_) node = std::make_unique<NodeProcess>();
 }
 
-void Nodes::launch(NodeId node) {
-    nodes_[node]->launch(command_);
+void Nodes::launch(NodeId node, os::Command command) {
+    nodes_[node]->launch(std::move(command));
     exits_.watch(nodes_[node]->child().fd(), node);
 }
 
@@ -47,7 +58,7 @@ void Nodes::restart_ended(Lane& lane) {
         receive(lane);  // Its last words may say which handler crashed.
         spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(*status));
         nodes_[node] = std::make_unique<NodeProcess>();
-        launch(node);
+        launch(node, command_after(*status, command_));
         lane.on_node_restarted(node);
     });
 }

@@ -19,7 +19,7 @@ public:
     // Makes the pipes. Each launch waits for the scheduler, so all of them in one turn would look like a stuck lane.
     void start(os::Command command);
     [[nodiscard]] bool launching() const { return started() && launched_ < nodes_.size(); }
-    void launch_next() { launch(launched_++); }
+    void launch_next() { launch(launched_++, command_); }
 
     Buffer& outbox(NodeId node) { return nodes_[node]->pipe().outbox(); }
     struct Flushed {
@@ -37,7 +37,7 @@ public:
     void kill_stuck(const Lane& lane);
 
 private:
-    void launch(NodeId node);
+    void launch(NodeId node, os::Command command);
 
     os::Command command_;
     Poller exits_;

@@ -45,6 +45,7 @@ int run_node(int argc, char** argv) {
         app.add_option("--modules", modules, "The folder of module files")->required();
         app.add_option("--spill", spill, "The folder on whose disk backlogs wait")->required();
         app.add_option("--first-module", first_module, "The hash of the module that shards begin with")->expected(0, 1);
+        app.add_flag("--keep-awake", options.keep_awake, "Put no idle process to rest");
         CLI11_PARSE(app, argc, argv);
     }
     options.first_module = parse_module_hash(first_module);

@@ -26,6 +26,7 @@ using MappedBin = std::unique_ptr<char, UnmapBin>;
 inline MappedBin map_bin(int fd, BinNumber bin, std::size_t size) {
     void* memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, fd, start_of_bin(bin));
     os::checked(memory == MAP_FAILED ? -1 : 0, "cannot map a snapshot's memory");
+    ::madvise(memory, size, MADV_DONTDUMP);  // A core dump would fill every hole of the bin with real memory.
     return {static_cast<char*>(memory), UnmapBin{size}};
 }
 

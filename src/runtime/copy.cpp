@@ -52,6 +52,7 @@ Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, R
       excused_through_(load.excused_through) {
     reports_.flush(out);
     state_.id = load.shard;
+    state_.keep_awake = workspace_.keep_awake;
     state_.position = load.position;
     try {
         load_snapshot(state_, snapshot, workspace_);

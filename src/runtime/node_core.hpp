@@ -24,6 +24,7 @@ struct NodeOptions {
     Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
     NodeShelf* shelf = nullptr;
     SpillOptions spill;
+    bool keep_awake = false;  // Puts no process to rest. It affects only memory.
 };
 
 // Whose code the node is running, for signal handlers. The other fields hold only while `serial` is odd.

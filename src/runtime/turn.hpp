@@ -34,7 +34,8 @@ struct Workspace {
           stopwatch(options.clock),
           first_module(options.first_module),
           programs(options.modules),
-          spill(options.spill) {}
+          spill(options.spill),
+          keep_awake(options.keep_awake) {}
 
     std::uint32_t shard_count;
     Stopwatch stopwatch;
@@ -52,6 +53,7 @@ struct Workspace {
     Programs programs;
     Spill spill;
     HeldState held_state;
+    bool keep_awake;
 };
 
 // The first byte of an event::Note.

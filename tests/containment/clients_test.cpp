@@ -230,5 +230,19 @@ TEST(Connections, AtTheLimitAnIdleOneMakesRoomAndWithNoneIdleTheRefusalSaysSo) {
     cluster.wait_healthy();
 }
 
+TEST(ResourceLimits, AHostRefusesThoseThatLeaveNoRoomForSnapshots) {
+    for (const auto& [limit, advice] : {std::pair{"--fsize", "ulimit -f"}, std::pair{"--as", "ulimit -v"}}) {
+        const support::ClusterGround ground(3);
+        // 64 TiB leaves room for AddressSanitizer.
+        const std::vector<std::string> prefix{"prlimit", fmt::format("{}={}", limit, std::uint64_t{1} << 46U)};
+        LocalCluster cluster({.folder = ground.scratch.path(),
+                              .spec = {.boxes = loopback_boxes(3, ground.ports.first()), .module = SUSPECTS_MODULE},
+                              .program = support::tandem_program(),
+                              .prefix = [&](BoxId) { return std::vector(prefix); }});
+        cluster.start_all();
+        EXPECT_THAT([&] { cluster.wait_healthy(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr(advice)));
+    }
+}
+
 }  // namespace
 }  // namespace tandem::containment

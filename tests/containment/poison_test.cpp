@@ -49,6 +49,19 @@ protected:
     const std::string culprit = "account/culprit";
 };
 
+// Enough of them in one shard that they are put to rest, which runs the destructor outside any event.
+TEST_F(Parking, ADestructorThatCrashesDoesNotStopItsShard) {
+    constexpr int loans = 100;
+    Bystanders bystanders(cluster);
+    for (const std::int64_t total : {1, 2}) {
+        for (int loan = 0; loan < loans; ++loan) {
+            ASSERT_EQ(client.ask<Total>(fmt::format("loan/{{bank}}{}", loan), Add{1}).total, total);
+        }
+    }
+    expect_no_long_pause(bystanders);
+    EXPECT_EQ(failovers(), 0);
+}
+
 class EachPoison : public Parking, public testing::WithParamInterface<Poison> {};
 
 TEST_P(EachPoison, ParksOnlyItsProcessUntilTheEventIsSkipped) {

@@ -144,10 +144,22 @@ struct Flooder {
 };
 TANDEM_FIELDS(Flooder, traffic, flood, end, last_from, result)
 
+// Its destructor asserts what holds only at an exit.
+struct Loan {
+    std::int64_t total = 0;
+
+    ~Loan() {
+        if (total != 0) __builtin_trap();
+    }
+    void on(tandem::Context& ctx, const Add& add) { ctx.reply(Total{total += add.amount, tariff}); }
+};
+TANDEM_FIELDS(Loan, total)
+
 }  // namespace suspects
 
 TANDEM_MODULE(types) {
     using namespace suspects;
     types.process<Account, Add, Total, Grow, Text, Say, Relay, OnlyOn, Misbehave>("account");
     types.process<Flooder, Flood, Due, Parcel, Spin>("flooder");
+    types.process<Loan, Add>("loan");
 }
