@@ -11,6 +11,9 @@ means from knowledge of the standard, which was not opened again.
 | TLS looks after its keys | TLS 1.3 allows an AES-GCM key about 24 million full records, and OpenSSL does not count. A link at 10 MB/s gets there in 11 hours | A link changes its key every 65,536 records | Reports in OpenSSL's tracker |
 | A map that can be read after a restart is on the disk | A host killed between `write` and `fdatasync` leaves it in the cache. The next write went over the only synced copy, so a power cut then could cost both | Both files are synced when opened. No test: it needs a kill and a power cut within milliseconds | Reasoned |
 | etcd takes any map | It refuses a request over 1.5 MiB, and then nothing could fail over. The limits on tokens alone allow a third of that | The limit is 5 MiB. No test builds such a map | `etcd --help`, its page on limits |
+| A data folder takes `O_TMPFILE` | An overlay, which is a container's usual root, refuses it on Linux 6.1. The first large backlog would have stopped its shard or its host | The spill file is created by name and unlinked at once | Reports of `EOPNOTSUPP` under Docker on Debian 12. Not run on that kernel |
+| A file in memory may be as long as it likes | `RLIMIT_FSIZE` covers it too: under a limit of 100 GB the host died of `SIGXFSZ`, with an empty log. Under `RLIMIT_AS` it started, but a node could not have mapped a bin of 256 GiB | A host refuses either limit, and names it | Tested; the mapping is reasoned |
+| A sparse mapping costs nothing | A core dump reads every page of it, which allocates each | `MADV_DONTDUMP` | Recalled (`get_dump_page`) |
 | Beast refuses a body that it cannot frame | With `Transfer-Encoding: gzip` it sees no body. A batch would be answered as an empty one, and its lines read as the next request | 400, and the connection closes | Beast's `basic_parser.ipp` |
 | `Date` is optional | A server with a clock must send it | Sent | Recalled (RFC 9110) |
 | A certificate from our CA says who is calling | It only says that some box is | It carries the box's number, which both ends check. A name would not do: names are used again, and a box with an old map does not know the new ones | Tested |
@@ -25,6 +28,12 @@ means from knowledge of the standard, which was not opened again.
 | Each rename follows a sync of the file and precedes one of the folder, and a failed sync is never retried | Our code; `fsync(2)` |
 | A futex in a `MAP_SHARED` file works across processes, and flag-then-look on both sides loses no wake-up | Our code; `futex(2)` |
 | A socket stays in an epoll set while a child that is being started has a copy, so links remove it first. The hosts' poller does not, but checks each event | Our code; `epoll(7)` |
+| Raising `SO_RCVLOWAT` grows the receive buffer, lowering it does not shrink it, and the kernel's tuning goes on | Linux's `tcp_set_rcvlowat`, in old and new versions |
+| etcd takes an election timeout of five heartbeats. It takes no less | etcd's `Config.Validate` |
+| A hole punched in a file sealed against shrinking frees its memory | `tests/host/shelf_test.cpp` |
+| `MADV_POPULATE_WRITE` changes no byte, so it is harmless on memory that was freed meanwhile. Before Linux 5.14 it fails, which costs only speed | Recalled (`madvise(2)`) |
+| A child inherits the niceness and cores of the thread that starts it, and anyone may lower their own child's priority | Recalled (`sched(7)`) |
+| A host needs no privilege | Five boxes ran as `nobody` with `no_new_privs`, and took an added box, a drain and a removal |
 | An `id` with no data moves a browser's position, and the position outlives a reconnection | Chromium's `EventSourceParser` |
 
 ## Mismatches that remain
@@ -33,6 +42,10 @@ means from knowledge of the standard, which was not opened again.
   reconnection, such as `alive`. Browsers keep it. A reader written to the letter must keep the last `id` itself.
 - The client port does not change its TLS key, so a connection that carries 390 GB passes the limit above.
 - A request without `Host` is served, and `HEAD` is refused. A host name is tried at its first address only.
+- A link sets `SO_RCVLOWAT` before it dials. Older kernels, 6.1 among them, then choose the window's scale for that size, so
+  the dialling end never offers over 2 MiB (`tcp_select_initial_window`). That is 200 MB/s at a round trip of 10 ms.
+- etcd advises an election timeout of ten round trips (recalled), which 75 ms meets up to 7 ms.
+- Links offer only X25519, so a host cannot start where OpenSSL is kept to FIPS curves (reasoned).
 - On a file system that refuses `O_DIRECT`, `io_submit` blocks the lane for each write. That is slow, and safe.
 
 ## Holes that were known, and what closed them

@@ -38,6 +38,12 @@ million takes 210 ms, up from 148. A woken process's parts lie wherever the heap
 The benchmark's grouped case on 16 nodes went from 111 µs to 151, and to 91 once states were
 [really prefetched](event-path.md).
 
+**A wrong guess: that resting runs no risk.** It runs the user's destructor, outside any step. One that asserted what holds
+only at an exit crashed its node on all three copies, and again on every replay: a real cluster never answered. Making the
+rest a step would have put it in the log's numbering (reasoned). Instead a node that dies of a signal is started again with
+`--keep-awake`, and a bystander then waited 34 ms. A destructor that loops, or that crashes in a kill or a deploy, still
+stops its node.
+
 ## Dropped shards
 
 A node kept its heap at the largest it had ever been, and each rejoin moves copies through other nodes. It now calls
