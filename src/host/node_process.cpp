@@ -1,9 +1,9 @@
 #include "host/node_process.hpp"
 
-#include <ctime>
 #include <fstream>
 
 #include "host/scheduling.hpp"
+#include "os/cpu_clock.hpp"
 
 namespace tandem {
 namespace {
@@ -27,13 +27,9 @@ void NodeProcess::launch(os::Command command) {
 }
 
 unsigned NodeProcess::count_idle_checks() {
-    clockid_t clock{};
-    timespec used{};
-    if (::clock_getcpuclockid(child().pid(), &clock) == 0) ::clock_gettime(clock, &used);
-    const std::int64_t nanoseconds = used.tv_sec * 1'000'000'000 + used.tv_nsec;
-    idle_checks_ = std::exchange(cpu_nanoseconds_, nanoseconds) == nanoseconds && !waits_for_the_machine(child().pid())
-                       ? idle_checks_ + 1
-                       : 0;
+    const std::chrono::nanoseconds used = os::cpu_time_of_process(child().pid());
+    const bool is_idle = std::exchange(cpu_time_, used) == used && !waits_for_the_machine(child().pid());
+    idle_checks_ = is_idle ? idle_checks_ + 1 : 0;
     return idle_checks_;
 }
 

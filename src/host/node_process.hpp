@@ -1,6 +1,7 @@
 // One run of a node: the child process and the pipe to it.
 #pragma once
 
+#include <chrono>
 #include <optional>
 
 #include "base/ids.hpp"
@@ -25,7 +26,7 @@ public:
 private:
     HostPipe pipe_;
     std::optional<os::Child> child_;
-    std::int64_t cpu_nanoseconds_ = 0;
+    std::chrono::nanoseconds cpu_time_{};
     unsigned idle_checks_ = 0;
 };
 
