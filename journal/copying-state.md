@@ -62,5 +62,16 @@ acknowledgement had waited 5.3 s. Two runs of each, with ten boxes at the full l
 Before the last step, most links offered a window of a single 60 KB segment, which matches the crawl's rate of one segment a
 beat. That is the likely cause, but the crawl was seen only once, so the cure is not proved.
 
+## Memory over rejoins
+
+With nodes giving back the shards that they drop, five kills and rejoins still took full size from 19 to 32 GiB. All of the growth
+was in hosts, and `mallinfo2` showed that it was free: 0.64 GiB was in use, of 3.1 resident.
+
+- Each copy link kept three buffers of a chunk's size. They are now given back 3 s after copying ends, and the heap is trimmed.
+- **Wrong guess:** that the reserve was ratcheting the heap upwards. The hosts that grew were exactly those that had scanned
+  their journal: the one that restarted, and former primaries whose tail was cut. A scan runs on four threads, each with
+  its own arena, and glibc keeps up to 64 MiB at the top of each, because we ask for that padding to get huge pages.
+  That is bounded at about 300 MiB a host, and was left. An allocator that returns idle memory by itself would end it.
+
 **Left alone.** A shard that is loaded from disk, after a node's death or a blackout, is still copied into its bin in one turn.
 Killing a node of six primaries at full size, 108 s into the journal, cost those shards 1.1 s.
