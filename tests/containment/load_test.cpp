@@ -82,13 +82,11 @@ class Backlog : public Load {
 protected:
     using Load::Load;
 
-    static constexpr int waves = 6;
-    static constexpr int senders_in_a_wave = 80;
-    static constexpr std::int64_t parcels_each = 1500;
+    static constexpr std::int64_t parcels_in_a_wave = 120'000;
     static constexpr std::uint64_t bytes_of_a_wave = 75 * mib;  // On three copies, and a little less than the truth.
 
     void send_wave(const std::function<std::string()>& next_sender, const std::function<std::string()>& receiver) {
-        for (int started = 0; started < senders_in_a_wave; ++started) {
+        for (int started = 0; started < parcels_in_a_wave / parcels_each; ++started) {
             const std::string to = receiver();
             client.call(senders[to].emplace_back(next_sender()), Flood{to, parcels_each, 1ms, 1ms});
         }
@@ -121,6 +119,8 @@ protected:
         EXPECT_EQ(figure("divergences"), 0);
     }
 
+    int waves = 6;
+    std::int64_t parcels_each = 1500;
     std::map<std::string, std::vector<std::string>> senders;  // By receiver.
     int names = 0;
 };
@@ -178,22 +178,33 @@ protected:
                    status.at("etcd").at("seats").as_array().size() == 5;
         }));
     }
+
+    void send_to_it_through_a_failover() {
+        const std::string sink = find_sink();
+        const std::vector<BoxId> holders = cluster.boxes_of(sink);
+        for (const BoxId box : holders) cluster.freeze(box);
+        for (const BoxId box : holders) cluster.kill(box);
+        await_repair_of_the_others();
+        expect_memory_to_level_off(
+            [&] { send_wave([&] { return next_sender_on_a_running_shard(); }, [&] { return std::string(sink); }); });
+
+        cluster.kill_silently(cluster.boxes_of(senders[sink].front()).front());
+        await_repair_of_the_others();
+        memory_after("a failover");
+        cluster.start_all();
+        expect_all_delivered_and_the_disk_freed();
+    }
 };
 
 TEST_F(StoppedShard, SendsToItWaitOnDiskThroughAFailoverOfTheirOwn) {
-    const std::string sink = find_sink();
-    const std::vector<BoxId> holders = cluster.boxes_of(sink);
-    for (const BoxId box : holders) cluster.freeze(box);
-    for (const BoxId box : holders) cluster.kill(box);
-    await_repair_of_the_others();
-    expect_memory_to_level_off(
-        [&] { send_wave([&] { return next_sender_on_a_running_shard(); }, [&] { return std::string(sink); }); });
+    send_to_it_through_a_failover();
+}
 
-    cluster.kill_silently(cluster.boxes_of(senders[sink].front()).front());
-    await_repair_of_the_others();
-    memory_after("a failover");
-    cluster.start_all();
-    expect_all_delivered_and_the_disk_freed();
+// With few senders in a wave, it takes more waves to reach every lane and node, and to fill what each keeps in memory.
+TEST_F(StoppedShard, BurstsOfTwoMegabytesLevelOffToo) {
+    parcels_each = 10'000;
+    waves = 10;
+    send_to_it_through_a_failover();
 }
 
 class Consoles : public Load {

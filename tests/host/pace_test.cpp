@@ -38,6 +38,8 @@ TEST(Pace, AStrainedLaneHalvesItsBeatUntilTheStrainEnds) {
 TEST(Pace, LanesAgreeOnTheBeatWhateverTheirOwnClocksSay) {
     const Instant early{5s};
     const Instant late{900s};
+    // A beat can be joined until its release step.
+    EXPECT_EQ(Pace().next_beat(early, WallTime{7400us}).start, early - 7400us);
     EXPECT_EQ(Pace().next_beat(early, WallTime{7600us}).start, early + 1400us);
     EXPECT_EQ(Pace().next_beat(late, WallTime{8ms}).start, late + 1ms);
     EXPECT_EQ(Pace().next_beat(late, WallTime{10ms}).start, late - 1ms);

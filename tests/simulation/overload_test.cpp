@@ -31,7 +31,6 @@ void burden_joiners(Cluster& cluster, Duration length, const std::function<void(
 class Overload : public testing::Test {
 protected:
     Overload() {
-        story.promise_no_pause();
         story.workload.start();
         cluster.run_for(2s);
     }
@@ -52,6 +51,7 @@ TEST_F(Overload, ALaneThatRunsForLongStaysAndOneThatNeverEndsItsTurnGoes) {
 }
 
 TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
+    story.promise_no_pause();
     const auto labour = [&](Duration length) {
         for (Duration done{}; done < length; done += 100ms) {
             const auto box = static_cast<BoxId>(done / 100ms % 12);
@@ -69,6 +69,7 @@ TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
 }
 
 TEST_F(Overload, WhileManyNodesLagALaneMayBlockForLong) {
+    story.promise_no_pause();
     const auto slow_nodes = [&](Duration per_turn) {
         for (BoxId box = 0; box < 12; ++box) cluster.host(box)->lane(0).node(0).slow_down(per_turn);
     };
@@ -82,6 +83,7 @@ TEST_F(Overload, WhileManyNodesLagALaneMayBlockForLong) {
 }
 
 TEST_F(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
+    story.promise_no_pause();
     for (const Duration length : {5s, 20s}) {
         for (BoxId box = 0; box < 12; ++box) cluster.set_disk_stuck(box, true);
         cluster.run_for(length);
@@ -96,6 +98,7 @@ TEST_F(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
 }
 
 TEST_F(Overload, ThreeDisksThatStickForGoodAreRemovedInTheEnd) {
+    story.promise_no_pause();
     for (const BoxId box : {3, 6, 9}) cluster.set_disk_stuck(box, true);
     cluster.run_for(16s);
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(3, 6, 9));
@@ -151,8 +154,10 @@ TEST(Rebalancing, TwentyKillsAndRejoinsLeaveEveryShardWhereItBegan) {
     Story story(with_boxes(12));
     Cluster& cluster = story.cluster;
     const Map first = cluster.map();
+    int among_moves = 0;
     for (int kill = 0; kill < 20; ++kill) {
         const auto box = static_cast<BoxId>(cluster.world().random().below(12));
+        among_moves += is_placed_alike(first, cluster.map()) ? 0 : 1;
         cluster.power_off(box);
         cluster.run_for(500ms);
         story.settle();
@@ -164,6 +169,26 @@ TEST(Rebalancing, TwentyKillsAndRejoinsLeaveEveryShardWhereItBegan) {
     }
     EXPECT_TRUE(cluster.run_until([&] { return is_placed_alike(first, cluster.map()); }, 10s));
     EXPECT_EQ(cluster.map().failovers, 20);
+    EXPECT_GE(among_moves, 10);
+}
+
+TEST(Rebalancing, KillsOnProbationCostNoFailoverAndLeaveEveryShardWhereItBegan) {
+    Story story(with_boxes(12));
+    Cluster& cluster = story.cluster;
+    const Map first = cluster.map();
+    int serving_victims = 0;
+    for (int kill = 0; kill < 20; ++kill) {
+        const auto box = static_cast<BoxId>(cluster.world().random().below(4));
+        serving_victims += cluster.map().boxes[box].serves() ? 1 : 0;
+        cluster.power_off(box);
+        cluster.run_for(500ms);
+        cluster.start(box);
+        cluster.run_for(500ms);
+    }
+    ASSERT_LT(serving_victims, 20);
+    // The longest probation is 30 s.
+    EXPECT_TRUE(cluster.run_until([&] { return is_placed_alike(first, cluster.map()); }, 40s));
+    EXPECT_EQ(cluster.map().failovers, serving_victims);
 }
 
 TEST(Rebalancing, AReturningBoxRestsForLongerThanItCopies) {
