@@ -36,6 +36,7 @@ message arrives once and in order. One run, in MiB, summed over hosts and nodes:
 
 Memory still creeps, by about a fifth of what is added. Reasoned: buffers along the path keep the size of their largest
 burst. With bursts of 2 MB in place of 0.3 MB that hid the effect: 162 MiB more memory over two waves, beside 296 on disk.
+A longer run showed that [it levels off later](simulator.md#tests-that-were-changed-for-020).
 The rush of delivery left the hosts far larger than the backlog had; that was not traced.
 
 ## Why the quotas were not raised
