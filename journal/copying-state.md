@@ -59,6 +59,9 @@ acknowledgement had waited 5.3 s. Two runs of each, with ten boxes at the full l
 | Chunks sized for 80 MB/s at the latest round trip, up to 4 MiB | 1.8, 1.8 | 2.1, 2.2 | 0.60, 0.49 |
 | **Links start with a receive buffer of 2 MiB** | 1.6, 1.5 | 2.0, 1.9 | 0.67, 0.67 |
 
+The simulator then drew a 120 ms round trip with tiny chunks (seed 72081220), and an acknowledgement waited 10.2 s for the copy.
+Chunks may now grow to 16 times their usual size, not 4, and that seed waits 0.64 s.
+
 Before the last step, most links offered a window of a single 60 KB segment, which matches the crawl's rate of one segment a
 beat. That is the likely cause, but the crawl was seen only once, so the cure is not proved.
 

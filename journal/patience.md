@@ -70,5 +70,8 @@ doubling, and the longest wait was then 0.45 s.
 - **That one long gap shows overload.** A box that had been cut off for 0.7 s saw it on every link, and then took a second
   to accuse two dead partners. The jury blamed it for waiting on them. Lateness now at most doubles with each heartbeat,
   and a box is never blamed for awaiting one that has not reported since.
+- **That a box which is out looks well only if it is.** On a real machine, a disk capped at 10 operations a second was taken
+  out in 0.46 s and let back 3 s later, since with no shards it wrote nothing. Copying then excused its syncs of up to 1 s for
+  17 s, and waits reached 11.4 s. A disk that has lately failed now gets no such excuse, and each return takes twice as long.
 - **2.5 s for the middle row.** A second fault in a repair, and then a slow link for the copy, came to 5.04 s in the simulator.
 - **That strained boxes should take no moves.** A returning box may be what relieves them, so they only rest longer.

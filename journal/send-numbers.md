@@ -51,6 +51,9 @@ hold, so an old journal yields its old numbers and draws. The new numbers start 
 - So can those of an entry that sent over 1 MiB to one shard, if the receiver had taken only some of its parcels, and those
   just after an entry that sent over 16 MiB to one.
 
+Before parcels, a new primary also tried twice more any failed entry that it had inherited, in case its predecessor had run it.
+For an endless loop that is two more seconds, and with the failover a bystander once waited 5.2 s. Those tries are gone.
+
 ## What the test found next
 
 The same test with an extra send in place of the crash never ended. After the power cut the copy that was rebuilt from the

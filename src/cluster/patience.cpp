@@ -15,6 +15,7 @@ void Patience::on_new_map(const Map* before, const Map& map, Instant now) {
         if (!before->boxes[box].serves() || map.boxes[box].state != BoxState::down) continue;
         fallen_.insert(box);
         last_fall_ = now;
+        if (map.boxes[box].fault == BoxFault::stuck_disk) disk_failed_at_[box] = now;
     }
     is_unborn_ = std::ranges::count(map.shards, Phase::unborn, &ShardPlan::phase) > 0;
     const auto is_whole = [](const ShardPlan& plan) { return plan.complete_count() >= copies_per_shard; };
@@ -37,6 +38,13 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     const auto others_fallen = std::ranges::count_if(fallen_, [&](BoxId box) { return !trouble.involves(box); });
     if (std::cmp_greater_equal(others_fallen, faulty_at_once) || is_unborn_) return false;
     if (trouble.length < outlier_factor * common_stall()) return false;
+
+    // A slow disk looks well while its box has no shards, and copying them back would excuse it for as long as it took.
+    const auto failed = disk_failed_at_.find(trouble.awaited);
+    if (trouble.fault == BoxFault::stuck_disk && failed != disk_failed_at_.end() &&
+        now - failed->second < tuning_.forgiveness) {
+        return trouble.length >= usual;
+    }
 
     const Instant began = now - trouble.length;
     // It counts from a lane's last report, which may be from a little before the copying that holds the lane up.

@@ -64,7 +64,6 @@ void Replica::start_empty() {
 
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
-    inherited_ = log_.last();
     feed();
     catch_up();
 }
@@ -109,13 +108,9 @@ void Replica::reload() {
 }
 
 bool Replica::retry_what_ran_before() {
-    if (!fault_ || fault_->step.index > std::max(ran_before_, inherited_)) return false;
-    // An inherited entry may be plain poison that never ran anywhere, and each try holds up the whole shard.
-    const bool ran_here = fault_->step.index <= ran_before_;
-    if (++retries_[fault_->step] > (ran_here ? 16U : 2U)) return false;
-    if (ran_here)
-        lane_.alert(
-            fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
+    constexpr unsigned most_retries = 16;
+    if (!fault_ || fault_->step.index > ran_before_ || ++retries_[fault_->step] > most_retries) return false;
+    lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
     reload();
     return true;
 }

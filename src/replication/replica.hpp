@@ -102,7 +102,6 @@ private:
     LogIndex fed_{};
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
-    LogIndex inherited_{};   // The log's end at the last change of role. An earlier primary may have run that far.
     std::map<Step, unsigned> retries_;
     Fifo<Awaited> awaited_;
     Instant replay_at_;

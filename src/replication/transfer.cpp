@@ -19,14 +19,14 @@ void Download::fetch(Duration patience) {
     patience_ = std::min(patience, tuning.longest_retry);
     asked_at_ = lane_.now;
     const std::uint64_t in_flight = tuning.copy_bytes_per_ms * lane_.chunk_round_trip / std::chrono::milliseconds(1);
-    const std::uint64_t of_all = std::min(length_, std::max(in_flight, tuning.chunk_bytes / 4));
-    const std::uint64_t share = of_all / std::max<std::size_t>(1, lane_.downloads) + 1;
+    asked_ = std::min(length_, std::max(in_flight, tuning.chunk_bytes));
+    const std::uint64_t share = asked_ / std::max<std::size_t>(1, lane_.downloads) + 1;
     lane_.send(source_, peer::Fetch{shard_, epoch_, received_, share}, Traffic::bulk);
 }
 
 void Download::retry_if_overdue() {
     if (lane_.now < asked_at_ + patience_) return;
-    length_ = std::max(length_ / 2, lane_.tuning.chunk_bytes / 32);
+    length_ = std::max(asked_ / 2, lane_.tuning.chunk_bytes / 32);
     fetch(2 * patience_);
 }
 
@@ -44,7 +44,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
         received_ = 0;
     }
     if (chunk.offset != received_) return std::nullopt;
-    if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.chunk_bytes);
+    if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.largest_chunk());
     // The first chunk also waits for a snapshot. And a busy moment must not make chunks larger, and the lane busier.
     const Duration took = lane_.now - asked_at_;
     Duration& round_trip = lane_.chunk_round_trip;
@@ -64,7 +64,7 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica* replica) {
     Upload& upload = uploads_[key];
     if (upload.epoch != fetch.epoch) upload = Upload{.epoch = fetch.epoch};
     upload.asked_at = lane_.now;
-    upload.length = std::min(fetch.length, lane_.tuning.chunk_bytes);
+    upload.length = std::min(fetch.length, lane_.tuning.largest_chunk());
     if (upload.content.state) return send_chunk(key, upload, fetch.offset);
     if (replica != nullptr) return replica->request_snapshot(false);
     if (upload.read_ticket != 0) return;

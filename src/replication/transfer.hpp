@@ -11,7 +11,7 @@ namespace tandem {
 class Download {
 public:
     Download(LaneContext& lane, ShardId shard, Epoch epoch, BoxId source)
-        : lane_(lane), shard_(shard), epoch_(epoch), source_(source), length_(lane.tuning.chunk_bytes) {
+        : lane_(lane), shard_(shard), epoch_(epoch), source_(source), length_(lane.tuning.largest_chunk()) {
         fetch(lane.tuning.fetch_retry_after);
     }
 
@@ -27,7 +27,8 @@ private:
     ShardId shard_;
     Epoch epoch_;
     BoxId source_;
-    std::uint64_t length_;  // Shrinks on a slow link, so that a chunk comes before it is asked for again.
+    std::uint64_t length_;     // Shrinks on a slow link, so that a chunk comes before it is asked for again.
+    std::uint64_t asked_ = 0;  // Last time, before it was shared among the lane's downloads.
     BinPtr whole_;
     char* memory_ = nullptr;
     std::uint64_t received_ = 0;

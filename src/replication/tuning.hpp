@@ -24,9 +24,11 @@ struct Tuning {
     std::size_t window_bytes = 4U << 20U;      // Sent to a backup, or on a channel, and not yet answered.
     std::size_t tail_that_slows = 8U << 20U;   // Uncommitted bytes of a shard at which inputs and timers wait,
     std::size_t tail_that_stops = 32U << 20U;  // and at which messages stay with their senders.
-    std::size_t chunk_bytes = 4U << 20U;       // The most that all of a lane's downloads ask for at once.
+    std::size_t chunk_bytes = 1U << 20U;       // What all of a lane's downloads ask for at once, on a quick link.
     std::size_t copy_bytes_per_ms = 80'000;    // What they aim at where round trips are long.
     std::size_t copies_at_once = 4;            // Paces repair: snapshots that one lane fetches at a time.
+
+    [[nodiscard]] std::size_t largest_chunk() const { return 16 * chunk_bytes; }
 };
 
 }  // namespace tandem

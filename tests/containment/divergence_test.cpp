@@ -107,6 +107,7 @@ TEST_P(OnlyOnReplay, CostsTheNeighboursNoMessage) {
 
     for (const BoxId box : cluster.boxes()) cluster.kill(box);
     cluster.start_all();
+    cluster.wait_healthy();
     if (GetParam()) {
         EXPECT_THAT(await_parking(fickle), HasSubstr("OnlyOn"));
     } else {
