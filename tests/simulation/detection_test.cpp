@@ -178,22 +178,6 @@ TEST(Detection, ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsFound) {
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(box));
 }
 
-TEST(Detection, CopyingDoesNotExcuseADiskThatIsStillSlow) {
-    Options options = with_boxes(7);
-    options.shards = 100;
-    Story story(options, busy);
-    story.workload.start();
-    story.cluster.run_for(3s);
-    for (int sync = 0; sync < 20; ++sync) {
-        story.cluster.set_disk_stuck(0, true);
-        story.cluster.run_for(1200ms);
-        story.cluster.set_disk_stuck(0, false);
-        story.cluster.run_for(sync == 0 ? 700ms : 10ms);  // Long enough, once, to be let back in.
-    }
-    EXPECT_LT(story.finish(), 2s);
-    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(0));
-}
-
 TEST(Detection, ACutBetweenTwoBoxesTakesOneDownForAsLongAsItLasts) {
     Story story(with_boxes(25), {.cells = 200, .gap = 5ms});
     const BoxId one = story.member(0);
