@@ -18,3 +18,16 @@ Each keeper sends all that it has of the shard. Asking for inventories first wou
 needs a second protocol for an event that should happen once in years.
 
 The recovered entries are treated as uncommitted, so they reach two more disks before anything that they cause leaves.
+
+## The first blackout at full size
+
+Every earlier blackout had been small. When 25 machines lost power after 70 s at 2 million messages a second, the map was back in
+0.8 s, but 203 shards were still short of copies four minutes later. No answer was wrong; it was a livelock.
+
+A recovered shard's whole journal tail is uncommitted, and the 4 MiB window is for each shard. A lane that led more than sixteen
+with one partner put over 64 MiB into one packet, which the link dropped. The probes of all those shards were answered together,
+so they were sent again together, for ever. The simulator has no largest packet, and its shards are small.
+
+A link now sends a large outbox before it takes more, so some of any burst gets through, and a primary ships nothing while 16 MiB
+wait for that peer. Our first guess was another fault, found by reading and fixed too: between lanes whose turns take over
+200 ms, every chunk of a copy timed out and the next was asked for smaller. A download's patience now follows its last chunk.

@@ -60,6 +60,7 @@ private:
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override {
         return (traffic == Traffic::log ? log_links_ : bulk_links_).outbox(peer);
     }
+    bool is_congested(Endpoint peer) override { return log_links_.is_congested(peer); }
     Buffer& node_outbox(NodeId node) override { return nodes_.outbox(node); }
     Buffer& gateway_outbox() override { return to_gateway_; }
     Shelf& shelf() override { return shelf_; }

@@ -50,11 +50,13 @@ public:
     ~Links();
 
     // Append to this. Ask again after each `flush`. Any endpoint will do, this one included.
+    // A large outbox is sent first, since a packet over the limit would be lost however often it was repeated.
     Buffer& outbox(Endpoint to) {
         TANDEM_CHECK(to.lane < lanes_);
         const std::size_t place = std::size_t{to.box} * lanes_ + to.lane;
-        if (place < open_outboxes_.size() && open_outboxes_[place] != nullptr) return *open_outboxes_[place];
-        return open_outbox(to);
+        if (place >= open_outboxes_.size() || open_outboxes_[place] == nullptr) return open_outbox(to);
+        if (open_outboxes_[place]->size() > max_packet_bytes / 8) flush({&to, 1});
+        return *open_outboxes_[place];
     }
     // Sends each outbox that is not empty as one packet. What cannot leave yet is sent by later calls of `poll`.
     void flush();
@@ -64,6 +66,7 @@ public:
     void shrink_buffers();
     // Bytes that were flushed but that the kernel has not taken yet.
     [[nodiscard]] std::size_t backlog(Endpoint to) const;
+    [[nodiscard]] bool is_congested(Endpoint to) const { return backlog(to) > max_packet_bytes / 4; }
 
     // Readable (level-triggered) whenever `poll` has work.
     [[nodiscard]] int fd() const;

@@ -17,8 +17,11 @@ class Ports {
 public:
     virtual ~Ports() = default;
 
-    // The shell empties each of these between turns, as one packet. A packet may be lost, repeated or overtaken.
+    // The shell empties each of these between turns, as one packet, and a large one at any call. A packet may be lost,
+    // repeated or overtaken.
     virtual Buffer& peer_outbox(Endpoint peer, Traffic traffic) = 0;
+    // So much waits for that peer's log link that more might be lost.
+    virtual bool is_congested(Endpoint peer) = 0;
     // Frames of to_node::Any. Reliable and in order until the node restarts.
     virtual Buffer& node_outbox(NodeId node) = 0;
     // Frames of to_gateway::Any.

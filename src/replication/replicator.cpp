@@ -25,7 +25,8 @@ void Replicator::ship(Follower& follower) {
     while (through < log.last() && log.between(follower.held, through).size() < lane_.tuning.window_bytes) {
         through = through + 1;
     }
-    if (through == follower.sent) return;
+    // After a blackout every shard has a full window to send. What waits now goes with the next sweep.
+    if (through == follower.sent || lane_.ports.is_congested({follower.box, lane_.self.lane})) return;
     if (follower.held == follower.sent) follower.waiting_since = lane_.now;
     lane_.send(follower.box,
                peer::Append{replica_.shard(), epoch_, log.committed(), log.between(follower.sent, through)});

@@ -24,6 +24,12 @@ void Download::fetch(Duration patience) {
     lane_.send(source_, peer::Fetch{shard_, epoch_, received_, share}, Traffic::bulk);
 }
 
+// Between overworked lanes every chunk is late, however small. Asking for ever less would starve the repair.
+void Download::fetch_next(Duration last_took) {
+    first_asked_at_ = lane_.now;
+    fetch(std::max(lane_.tuning.fetch_retry_after, 3 * last_took));
+}
+
 void Download::retry_if_overdue() {
     if (lane_.now < asked_at_ + patience_) return;
     length_ = std::max(asked_ / 2, lane_.tuning.chunk_bytes / 32);
@@ -44,15 +50,15 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
         received_ = 0;
     }
     if (chunk.offset != received_) return std::nullopt;
-    if (patience_ == lane_.tuning.fetch_retry_after) length_ = std::min(2 * length_, lane_.tuning.largest_chunk());
+    if (asked_at_ == first_asked_at_) length_ = std::min(2 * length_, lane_.tuning.largest_chunk());
     // The first chunk also waits for a snapshot. And a busy moment must not make chunks larger, and the lane busier.
-    const Duration took = lane_.now - asked_at_;
+    const Duration took = lane_.now - first_asked_at_;
     Duration& round_trip = lane_.chunk_round_trip;
     if (received_ != 0) round_trip = std::min(took, round_trip + (took - round_trip) / 4);
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     lane_.figures.bytes_copied += chunk.bytes.size();
     if (received_ < chunk.total) {
-        fetch(lane_.tuning.fetch_retry_after);
+        fetch_next(took);
         return std::nullopt;
     }
     lane_.send(source_, peer::Fetched{shard_, epoch_}, Traffic::bulk);

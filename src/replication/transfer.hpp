@@ -12,7 +12,7 @@ class Download {
 public:
     Download(LaneContext& lane, ShardId shard, Epoch epoch, BoxId source)
         : lane_(lane), shard_(shard), epoch_(epoch), source_(source), length_(lane.tuning.largest_chunk()) {
-        fetch(lane.tuning.fetch_retry_after);
+        fetch_next(lane.chunk_round_trip);
     }
 
     [[nodiscard]] BoxId source() const { return source_; }
@@ -21,6 +21,7 @@ public:
     void retry_if_overdue();
 
 private:
+    void fetch_next(Duration last_took);
     void fetch(Duration patience);
 
     LaneContext& lane_;
@@ -34,6 +35,7 @@ private:
     std::uint64_t received_ = 0;
     wire::Fixed64 upload_{};
     Duration patience_{};
+    Instant first_asked_at_;  // For the next chunk, and then most recently.
     Instant asked_at_;
 };
 

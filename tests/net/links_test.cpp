@@ -59,6 +59,18 @@ TEST_F(LinksTest, TheLargestPacketPassesAndALargerOneIsReported) {
     EXPECT_THAT(sender.faults, ElementsAre(LinkFault::overflowed));
 }
 
+TEST_F(LinksTest, MoreThanTheLargestPacketInOneTurnGoesAsSeveral) {
+    Station& sender = start(0);
+    Station& receiver = start(1);
+    const std::string frame(max_packet_bytes / 16, 'x');
+    for (int frames = 0; frames < 17; ++frames) sender.links.outbox({1, 0}).append(frame);
+    sender.links.flush();
+    EXPECT_TRUE(sender.links.is_congested({1, 0}));
+    ASSERT_TRUE(run_until([&] { return receiver.links.counters().bytes_received >= 17 * frame.size(); }));
+    for (const std::string& packet : receiver.packets) EXPECT_EQ(packet.size() % frame.size(), 0);
+    EXPECT_FALSE(sender.links.is_congested({1, 0}));
+}
+
 TEST_F(LinksTest, ServicesAndLanesAreKeptApart) {
     Station& log = start(0);
     Station& own_other_lane = add_to_last_box(Service::log, 1);

@@ -48,6 +48,19 @@ TEST(Commit, AnOpenEntryGathersEventsAndReachesNobody) {
     EXPECT_THAT(shard.boxes[3].heard, ElementsAre("record a", "saved a", "record ab", "saved ab"));
 }
 
+TEST(Commit, EntriesWaitForACongestedLinkAndThenGoUnasked) {
+    Shard shard;
+    shard.boxes[0].congested = true;
+    const std::string on_disk = shard.boxes[1].disk.entries;
+    shard.submit(0, "a");
+    shard.run();
+    EXPECT_EQ(shard.boxes[1].disk.entries, on_disk);
+
+    shard.boxes[0].congested = false;
+    shard.run();
+    EXPECT_THAT(shard.boxes[0].heard, ElementsAre("record a", "saved a"));
+}
+
 TEST(Birth, ASnapshotOfAnEarlierAttemptIsNeverLoaded) {
     Shard shard(Holdings{{Epoch{0}, LogIndex{1}}, "abandoned", {}});
     shard.boxes[0].lane.on_node_restarted(0);

@@ -17,6 +17,7 @@ public:
     explicit Box(BoxId id) : lane({id, 0}, 1, *this, *this) {}
 
     Buffer& peer_outbox(Endpoint peer, Traffic /*traffic*/) override { return outboxes[peer.box]; }
+    bool is_congested(Endpoint /*peer*/) override { return congested; }
     Buffer& node_outbox(NodeId /*node*/) override { return orders_; }
     Buffer& gateway_outbox() override { return to_gateway_; }
     Shelf& shelf() override { return shelf_; }
@@ -59,6 +60,7 @@ public:
     Holdings disk;
     bool disk_stuck = false;
     bool node_stuck = false;
+    bool congested = false;
     Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
     std::deque<std::pair<BoxId, std::string>> inbox;

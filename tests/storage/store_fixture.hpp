@@ -65,7 +65,7 @@ protected:
         appended = store->append(shard, at(index), wire::encode(Entry{shard, at(index), Epoch{1}, {}, events}));
     }
 
-    void save(ShardId shard, std::uint64_t index, std::string state) {
+    void save(ShardId shard, std::uint64_t index, ByteView state) {
         ++saves_pending;
         store->save_snapshot(shard, at(index), HeapShelf().shelve(state));
     }
