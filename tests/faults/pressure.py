@@ -22,10 +22,11 @@ class Pressure:
         self._words = 0
         self.pushbacks = 0
 
-    def call(self, process: str, message: str, body: dict[str, Any]) -> Any:
+    def call(self, process: str, message: str, body: dict[str, Any], seq: int | None = None) -> Any:
         gateways = self._stage.load.gateways()
         path = f"/v1/processes/{process}/inputs/{message}"
-        headers = {"Idempotency-Key": str(uuid.uuid4())}
+        numbered = {"Tandem-Producer": "caller", "Tandem-Seq": str(seq)}
+        headers = numbered if seq else {"Idempotency-Key": str(uuid.uuid4())}
 
         def attempt() -> list[Any]:
             status, lines = gateways.call("POST", path, json.dumps(body), headers)
@@ -46,9 +47,9 @@ class Pressure:
     def flood(self, seconds: float) -> None:
         together(*(partial(self._pump, client, time.monotonic() + seconds) for client in range(CLIENTS)))
 
-    def audit(self) -> None:
+    def audit(self, other_drops: int = 0) -> None:
         """Waits for as long as the sink is still catching up."""
-        drops = DROPS * sum(self._inputs_saved)
+        drops = DROPS * sum(self._inputs_saved) + other_drops
         before, account = None, self.call("sink/0", "Audit", {})
         while account != before and account["drops"] < drops:
             time.sleep(5)

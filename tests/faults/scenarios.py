@@ -10,8 +10,9 @@ from boxes import Box
 from faults import LONG_ENOUGH, dead
 from network import both_ways, faster_than, links
 from pressure import Pressure
+from sleepers import PACKED_AFTER, Sleepers
 from stage import Stage, together
-from usage import Usage, is_flat
+from usage import Usage, is_flat, spilled_mb
 
 Scenario = Callable[[Stage], None]
 
@@ -194,6 +195,56 @@ def overload(stage: Stage) -> None:
     pressure.audit()
 
 
+def bursts(stage: Stage) -> None:
+    """One event sends 20 MB. Its primary dies; then, with such a backlog on disk, the receiver's, and every box."""
+    drops = 100_000
+    pressure = Pressure(stage)
+
+    def kill_primary(process: str) -> None:
+        with dead(stage, stage.holders(process)[0]):
+            stage.settle()
+
+    def await_spill() -> None:
+        stage.until("the backlog to reach a disk", lambda: sum(map(spilled_mb, stage.boxes)) > 10)
+
+    stories: list[list[Callable[[], object]]] = [
+        [lambda: kill_primary("pump/1")], [await_spill, lambda: kill_primary("sink/0")],
+        [await_spill, lambda: faults.blackout(stage, harmed=2)]]
+    for pump, steps in enumerate(stories, start=1):
+        pressure.call(f"pump/{pump}", "Pour", {"drops": drops})
+        for step in steps:
+            step()
+        stage.settle()
+        pressure.audit(other_drops=pump * drops)
+
+
+def long_idle(stage: Stage) -> None:
+    """Processes lie idle until they are packed, and are woken in a failover, after a move and after a blackout."""
+    sleepers, producer = Sleepers(stage), stage.load.producer()
+    groups = [[f"{group}{serial}" for serial in range(8)] for group in "abc"]
+
+    def wake(*keys: str) -> None:
+        together(*(partial(sleepers.wake, key) for key in keys))
+        producer.send_batch([f"walker/{key}" for key in keys])
+
+    everyone = [key for group in groups for key in group]
+    for key in everyone:
+        stage.load.follow(f"walker/{key}")
+    wake(*everyone)
+    wake(*everyone[::2])  # A process that has had one event is packed at once, and any other only later.
+    for seconds in range(PACKED_AFTER, PACKED_AFTER + 20):
+        sleepers.set_alarm(seconds)
+    time.sleep(PACKED_AFTER)
+    with dead(stage, *(victims := stage.holders("sleeper/b0")[:2])):
+        wake(*groups[0])
+        for box in victims:
+            faults.harm_disk(stage, box, disks.empty)
+    stage.settle()
+    in_turn(stage, lambda: faults.restart_gently(stage, stage.holders("sleeper/b0")[0]), lambda: wake(*groups[1]),
+            lambda: faults.blackout(stage, harmed=2), lambda: wake(*everyone))
+    sleepers.audit()
+
+
 def large_state(stage: Stage) -> None:
     """A process of 200 MB loses a backup. The links to the replacement are slow, and break once."""
     pressure = Pressure(stage)
@@ -225,4 +276,4 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, sick_boxes, rolling_restart, slow_reader, overload, large_state, rebuild]}
+    flapping, probation, sick_boxes, rolling_restart, slow_reader, overload, bursts, long_idle, large_state, rebuild]}

@@ -29,13 +29,24 @@ def memory_mb(box: Box) -> float:
     return pages * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
+def spilled_mb(box: Box) -> float:
+    """Backlogs on disk. Their files have no name, so only a process that holds one shows it."""
+    blocks = 0
+    for process in box.processes():
+        with suppress(OSError):
+            for file in (process / "fd").iterdir():
+                with suppress(OSError):
+                    blocks += file.stat().st_blocks if file.readlink().name.startswith("spill-") else 0
+    return blocks * 512 / 1e6
+
+
 def disk_mb(box: Box) -> float:
     blocks = 0
     for folder, _, files in os.walk(box.data):
         for name in files:
             with suppress(OSError):
                 blocks += Path(folder, name).stat().st_blocks
-    return blocks * 512 / 1e6
+    return blocks * 512 / 1e6 + spilled_mb(box)
 
 
 class Usage:

@@ -1,5 +1,6 @@
 // The fault workload. Walkers pass inputs on at random, through messages, replies and timers, and favour a few busy
-// keys. Pumps, sinks and whirls make the overload and the large state. history.py knows the digest and the idle delay.
+// keys. Pumps, sinks and whirls make the overload and the large state, and sleepers lie idle. history.py knows the
+// digest and the idle delay.
 #include "walk.hpp"
 
 #include <bit>
@@ -115,6 +116,46 @@ struct Pump {
 };
 TANDEM_FIELDS(Pump, poured)
 
+struct Nudge {};
+TANDEM_FIELDS(Nudge)
+
+struct Doze {
+    std::uint32_t seconds = 0;
+    std::string heir;  // Is nudged when they have passed.
+};
+TANDEM_FIELDS(Doze, seconds, heir)
+
+struct Ring {
+    std::string heir;
+};
+TANDEM_FIELDS(Ring, heir)
+
+struct Count {
+    std::uint64_t events = 0;
+};
+TANDEM_FIELDS(Count, events)
+
+// Tells the sink of each event, so that one which is lost, doubled or run on an old state shows in its account.
+struct Sleeper {
+    std::uint64_t events = 0;
+
+    void on(tandem::Context& ctx, const Nudge& /*nudge*/) {
+        count(ctx);
+        if (ctx.sender().empty()) ctx.reply(Count{events});
+    }
+    void on(tandem::Context& ctx, const Doze& doze) {
+        count(ctx);
+        ctx.after(std::chrono::seconds(doze.seconds), Ring{doze.heir});
+    }
+    void on(tandem::Context& ctx, const Ring& ring) {
+        count(ctx);
+        ctx.send(ring.heir, Nudge{});
+    }
+
+    void count(tandem::Context& ctx) { ctx.send("sink/0", Drop{++events, {}}); }
+};
+TANDEM_FIELDS(Sleeper, events)
+
 struct Hoard {
     std::uint32_t words = 0;
 };
@@ -189,6 +230,7 @@ TANDEM_MODULE(types) {
     using namespace walk;
     types.process<Walker, Push, Token, Alarm, Idle>("walker");
     types.process<Pump, Pour>("pump");
+    types.process<Sleeper, Nudge, Doze, Ring>("sleeper");
     types.process<Sink, Drop, Hoard, Audit>("sink");
     types.process<Whirl, Spin, Bounce>("whirl");
 }
