@@ -136,6 +136,53 @@ Four of `tests/planted` were built into real boxes at dfa39e8, for one scenario 
 
 The second and third runs were stopped after three or four minutes, and their records judged as they stood.
 
+## The check repeated for 0.2.0
+
+The promises were compared with the rules once more, for what this version could break.
+
+| Not checked until then | Now |
+|---|---|
+| No process lay idle, so none was packed for long | `long_idle` wakes them by input, repeat, timer and message: with two boxes dead, after a drain and after a blackout |
+| No entry sent more than one parcel to a shard, and no spilled backlog met a blackout | `bursts` sends 20 MB from one event, three times, and waits until it sees the spill before the last two faults |
+| Disk use left out the spill files, which have no name | They count, in `overload` and in a soak |
+
+Every scenario was then played twice, five at a time, at a load of 30 to 65. **All forty runs passed all twelve rules**, over
+315,140 inputs and 1,269,372 steps. `overload` did push back, and `slow_reader` did meet a gap. Each cell has the longest wait in
+seconds, and the seed.
+
+| Scenario | 592dec1 | 2159434 |
+|---|---|---|
+| `bad_disks` | 0.30 (516) | 0.66 (616) |
+| `blackouts` | 0.08 (515) | 0.14 (615) |
+| `bursts` | 2.20 (502) | 3.64 (602) |
+| `clocks` | 1.12 (512) | 1.16 (612) |
+| `crashes` | 2.06 (511) | 2.12 (611) |
+| `first_message` | 1.15 (518) | 1.26 (618) |
+| `flapping` | 0.74 (508) | 0.65 (608) |
+| `large_state` | 0.39 (506) | 0.29 (606) |
+| `long_idle` | 1.16 (501) | 1.19 (601) |
+| `overload` | 1.90 (504) | 2.13 (604) |
+| `partitions` | 1.75 (513) | 1.66 (613) |
+| `pauses` | 1.12 (514) | 1.12 (614) |
+| `probation` | 1.32 (505) | 1.22 (605) |
+| `rebuild` | 1.13 (503) | 1.19 (603) |
+| `recover` | 0.03 (520) | 0.11 (620) |
+| `rolling_restart` | 0.22 (519) | 0.26 (619) |
+| `sick_boxes` | 1.18 (510) | 1.27 (610) |
+| `slow_reader` | 1.12 (509) | 1.10 (609) |
+| `split_brain` | 1.10 (507) | 1.17 (607) |
+| `successors` | 1.15 (517) | 1.30 (617) |
+
+`bursts` has the least to spare. To see whether the new scenarios can fail, a bug was planted for each, in one run:
+
+| Bug | Scenario | Result |
+|---|---|---|
+| `producers-not-in-snapshot` | `long_idle` | Caught: a sleeper applied a repeat, and the steady load broke two more rules |
+| `channels-not-in-snapshot` | `bursts` | **Not caught.** It needs an unconfirmed send to be repeated to a copy loaded from a snapshot, which the run did not bring about (reasoned). The simulator catches it |
+
+Packing cannot be seen from outside, so `long_idle` relies on the 30 s of [idle-processes.md](idle-processes.md). No scenario
+has a slow disk, and only `sick_boxes` and `rebuild` demand that no sound box is taken down.
+
 ## Wrong guesses
 
 - **libfaketime** for clock steps. A host started with an offset never dialled its peers. With `false_clock.cpp`, which

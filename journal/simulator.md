@@ -48,15 +48,19 @@ New seeds, run while [patience](patience.md) was being written, found these.
 At 4b98e3a, with all these cures, 318,054 new seeds from 9,000,000 were clean, as were six of 1,000 nodes and two of 400
 boxes. The batches before it had failed one to three times each, so a rarer fault may well remain.
 
-### An independent batch, with one failure still open
+### Two independent batches
 
 At 63072c0, 100,000 new seeds from 72,000,000 gave no wrong answer, and **one broke the 5 s**. (29,688 more, from 71,000,000,
 were clean on the same code.) In seed 72081220 a box died as its successor's links slowed to a round trip of 120 ms, and an
 acknowledgement waited 10.2 s for the third copy. A download keeps one request in flight, and this seed shrinks a chunk to
-2 KiB, so 161 KB took some 80 round trips. In a scratch copy with the real 4 MiB, the seed's longest wait is 0.64 s.
+2 KiB, so 161 KB took some 80 round trips.
 
-So it needs the simulator's small chunks, but the weakness is real: over that link a lane copies 35 MB a second at most,
-however wide the link (reasoned). The cure would be several requests in flight. Neither that nor the seed's limits were changed.
+Since 5e1a835 a chunk may grow to 16 times that setting, and the unchanged seed waits 0.64 s. That raises the simulator's
+largest chunk 16 times but the real one only 4; with 4 times, the seed waited 0.61 s. A download still keeps one request in
+flight, so a lane copies at most 16 MiB in each round trip.
+
+At 2159434, 100,000 new seeds from 73,000,000 were clean, with a longest promised wait of 3.6 s. They too reach 40 rare paths, and
+miss the same seven.
 
 ## Checks that had been loosened
 
@@ -95,6 +99,7 @@ Subscriptions are now renewed every 3 s, not 5, since only a renewal finds a los
 | A lane may run or block for 1.8 s, not 2 | Yes. The product's patience fell from 2.5 s to 2, and the story's upper bound fell with it | |
 | The overload stories, which are new | All were excused the 5 s | The one with a single slow box is not. The two of `Chains` still are, though just two boxes are affected at first: they show where the promise ends |
 | The map store is founded afresh if no box has a map | Yes. If a box had acted on a lost map, the history would show it | |
+| `OnlyOnReplay` waits for health after its power cut | Yes. No check was dropped, and a shard that never recovers fails that wait | |
 | [Spilling](spilling.md) levels memory off | No. With 2 MB bursts to a stopped shard it still fails: 164 MiB over waves 4 to 6, where 112 are allowed | See below |
 
 That growth does end. Over twenty such waves, memory was 965 MiB after the sixth and 1,091 after the last, while the disks went
