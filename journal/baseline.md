@@ -15,16 +15,20 @@ On a 32-core machine shared with other work:
 
 ## Side by side
 
-`tandem bench --full --fault kill --seconds 6 --rate 200000`, alternately on one idle 32-core EPYC (family 25) with at most
-0.2% stolen. There was time for two rounds, not three, and none for `baseline` at 2 M/s. All four runs passed their checks,
-with no needless failover. Times are in milliseconds.
+`tandem bench --full --fault kill --seconds 12`, alternately for three rounds on one 32-core EPYC (family 25). Other tenants
+took 16% of `baseline`'s first run and 8 to 9% of the first at `bf0adb7`, and at most 1.7% of the rest. Times are in
+milliseconds, and cores include the repair. Each run with figures passed its checks.
 
 | | p50 | p99 | Longest wait | Repair | Bystanders' p99 | Cores |
 |---|---|---|---|---|---|---|
-| `baseline` | 74, 74 | 111, 121 | 599, 492 | 3,251, 5,568 | 225, 242 | 27.6, 27.5 |
-| `97ece00` | 38, 38 | 50, 50 | 379, 305 | 1,497, 1,393 | 242, 229 | 15.1, 14.7 |
+| `baseline`, `--rate 2e5` | 135, 68, 72 | 234, 92, 102 | 911, 413, 413 | 7,819, 4,174, 3,955 | 369, 152, 193 | 21.1, 25.4, 25.2 |
+| `bf0adb7`, `--rate 2e5` | 36, 35, 35 | 61, 41, 41 | 240, 237, 223 | 1,702, 1,296, 1,248 | 96, 57, 63 | 9.7, 7.9, 8.5 |
+| `baseline`, 2 M/s, one run | | | | **Not after 60 s** | | |
+| `bf0adb7`, 2 M/s | 52, 36, 36 | 86, 47, 48 | 350, 292, 265 | 2,112, 1,693, 1,790 | 238, 105, 80 | 17.8, 16.0, 16.1 |
 
-Cores include the repair. Bystanders gained nothing.
+`baseline` took down a sound box in its first run, and at least two at 2 M/s. `bf0adb7` took down none, and carries ten times
+the load on fewer cores. Halfway, `97ece00` had at 200,000 a second a p99 of 50, waits of 379 and 305, and 15 cores, in two
+shorter runs; its bystanders, at 242 and 229, had gained nothing yet.
 
 ## Twenty kills, twice unfinished
 
@@ -33,12 +37,11 @@ Short runs end before the first trim, and so flattered us. Both runs here are `t
 **At `b42d1db` it collapsed** (seed 3474392461, 0.1% stolen). After one of the kills, 240 shards were still being copied 50 s
 later. Memory had doubled to 66 GiB, waits were over 3 s, and a sound box was taken out as `unreachable`. Without any fault,
 p99 after the trim was 1,016 ms, against about 75 before it. We suspected the one disk, which gives 2.1 GB/s to a single
-sequential writer, and `f5c7fab` compressed the journal. The cause was not proved, and steady p99 after a trim has not been
-measured since.
+sequential writer, and `f5c7fab` compressed the journal. The cause was not proved.
 
 **At `97ece00` it kept going, but badly** (0.4% stolen). The trim took 131 s and each kill about 20 s, twice what we had allowed
 for, so our limit of 440 s ended the run after 15 kills, without figures or final checks. All 15 were repaired. The last
 progress lines show waits of 1.5 s and 63 GiB. The boxes' logs have 75 lines of `taken out: stuck lane`; as each box logs each
 failover, that is about three needless ones.
 
-Next: find what holds the memory after repairs, and repeat the run with 15 minutes allowed.
+[Performance](../docs/performance.md) has the latest long run.
