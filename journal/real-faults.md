@@ -74,6 +74,20 @@ Disk use was flat. Memory passed the test, which allows the last third 1.25 time
 not flat**: it rose by 50 MB from each third to the next, and the cause was not traced. The shorter soak shows no such trend. Neither
 can show a slow leak inside a process, since each box was restarted about once a minute.
 
+### The second hour
+
+At 4b98e3a, seed 547953, at the usual pace, on a machine that was also building and running full-size benchmarks: 1,035,379 inputs,
+4,155,483 steps and 32 excused outages. It **failed `pauses_are_short` once**, and passed the other 11 rules. Its clock steps had no
+effect, because the library that fakes the clock had been left out of the copy that ran.
+
+Five acknowledgements waited 5.2 to 5.6 s. One box began to lose 20% of its packets 0.4 s after it had been let back in, and another was
+cut off five times in four seconds. They were released when the last shard had three copies again. Reasoned, since the logs do not
+show it: the lossy box was the joiner, its copy links had to be dialled and used through the loss, and **nothing watches a copy that is slow**,
+only commits that are. Links have since stopped doubling their retransmission times, but this case has not been repeated and is **open**.
+The cure would be to report a download without progress as a stall, or to give the shard another joiner.
+
+Memory by thirds was 939, 981 and 1,047 MB, so it rose by about 50 MB a third again, still untraced. Disk was 738, 741 and 744 MB.
+
 ## The check repeated
 
 After the fixes the rules were compared with the design and the manual afresh, again without reading `src/`, and every

@@ -59,7 +59,7 @@ Since 5e1a835 a chunk may grow to 16 times that setting, and the unchanged seed 
 largest chunk 16 times but the real one only 4; with 4 times, the seed waited 0.61 s. A download still keeps one request in
 flight, so a lane copies at most 16 MiB in each round trip.
 
-At 2159434, 100,000 new seeds from 73,000,000 were clean, with a longest promised wait of 3.6 s. They too reach 40 rare paths, and
+At 9f6b268, 56,786 new seeds were clean. At 2159434, 100,000 new seeds from 73,000,000 were clean, with a longest promised wait of 3.6 s. They too reach 40 rare paths, and
 miss the same seven.
 
 ## Checks that had been loosened
