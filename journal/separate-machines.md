@@ -2,42 +2,148 @@
 
 **Problem.** One machine has no real network, and cannot lose power under one box. What do those change?
 
-**In short.** There were two rounds, and only the first had real machines.
+**In short.** No run in any round gave a wrong answer, and no audit found an acknowledged input lost. In the latest round:
 
-- [At `b661da3`](#first-round-real-machines) no run gave a wrong answer, and power loss lost nothing. Full size held 2 million
-  messages a second while nothing failed. **Through a box's loss it missed the 1 s target in every run, and the 5 s promise in
-  three of four**, counting acknowledgements. Small boxes scaled from 25 to 100. The one try of 400, on too few machines, failed.
-- [The second round](#second-round-a-delayed-network-on-one-machine) emulated only the network's delay. It found that repair is
-  bound by round trips, that one loss in nine still held acknowledgements for 5.3 s, and that a slow network is no reason for a
-  longer beat. **Whether the first round's failures are cured is not measured.**
+- [Full size](#full-size) held 2 million messages a second on 25 machines. **Six silent losses cost at most 0.65 s of waiting and
+  2.6 s for an acknowledgement, with no needless failover.** That needs several load machines: from one, waits reached 24 s.
+- **Two promises were broken, and both were mended and run again.** [One slow disk](#a-slow-disk-broke-the-5-s) made clients wait
+  11 s, and [a full-size blackout](#a-full-size-blackout-never-ended) ended in a livelock. Such a blackout now takes two minutes.
+- [Boxes of one node](#boxes-of-one-node) met the 1 s target at 25 and 100. **400 did not carry their full load within 5 s.**
 
-## First round: real machines
+The [first round](#first-round-what-failed-before) broke the 5 s promise in three losses of four. The
+[second](#second-round-a-delayed-network-on-one-machine) had only an emulated network.
 
-These figures are of `b661da3`, from one short run each, and no journal had been trimmed. The machines were AMD EPYC virtual
-machines with 4 GiB a core, Linux 7.3 and ext4 on a loop device. Their network is a tunnel, with a round trip of 3 ms at
-best, which uses their own cores. Speeds vary between runs, and processors by up to a factor of two between machines.
-Eight of the fifty that were asked for did not start, which explains the odd shapes. Clusters were made with
-`tandem init --nodes N --lanes L --box ...` and `tandem host`. A **loss** cuts the machine off, and its power 4 s later.
+The machines were AMD EPYC virtual machines with 4 GiB a core, Linux 7.3 (6.18 on at least one) and ext4 on a loop device. Their
+network is a tunnel, with a round trip of 3 ms at best, which uses their own cores and has one thread on each. Speeds vary between
+runs, and processors by up to a factor of two between machines. Clusters were made with `tandem init --nodes N --lanes 1 --box ...`
+and `tandem host`. Losing power drops unsynced writes. A **loss** cuts the machine off, and its power about 4 s later. Each figure is
+from one run.
 
-### True power loss
+## The promises, through true power loss
 
-Seven one-core machines of two nodes, and an eighth that ran `tests/faults/run.py load --pace 0.6 --seed 1 --seconds 170`.
-Losing power drops unsynced writes. Every box came back on its old disk.
+Seven one-core machines of two nodes, and an eighth that ran `tests/faults/run.py load --pace 0.6 --seed 1`. The table gives the
+longest wait in seconds, which includes the HTTP drivers' timeout of 1 s. The second run also had a draft of `9f6b268`'s change to
+`transfer.cpp`, and its faults came in another order.
 
-| Fault, in order | Longest wait, s |
-|---|---|
-| The coordinator loses power | 1.17 |
-| Loss of its successor | 1.26 |
-| Loss of two boxes at once | 1.65 |
-| A one-way cut for 8 s | 1.54 |
-| A pause of 15 s | 1.28 |
-| All seven lose power, twice | 3.27 and 3.56, from the restart |
+| Fault | `5bc57ad`, 350 s | `2159434`, 195 s |
+|---|---|---|
+| The coordinator loses power | 1.07 | 1.06 |
+| Loss of a box | 1.09 | 1.08 |
+| Loss of two boxes at once | 2.21 | 1.25 |
+| A one-way cut for 8 s | 2.11 | 1.20 |
+| A pause of 15 s | 1.29 | 1.26 |
+| Two boxes are cut off for 10 s, but clients reach them | 1.76 | |
+| A disk is capped at 10 operations a second, for 20 s | **11.44** | 0.77 |
+| The same at 20 | | 0.81 |
+| A machine is destroyed, and an empty one takes its place | 1.09 | |
+| All seven lose power, twice; from the restart | 1.07, 1.35 | 3.82, 2.67 |
+| Loss of the coordinator | 1.08 | |
+| Acknowledged inputs, steps, reads | 59,221, 241,851, 8,650 | 31,561, 128,898, 4,706 |
+| `run.py check` | **Broke `pauses_are_short`**; passed the other 11 | **Passed all 12 rules** |
 
-The record has 27,073 acknowledged inputs, 110,645 steps and 3,975 reads, and **passes all 12 rules**. The two blackouts
-are excused only until the hosts were started again, about 4.5 s each; unexcused, their waits of up to 7.9 s break the
-rule on pauses and no other. The waits include the HTTP drivers' timeout of 1 s.
+The blackouts are excused only until the hosts were started again, 4.3 to 5.5 s each. Only the first run has a cut for
+`minority_is_silent` to judge. Neither took out a box that had not been harmed.
 
-### Full size
+### A slow disk broke the 5 s
+
+The box was taken out after 0.46 s, as intended, and let back in 2.9 s later: with no shards it wrote next to nothing, and so looked
+well. Four shards began to move to it, and a commit waits for every member, a joiner too. Its syncs of the map took 0.7 to 1 s, under
+the 2 s that [a copying box is allowed](patience.md), so it stayed for the other 17 s, and each hop through those shards took up to 3 s.
+
+`5e1a835` gives no such excuse to a disk that has just failed. The box still returns with its disk slow, and was taken out five times
+in 20 s, later each time. Making it pass a test of synced writes first would spare those (reasoned).
+
+## Full size
+
+25 four-core machines of 40 nodes and one lane, with `--cpus 0,1,2,3`. Five more each ran a fifth of `--full`: `tandem bench --cluster
+FILE --processes 60000 --rate 400000 --commands 200 --devices 200 --no-after-trim --fault kill --kills N`. That makes five grids with a
+busiest meter each, not one. Together they held 2.00 M messages a second with 12,000 streams, and passed their audits. Lost boxes were
+started again after 12 s. Times are in milliseconds, the worst of the five; repair counts from the failover.
+
+| Commit | Loss | Longest wait | Longest acknowledgement | Repair | Needless failovers |
+|---|---|---|---|---|---|
+| `5bc57ad`, 235 s | A box, on machines that had run nothing before | 650 | 2,523 | 2,323 | 0 |
+| | The coordinator's | 439 | 2,415 | 2,088 | 0 |
+| | One of etcd's first seats | 538 | 2,155 | 1,908 | 0 |
+| | Another box | 494 | 2,506 | 2,301 | 0 |
+| `9f6b268`, 100 s | The coordinator's | 631 | 2,617 | 2,247 | 0 |
+| | Another box | 650 | 2,479 | 2,251 | 0 |
+
+In the 30 s before the first loss, p50 was 65 to 68 and p99 88 to 92. In the second run, 25 minutes later, they were 84 to 90 and 127
+to 131. That is the machines' drift: just afterwards a build from before `9f6b268`'s change to the links had a p99 of 131 to 139, and `9f6b268`
+121 to 135. The bare skeleton from
+[host-logs-and-gates.md](host-logs-and-gates.md) (`gate`, synced, 2.5 M entries a second, 2 ms batches) had p50 61 and p99 109 on its
+median box, on the same machines in between. So Tandem's p99 is 0.8 to 1.2 times the skeleton's, against a target of 1.5.
+
+A box used 0.47 cores for its host and 0.26 for its nodes, and sent 20 MB/s; with the tunnel and the kernel its machine used 1.8. A
+host had 137 MiB while steady. Over the four losses the median host peaked at 386 MiB, and the largest at 2.3 GiB.
+
+### From one load machine it failed
+
+The first try, on 25 other new machines at `5bc57ad`, ran all of `--full --seconds 250 --kills 4` from one eight-core machine. It
+carried 1.99 M/s and passed its audit, but **waits reached 9.8 s before any fault, and 24 s later on**, with acknowledgements at
+16.6 s. One sound box was taken out as `silent` for half a second, just as a cut ended. Repairs took 1.7 to 2.1 s.
+
+**Wrong guess:** fresh memory again. But the boxes' machines used 1.4 of their four cores, and every stall came with retransmissions
+on all of them at once. The load machine's tunnel thread was at 100%, and dropped 156,000 packets. The benchmark leaves a box whose
+heartbeat is 150 ms late and moves all its streams, which makes more packets: streams moved 205,000 times, against 1,900 with the load
+split. So the limit was the load machine's, but **a client on a saturated link makes its own trouble worse**, and that is not cured.
+
+### A full-size blackout never ended
+
+All 25 machines lost power after 70 s of full load, and their hosts were started 3 s later. The clients went on offering load for
+another minute, up to 10 million unacknowledged inputs in all.
+
+| Build | Until every shard had three copies | Clients | Needless failovers | Peak of a host, median and most |
+|---|---|---|---|---|
+| `5bc57ad` | **Never**: 203 shards stood still from 135 to 200 s; 157 were left at 280 s, after a debugger's pause had caused a failover | All five gave up after 30 s without progress | 0 | 4.5 and 7.7 GiB |
+| `2159434`, with a trial limit on shipping | 101 s | Three gave up, 30 s behind the load; two passed their audits | 3 | 4.2 and 8.6 GiB |
+| `9f6b268` | **119 s** | With `--patience 150` all five passed; longest acknowledgement 121 s | 1 | 4.4 and 9.4 GiB |
+
+In the first, the map was back in 0.8 s, but one lane stayed at 96% of a core long after the load had gone, with idle sockets and
+nothing in its log. Every sample of its stack was in `Replicator::ship`, and it mapped and freed buffers of 132 and 269 MB on each turn.
+Recovery leaves all of a shard's journal since its snapshot uncommitted, and the 4 MiB window is for each shard. Sixteen such shards with
+one partner make a packet of over 64 MiB, which the link dropped. Their probes were answered together, so all were sent again together.
+The simulator's links have no such limit, and the seven machines' shards were too small to meet it.
+
+**Wrong guess:** that slow lanes had shrunk the copies' chunks to nothing. No bytes were being copied at all.
+
+`9f6b268` sends a large outbox early, and ships nothing to a congested link. **Recovery is still slow and large:** no shard was whole for
+28 s, the last stopped one ran after about 80 s, and hosts grew thirtyfold. A box with 4 GiB would not have survived it (reasoned). The needless
+failovers all say `silent`, and are not explained; during the last, other machines were being added to the network.
+
+## Boxes of one node
+
+`tandem bench --cluster FILE --fault kill`, with 750 processes and 5,000 messages a second for each box, on four-core machines. The lost
+box was the coordinator, and had its machine to itself. The 400 had five load machines, and the rows give their range or their worst.
+Every run passed its audits. Cores are for one box's host and node. The first row has the second build of the seven machines, and the
+rest `9f6b268`.
+
+| Boxes | Machines | Seconds | Held | p50 | p99 | Longest wait in the loss | Longest acknowledgement | Repair | Needless | Cores loaded | Empty |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 25 | 25 | 32 | 126,250/s | 34 | 51 | 311 | 470 | 70 | 0 | 0.43 | 0.025 |
+| 100 | 25 | 40 | 502,000/s | 147 | 221 | 509 | 1,030 | 560 | 0 | 0.27 | 0.024 |
+| 400 | 135 | 60 | **1.89 of 2 M/s** | 560 to 880 | **4,200 to 31,500** | **28,584** | **43,073** | About 20,000 | 1 | 0.27 | 0.024 |
+| 400, a quarter of the load | 135 | 45 | 500,500/s | 107 to 164 | 279 to 500 | 786 | 1,150 in the loss | 328 | 0 | 0.24 | |
+
+**400 boxes failed at full load, before the loss**, with waits of up to 40 s. The cause is packets, not bytes or the hosts' own work. Each box
+talks to every other, so batching finds next to nothing to batch: a box sent 9,500 packets a second, of 165 bytes on average. The tunnels'
+threads used 0.7 to 0.9 of a core, before time stolen from them, and on the machine that was sampled the round trip was 65 ms, with a p99
+of 350. A quarter of the load still took 6,400 packets a second, at a round trip of 15 ms. Whether a real network card would carry the full
+load is not measured. [four-thousand-boxes.md](four-thousand-boxes.md) goes on from here.
+
+What has changed is that overload no longer feeds itself: one needless failover against 184, and the backlog drained within 7 s of the load's end.
+
+Even at a quarter, **one load machine saw a wait of 11.3 s with no fault**. Its tunnel was saturated, and it retransmitted 260 segments a
+second where the others did at most 20. Their longest wait was 938 ms.
+
+## First round: what failed before
+
+These figures are of `b661da3`, on machines of the same kind, and no journal had been trimmed. Eight of the fifty that were asked for did
+not start, which explains the odd shapes. Seven machines passed all 12 rules, through the faults above but for the slow disk, the minority
+and the empty box, with waits of 1.17 to 1.65 s, and 3.27 and 3.56 s after two blackouts.
+
+### Full size, then
 
 `tandem bench --cluster FILE --full --seconds S --patience 15`, from an eight-core machine; with `--fault kill` where the
 coordinator's box was lost. Every run passed its checks. Times are in milliseconds.
@@ -81,7 +187,7 @@ then stall for the 600 ms that condemn it. That fits the last row, which ran on 
 **Not tried then:** keeping a reserve of touched memory; bounding the bytes that a lane takes in one turn; and letting no box be
 taken down for mere slowness while a repair is under way, which would end the chain whatever its cause.
 
-### Boxes of one node
+### Boxes of one node, then
 
 `tandem bench --cluster FILE --fault kill --patience 15`, with `--processes` at 750 and `--rate` at 5,000 for each box. The
 lost box had its machine to itself. Cores are for one box's host and node; etcd adds about 0.35 for the whole cluster.
@@ -98,17 +204,18 @@ each box, so 400 boxes would want over 300 cores. They were therefore offered on
 despite two failovers on the way. Filling its state, which makes every box dial every other, took a minute with the busiest
 machines at 3.5 of four cores. Dials timed out, and the logs show 137 failovers for `unreachable` and 48 for `silent`, of
 which one box was frozen on purpose. Waits passed 27 s, and the run ended for lack of progress with 46,352 inputs
-unacknowledged. So 400 boxes under load are **not shown to work**, and an overloaded cluster makes its own trouble worse.
-[four-thousand-boxes.md](four-thousand-boxes.md) goes on from here.
+unacknowledged. The overloaded cluster made its own trouble worse.
 
 ## What was changed in answer
 
-| Failure | Change | Evidence since |
+The latest round shows these together, and cannot say which mattered most.
+
+| Failure | Change | Evidence from the second round |
 |---|---|---|
 | Working lanes were condemned, in a chain | `a7340f7`, `cd9b9f7`, `521d2da`: slowness condemns only where a failover can cure it ([detection.md](detection.md)) | No needless failover in the nine losses below, but nothing there was short of memory or processors |
 | Lanes ran for up to 2.1 s on end after a loss | `f0fca39`: snapshots pass through shared bins, in the slack of the beat ([copying-state.md](copying-state.md)) | In the one loss that was counted, a single turn took over 30 ms: 41 |
 | Hosts grew by 500 to 700 MiB, at 3 s a GiB | `40a7400`, `c2f875c`, `226c909`: reused buffers and a reserve of touched heap | In that loss a host's heap grew by at most 82 MiB, its bins by 52 and its nodes by 132. At 3 s a GiB that would be 0.8 s, shared among threads (reasoned) |
-| 400 overloaded boxes took each other out | `521d2da`, `7b1ecc3` | None from real hosts in this round |
+| 400 overloaded boxes took each other out | `521d2da`, `7b1ecc3` | None |
 
 ## Second round: a delayed network on one machine
 
@@ -181,5 +288,5 @@ acknowledgement 583, repair 225. A box used 0.42 cores loaded and 0.012 empty. 1
 
 ## Still to measure
 
-On fresh separate machines: full size through several losses, beside the skeleton; the free cycle against the beat; and 400 boxes
-with a core each. Until then the first round's failures are the latest evidence from real machines.
+400 boxes at full load on a network without tunnels; the free cycle against the beat on real machines; and a full-size blackout
+with no load waiting, or with less memory than 16 GiB a box.
