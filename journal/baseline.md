@@ -44,4 +44,5 @@ for, so our limit of 440 s ended the run after 15 kills, without figures or fina
 progress lines show waits of 1.5 s and 63 GiB. The boxes' logs have 75 lines of `taken out: stuck lane`; as each box logs each
 failover, that is about three needless ones.
 
-[Performance](../docs/performance.md) has the latest long run.
+At `9f6b268` the third try finished, with no needless failover; [performance](../docs/performance.md) has it. What made the difference is in
+[copying-state.md](copying-state.md) and [patience.md](patience.md).
