@@ -187,7 +187,12 @@ seconds, and the seed.
 | `split_brain` | 1.10 (507) | 1.17 (607) |
 | `successors` | 1.15 (517) | 1.30 (617) |
 
-`bursts` has the least to spare. To see whether the new scenarios can fail, a bug was planted for each, in one run:
+`bursts` has the least to spare in those two plays. A third, at 044a4e0, ran each scenario once with seeds 701 to 720, five at a
+time, at a load of 54 to 72. **All twenty runs passed all twelve rules**, over 148,386 inputs and 602,132 steps. The longest waits
+were 2.31 s in `crashes`, 2.26 s in `successors`, and 2.19 s in `bursts` and `partitions`. Again `overload` pushed back, and
+`slow_reader` met a gap.
+
+To see whether the new scenarios can fail, a bug was planted for each, in one run:
 
 | Bug | Scenario | Result |
 |---|---|---|
