@@ -57,7 +57,9 @@ public:
         if (testbed_ != nullptr && options_.fault != Fault::none) {
             for (std::uint32_t turn = 0; turn < options_.kills; ++turn) {
                 stage_.pass_until(time_of_fault(turn));
-                results_.episodes.push_back(strike(turn, testbed_->cluster()));
+                LocalCluster& cluster = testbed_->cluster();
+                results_.episodes.push_back(options_.fault == Fault::blackout ? black_out(cluster)
+                                                                              : strike(turn, cluster));
                 tell_of(results_.episodes.back());
             }
         }
@@ -143,6 +145,30 @@ private:
         return episode;
     }
 
+    Episode black_out(LocalCluster& cluster) {
+        Episode episode{{"all"}, "a blackout"};
+        PromotionProbe probe(stage_.access(), fetch_placement(http_), std::vector(cluster.size(), true));
+        stage_.say(">>> Killing every box");
+        episode.began = episode.ended = steady_now();
+        // All are frozen first, so that none sees another die.
+        for (const BoxId box : cluster.boxes()) cluster.freeze(box);
+        for (const BoxId box : cluster.boxes()) cluster.kill(box);
+        probe.start();
+        stage_.pass(options_.fault_length);
+        stage_.say(">>> Starting every box");
+        cluster.start_all();
+        // The map from before the blackout says that all is whole, so only a new commit shows that a shard is back.
+        await("every shard to answer", 20ms, [&] { return probe.is_done(); });
+        episode.promoted = probe.finish();
+        await("three complete copies of every shard", 100ms, [&] { return is_healthy(true); });
+        episode.whole = steady_now();
+        stage_.say(">>> Every shard has three complete copies again");
+        note_moves(episode);
+        await_quiet_map();
+        settle(episode);
+        return episode;
+    }
+
     void outlast(const Episode& episode) {
         if (!ends_in_kill(options_.fault)) {
             stage_.pass(options_.fault_length);
@@ -196,6 +222,10 @@ private:
         // Killing a box that holds next to nothing, or whose partners hold little, would be too easy.
         if (restart) await("the box's share of the shards", 500ms, [&] { return has_share(victim); });
         if (comes_back) await_quiet_map();
+        settle(episode);
+    }
+
+    void settle(Episode& episode) {
         stage_.publish(fetch_placement(http_));
         episode.settled = steady_now();
         episode.usage = stage_.latest_usage();

@@ -33,6 +33,7 @@ Aftermath aftermath_of(const Episode& episode, const std::vector<Failover>& fail
         aftermath.new_map = aftermath.new_map.value_or(failover.seen - episode.began);
         if (failover.repaired) aftermath.repair = *failover.repaired - episode.began;
     }
+    if (episode.whole) aftermath.repair = *episode.whole - episode.began;
     const Instant repaired = aftermath.repair ? episode.began + *aftermath.repair : episode.ended;
     const Instant rejoin = episode.rejoin_began.value_or(episode.settled);
     aftermath.caught_up = end_of_backlog(episode, timeline, rejoin) - episode.began;

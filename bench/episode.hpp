@@ -21,7 +21,8 @@ struct Episode {
     std::optional<Instant> promoted;  // The boxes' shards have committed a request made after the fault.
     std::optional<Instant> clients_moved;
     std::optional<Instant> consoles_moved;
-    std::optional<Usage> usage;  // Once settled.
+    std::optional<Instant> whole;  // After a blackout, which has no failover to tell it.
+    std::optional<Usage> usage;    // Once settled.
 
     // An input that was due just before a fault can be caught by it too.
     [[nodiscard]] Instant felt_from() const { return began - std::chrono::milliseconds(500); }

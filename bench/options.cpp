@@ -21,7 +21,7 @@ const std::vector<std::string>& load_names() {
 
 const std::vector<std::string>& fault_names() {
     static const std::vector<std::string> names{"none", "kill",    "kill-two", "pause", "rejoin",
-                                                "cut",  "one-way", "loss",     "disk"};
+                                                "cut",  "one-way", "loss",     "disk",  "blackout"};
     return names;
 }
 
@@ -100,7 +100,8 @@ void add_run_flags(CLI::App& app, Options& options) {
     add_choice(app, "--fault", options.fault, fault_names(), "cut, one-way, loss and disk need root");
     app.add_option("--kills", options.kills, "So many kills, each with a rejoin, spread over --seconds")
         ->check(CLI::Range(1, 1000));
-    add_time(app, "--fault-seconds", options.fault_length, 1s, "How long a pause, cut, loss or stuck disk lasts");
+    add_time(app, "--fault-seconds", options.fault_length, 1s,
+             "How long a pause, cut, loss or stuck disk lasts; 1 by default for a blackout");
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
                  "Warm up until every journal has been trimmed; the default with several kills");
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
@@ -136,6 +137,10 @@ void choose_size(const CLI::App& app, Options& options) {
     by_default("--commands", options.commands, std::clamp(options.rate / 200, 1.0, 1000.0));
     if (options.demo || options.kills > 1) by_default("--fault", options.fault, Fault::kill);
     if (options.kills > 1) by_default("--after-trim", options.after_trim, true);
+    if (options.fault == Fault::blackout) {
+        by_default("--fault-seconds", options.fault_length, 1s);
+        by_default("--patience", options.patience, 300s);
+    }
     if (options.demo) by_default("--seconds", options.length, 12s);
     std::random_device entropy;
     by_default("--seed", options.seed, entropy());
@@ -164,7 +169,8 @@ void check(const Options& options) {
     require(options.fault == Fault::none || options.load != Load::interfaces, "--fault",
             "interfaces are timed without");
     if (!options.cluster.empty()) return;
-    require(options.fault == Fault::none || options.boxes >= 4, "--boxes", "it takes four boxes to outlive one");
+    const bool needs_spare = options.fault != Fault::none && options.fault != Fault::blackout;
+    require(!needs_spare || options.boxes >= 4, "--boxes", "it takes four boxes to outlive one");
     require(options.fault != Fault::kill_two || options.boxes >= 5, "--boxes", "it takes five boxes to outlive two");
 }
 

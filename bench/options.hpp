@@ -10,7 +10,7 @@
 namespace tandem::bench {
 
 enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces };
-enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk };
+enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout };
 
 struct Options {
     // The cluster.

@@ -8,7 +8,7 @@ namespace {
 
 ClientOptions away_from(const std::vector<bool>& harmed) {
     const auto sound_box = static_cast<std::size_t>(std::ranges::find(harmed, false) - harmed.begin());
-    return {.patience = std::chrono::seconds(10), .first_endpoint = sound_box};
+    return {.patience = std::chrono::seconds(1), .first_endpoint = sound_box};
 }
 
 }  // namespace
@@ -26,15 +26,28 @@ PromotionProbe::PromotionProbe(const Access& access, const Placement& placement,
 }
 
 void PromotionProbe::start() {
-    answered_ = std::async(std::launch::async, [this] { return ask_all(); });
+    asker_ = std::jthread([this](const std::stop_token& stop) { ask_all(stop); });
 }
 
-std::optional<Instant> PromotionProbe::ask_all() try {
+bool PromotionProbe::is_done() const {
+    return answered_.wait_for(Duration{}) == std::future_status::ready;
+}
+
+std::optional<Instant> PromotionProbe::finish() {
+    answered_.wait_for(std::chrono::seconds(10));
+    return is_done() ? std::optional(answered_.get()) : std::nullopt;
+}
+
+void PromotionProbe::ask_all(const std::stop_token& stop) {
     for (const std::string& process : processes_) client_.follow(process, std::nullopt, [](const Record&) {});
-    client_.flush();
-    return steady_now();
-} catch (const ClientError&) {
-    return std::nullopt;
+    while (!stop.stop_requested()) {
+        try {
+            client_.flush();
+            return last_answer_.set_value(steady_now());
+        } catch (const ClientError&) {
+            continue;  // The client's patience is short only so that a stop is noticed.
+        }
+    }
 }
 
 }  // namespace tandem::bench

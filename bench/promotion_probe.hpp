@@ -5,6 +5,7 @@
 #include <future>
 #include <optional>
 #include <tandem/client.hpp>
+#include <thread>
 
 #include "bench/placement.hpp"
 
@@ -17,15 +18,18 @@ public:
 
     // Call right after the fault.
     void start();
-    // Waits for the last shard's answer and says when it came. Empty if one gave none in ten seconds.
-    std::optional<Instant> finish() { return answered_.get(); }
+    [[nodiscard]] bool is_done() const;
+    // When the last shard's answer came. Empty if it does not come within ten more seconds.
+    std::optional<Instant> finish();
 
 private:
-    std::optional<Instant> ask_all();
+    void ask_all(const std::stop_token& stop);
 
     Client client_;
     std::vector<std::string> processes_;
-    std::future<std::optional<Instant>> answered_;
+    std::promise<Instant> last_answer_;
+    std::future<Instant> answered_ = last_answer_.get_future();
+    std::jthread asker_;
 };
 
 }  // namespace tandem::bench

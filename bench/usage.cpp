@@ -100,8 +100,11 @@ void UsageMeter::add_process(const std::filesystem::path& folder, const std::vec
     Processors& seconds = usage_.seconds;
     double& part = is_host ? seconds.hosts : seconds.nodes;
     (is_named(folder, "etcd") ? seconds.etcd : part) += seconds_since_last_sample(folder, facts);
-    usage_.memory_bytes += memory_of(folder);
-    if (is_host) add_gateways(folder);
+    const std::uint64_t memory = memory_of(folder);
+    usage_.memory_bytes += memory;
+    if (!is_host) return;
+    usage_.largest_host_bytes = std::max(usage_.largest_host_bytes, memory);
+    add_gateways(folder);
 }
 
 void UsageMeter::add_gateways(const std::filesystem::path& host) {
@@ -124,7 +127,7 @@ Usage UsageMeter::sample(const LocalCluster* cluster) {
     for (const BoxId box : cluster->boxes()) {
         if (const pid_t host = cluster->pid(box); host != 0) groups.push_back(host);
     }
-    usage_.memory_bytes = 0;
+    usage_.memory_bytes = usage_.largest_host_bytes = 0;
     for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
         if (std::isdigit(entry.path().filename().string().front()) != 0) add_process(entry, groups);
     }

@@ -23,6 +23,7 @@ struct Usage {
     Instant at;
     Processors seconds;
     std::uint64_t memory_bytes = 0;  // Resident, less what is mapped from files.
+    std::uint64_t largest_host_bytes = 0;
     std::uint64_t disk_bytes = 0;
     std::uint64_t generator_bytes = 0;
 };

@@ -35,6 +35,16 @@ TEST(Bench, EachOfSeveralKillsIsFollowedByARejoin) {
     }
 }
 
+TEST(Bench, GridIsRightThroughABlackout) {
+    const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=600", "--rate=4000", "--fault=blackout"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::value figures = run.json();
+    constexpr double outage_ms = 1000;
+    EXPECT_GT(figures.at("repair_ms").to_number<double>(), outage_ms);
+    EXPECT_GT(figures.at("longest_wait_ms").to_number<double>(), outage_ms);
+    EXPECT_GT(figures.at("largest_host_mib").at("peak").to_number<double>(), 0);
+}
+
 TEST(Bench, AnIdleClusterIsSentNothing) {
     const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=1500", "--load=idle"});
     ASSERT_EQ(run.status, 0) << run;
