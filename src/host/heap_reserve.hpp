@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/page.hpp"
 #include "os/worker.hpp"
 
 namespace tandem {
@@ -31,7 +32,6 @@ public:
 
 private:
     static constexpr std::size_t reserve_bytes = std::size_t{24} << 20U;
-    static constexpr std::size_t page_bytes = 4096;
 
     os::Worker toucher_{"heap-reserve"};
 };

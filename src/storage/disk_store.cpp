@@ -54,12 +54,10 @@ public:
     void save_snapshot(ShardId shard, Position position, BinPtr state) {
         if (reads_.tickets.contains(shard)) dispatch_reads();
         const std::uint64_t bytes = state->view().size();
-        unsaved_bytes_ += bytes;
         keeper_.post([=, this, state = std::move(state), stamp = retention_.begin_save(shard)] {
             snapshots_.save(shard, position, state->view());
             reader_.post([=, this] { finder_.note_snapshot(shard, position); });
             completions_.post([=, this](StoreListener& listener) {
-                unsaved_bytes_ -= bytes;
                 retention_.end_save(shard, stamp, position, bytes);
                 listener.on_snapshot_saved(shard, position);
             });
@@ -109,7 +107,6 @@ public:
 
     [[nodiscard]] int fd() const { return completions_.doorbell().fd(); }
     [[nodiscard]] Duration unsynced_age(Instant now) const { return journal_.unsynced_age(now); }
-    [[nodiscard]] std::uint64_t unsynced_bytes() const { return journal_.unsynced_bytes() + unsaved_bytes_; }
     [[nodiscard]] bool is_writing() const { return journal_.is_writing(); }
 
     [[nodiscard]] StoreCounters counters() const {
@@ -261,7 +258,6 @@ private:
     unsigned batches_in_flight_ = 0;
     std::optional<Copy> copy_;
     std::size_t copied_into_next_write_ = 0;
-    std::uint64_t unsaved_bytes_ = 0;
     StoreCounters counters_;
     std::exception_ptr failure_;
 
@@ -308,10 +304,6 @@ void DiskStore::poll(StoreListener& listener) {
 
 Duration DiskStore::unsynced_age(Instant now) const {
     return parts_->unsynced_age(now);
-}
-
-std::uint64_t DiskStore::unsynced_bytes() const {
-    return parts_->unsynced_bytes();
 }
 
 bool DiskStore::is_writing() const {

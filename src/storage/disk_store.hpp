@@ -50,8 +50,6 @@ public:
 
     // How long the write in flight has taken so far; zero if there is none. Safe from any thread.
     [[nodiscard]] Duration unsynced_age(Instant now) const;
-    // Appended or waiting to be saved, and not yet on the disk. For back pressure.
-    [[nodiscard]] std::uint64_t unsynced_bytes() const;
     [[nodiscard]] bool is_writing() const;
     [[nodiscard]] StoreCounters counters() const;
 

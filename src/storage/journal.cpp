@@ -55,10 +55,6 @@ std::optional<Journal::Written> Journal::reap() {
     return started_;
 }
 
-std::size_t Journal::unsynced_bytes() const {
-    return gathered() + in_flight_.size();
-}
-
 Duration Journal::unsynced_age(Instant now) const {
     return now - std::min(now, started_at_.load());
 }

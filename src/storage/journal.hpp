@@ -35,7 +35,6 @@ public:
     // The write that has just reached the disk, if any. Throws if it failed.
     std::optional<Written> reap();
 
-    [[nodiscard]] std::size_t unsynced_bytes() const;
     [[nodiscard]] bool is_writing() const { return in_flight_.size() != 0; }
     // From any thread.
     [[nodiscard]] Duration unsynced_age(Instant now) const;

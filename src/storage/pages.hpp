@@ -3,22 +3,16 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdlib>
 #include <memory>
 
 #include "base/buffer.hpp"
+#include "base/page.hpp"
 #include "os/file.hpp"
 
 namespace tandem::storage {
 
-// At least a sector of any common disk, so two writes never share one.
-constexpr std::size_t page_bytes = 4096;
 // Long transfers go in pieces of this size, so that journal writes get in between.
 constexpr std::size_t transfer_bytes = std::size_t{1} << 20U;
-
-constexpr std::size_t whole_pages(std::size_t bytes) {
-    return (bytes + page_bytes - 1) / page_bytes * page_bytes;
-}
 
 // Bytes that start on a page boundary.
 class Pages {

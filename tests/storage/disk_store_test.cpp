@@ -158,12 +158,10 @@ TEST_F(DiskStoreTest, AWriteInFlightHasAnAge) {
     const Instant later = steady_now() + std::chrono::hours(1);
     append(1);
     EXPECT_EQ(store->unsynced_age(later), Duration::zero());
-    EXPECT_GT(store->unsynced_bytes(), 100);
     store->flush();
     EXPECT_GT(store->unsynced_age(later), std::chrono::minutes(50));
     settle();
     EXPECT_EQ(store->unsynced_age(later), Duration::zero());
-    EXPECT_EQ(store->unsynced_bytes(), 0);
 }
 
 }  // namespace
