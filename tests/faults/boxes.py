@@ -14,6 +14,15 @@ PORT = 7400
 JOURNAL_BYTES = 4 << 20  # Small, so that snapshots and trimming happen throughout a short run.
 
 
+def kind_of(process: Path) -> str:
+    """Of a folder in /proc: "node", "etcd" or else "host"."""
+    with suppress(OSError):
+        for word in (process / "cmdline").read_text().split("\0")[:2]:
+            if Path(word).name in ("node", "etcd"):
+                return Path(word).name
+    return "host"
+
+
 class Box:
     def __init__(self, index: int, build: Path, folder: Path) -> None:
         self.index = index
@@ -84,13 +93,8 @@ class Box:
         return found
 
     def children(self, word: str) -> list[int]:
-        """Those with this word in their command: "node" or "etcd"."""
-        found = []
-        for folder in self.processes():
-            with suppress(OSError):
-                if word in [Path(each).name for each in (folder / "cmdline").read_text().split("\0")[:2]]:
-                    found.append(int(folder.name))
-        return found
+        """Those of one kind: "node" or "etcd"."""
+        return [int(folder.name) for folder in self.processes() if kind_of(folder) == word]
 
     def set_clock(self, offset_seconds: int) -> None:
         with self._clock.open("r+b") as file:

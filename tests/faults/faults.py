@@ -257,9 +257,9 @@ RANDOM_FAULTS: dict[Callable[[Stage], None], int] = {
     blackout: 1, double_blackout: 1}
 
 
-def at_random(stage: Stage, seconds: float) -> None:
+def at_random(stage: Stage, seconds: float, hurried: bool) -> None:
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         stage.chance.choices(list(RANDOM_FAULTS), list(RANDOM_FAULTS.values()))[0](stage)
-        stage.settle()
-        time.sleep(stage.chance.uniform(0, 2))
+        stage.settle(all_in=not hurried)
+        time.sleep(stage.chance.uniform(0, 0.5 if hurried else 2))

@@ -13,6 +13,8 @@ from typing import Iterable, Iterator
 
 CLIENTS = 250  # The clients' place on the network, as if they were a box.
 Link = tuple[int, int]  # From, to.
+# A new namespace inherits the machine's setting, and a strict one ignores requests for point-to-point addresses.
+ANSWER_ARP = ["sh", "-c", "echo 0 > /proc/sys/net/ipv4/conf/all/arp_ignore"]
 
 
 def run(*words: object, text: str | None = None) -> None:
@@ -49,11 +51,13 @@ class Network:
         self._rules: list[str] = []
         self._lock = threading.Lock()
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        run(*ANSWER_ARP)
         for box in range(boxes):
             run("ip", "-batch", "-", text=f"""netns add b{box}
                 link add port{box} type veth peer name eth0 netns b{box}
                 addr add {address(CLIENTS)} peer {address(box)} dev port{box}
                 link set port{box} up""")
+            run(*inside(box), *ANSWER_ARP)
             run(*inside(box), "ip", "-batch", "-", text=f"""link set lo up
                 addr add {address(box)} peer {address(CLIENTS)} dev eth0
                 link set eth0 up

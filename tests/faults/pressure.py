@@ -39,6 +39,11 @@ class Pressure:
             self.call("sink/0", "Hoard", {"words": 10 * WORDS_A_MEGABYTE})
             self._words += 10 * WORDS_A_MEGABYTE
 
+    def add_ballast(self) -> None:
+        """A megabyte or two for each shard: what its kept output comes to after five minutes of the steady load."""
+        for sink in range(1, 65):
+            self.call(f"sink/{sink}", "Hoard", {"words": WORDS_A_MEGABYTE})
+
     def whirl(self, seconds: int) -> None:
         """Two processes flood each other, and one messages itself."""
         for whirl, partner, copies in [("a", "b", 5000), ("b", "a", 5000), ("c", "c", 1)]:

@@ -20,7 +20,7 @@ from network import enter_sandbox
 from record import Note, Trouble
 from scenarios import SCENARIOS, Scenario
 from stage import Failure, Stage
-from usage import Usage, is_flat
+from usage import Usage, describe, is_flat
 
 LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
 LOG_LINES = 200
@@ -46,6 +46,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--pace", type=float, default=1.0, help="1 is about 300 inputs a second")
     for command in (play, soak):
         command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N", default=5)
+    soak.add_argument("--faults", choices=["spaced", "hurried", "none"], default="spaced",
+                      help="a fault waits until every box is back in, or only until the status is healthy; "
+                           "with none, a slow leak has time to show")
     for command in (soak, load):
         command.add_argument("--seconds", type=float, default=300)
     return parser.parse_args()
@@ -78,7 +81,7 @@ def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
         load.recorder.add(Trouble(time.monotonic(), str(failure)))
     load.finish()
     thirds = usage.thirds(began)
-    stage.note(f"over each third of the run the boxes used {thirds}")
+    stage.note(f"over each third of the run the boxes used {describe(thirds)}")
     stage.note(f"the driver itself was held up for at most {usage.longest_delay():.2f} s")
     stage.expect(time.monotonic() - began < LONG_RUN or is_flat(thirds), "memory or disk use kept growing")
     for box in stage.started():
@@ -124,8 +127,10 @@ def main() -> bool:
     print(f"seed {options.seed}, in {folder}", flush=True)
     if options.command == "load":
         only_load(options, folder)
+    elif options.command == "soak" and options.faults == "none":
+        play(lambda stage: time.sleep(options.seconds), options, folder)
     elif options.command == "soak":
-        play(lambda stage: faults.at_random(stage, options.seconds), options, folder)
+        play(lambda stage: faults.at_random(stage, options.seconds, options.faults == "hurried"), options, folder)
     else:
         play(SCENARIOS[options.scenario], options, folder)
     passed = report(folder)

@@ -12,7 +12,7 @@ from network import both_ways, faster_than, links
 from pressure import Pressure
 from sleepers import PACKED_AFTER, Sleepers
 from stage import Stage, together
-from usage import Usage, is_flat, spilled_mb
+from usage import Usage, describe, is_flat, spilled_mb
 
 Scenario = Callable[[Stage], None]
 
@@ -158,6 +158,25 @@ def sick_boxes(stage: Stage) -> None:
         stage.expect(after[index]["since_ms"] == before[index]["since_ms"], f"b{index} was healthy, and was taken down")
 
 
+def lossy_joiner(stage: Stage) -> None:
+    """A box that has just returned, and so has room for copies, loses packets while another flaps or dies."""
+    def die(stage: Stage, box: Box) -> None:
+        with dead(stage, box):
+            time.sleep(LONG_ENOUGH)
+
+    harms: list[faults.BoxFault] = [faults.flap, die]
+    Pressure(stage).add_ballast()
+    for percent in (10, 20, 30, 50):
+        for harm in harms:
+            joiner, victim = stage.chance.sample(stage.boxes, 2)
+            with dead(stage, joiner, silently=False):
+                stage.settle()
+            stage.until(f"{joiner.name} to be readmitted", partial(stage.is_up, joiner))
+            time.sleep(stage.chance.uniform(0, 0.4))
+            together(partial(faults.lose_packets, stage, joiner, percent), partial(harm, stage, victim))
+            stage.settle()
+
+
 def rolling_restart(stage: Stage) -> None:
     """Every box is drained and restarted in turn."""
     in_turn(stage, *(partial(faults.restart_gently, stage, box) for box in stage.boxes))
@@ -188,8 +207,8 @@ def overload(stage: Stage) -> None:
     flood = stage.load.run_beside(lambda: pressure.flood(seconds + 5))
     time.sleep(seconds)
     thirds = usage.thirds(since=0)
-    stage.note(f"under overload the boxes used {thirds}")
-    stage.expect(is_flat(thirds), f"memory or disk use did not level off: {thirds}")
+    stage.note(f"under overload the boxes used {describe(thirds)}")
+    stage.expect(is_flat(thirds), f"memory or disk use did not level off: {describe(thirds)}")
     faults.kill_box(stage, stage.holders("sink/0")[0], disks.intact)
     stage.until("the flood's last inputs to be taken", lambda: not flood.is_alive())
     pressure.audit()
@@ -276,4 +295,5 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, sick_boxes, rolling_restart, slow_reader, overload, bursts, long_idle, large_state, rebuild]}
+    flapping, probation, sick_boxes, lossy_joiner, rolling_restart, slow_reader, overload, bursts, long_idle,
+    large_state, rebuild]}

@@ -92,12 +92,18 @@ class Stage:
     def started(self) -> list[Box]:
         return [box for box in self.boxes if box.is_started()]
 
-    def settle(self) -> None:
-        """Until each box that runs says that the cluster is healthy, and that just those boxes are up."""
+    def settle(self, all_in: bool = True) -> None:
+        """Until each box that runs says that the cluster is healthy, and that just those boxes are up.
+
+        Without `all_in`, some of them may still be waiting to be readmitted.
+        """
         def is_content(box: Box) -> bool:
             status = self.ask_box(box, "/v1/status")
-            return bool(status and status["healthy"] and [each.name for each in self.started()] == [
-                each["name"] for each in status["boxes"] if each["state"] == "up"])
+            if not (status and status["healthy"]):
+                return False
+            up = {each["name"] for each in status["boxes"] if each["state"] == "up"}
+            started = {each.name for each in self.started()}
+            return up == started if all_in else up <= started
         self.until("a healthy cluster", lambda: all(map(is_content, self.started())))
 
     def until(self, what: str, look: Callable[[], Any]) -> Any:

@@ -4,29 +4,54 @@ import os
 import threading
 import time
 from contextlib import suppress
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 from statistics import median
-from typing import NamedTuple
+from typing import Iterator, NamedTuple
 
-from boxes import Box
+from boxes import Box, kind_of
 
 PERIOD = 1.0
+WRITTEN_EVERY = 10
+KINDS = ["host", "node", "etcd"]
 ALLOWED_GROWTH = 1.25
 
 
 class Sample(NamedTuple):
     at: float
-    memory_mb: float
+    hosts_mb: float
+    nodes_mb: float
+    etcd_mb: float
     disk_mb: float
 
+    def memory_mb(self) -> float:
+        return self.hosts_mb + self.nodes_mb + self.etcd_mb
 
-def memory_mb(box: Box) -> float:
-    pages = 0
+    def __str__(self) -> str:
+        return (f"{self.memory_mb():.0f} MB of memory (hosts {self.hosts_mb:.0f}, nodes {self.nodes_mb:.0f}, "
+                f"etcd {self.etcd_mb:.0f}) and {self.disk_mb:.0f} MB of disk")
+
+
+class Resident(NamedTuple):
+    """One process's memory. A leak grows with its age, and state with the cluster's."""
+    box: str
+    kind: str
+    age: float
+    private_mb: float
+    shared_mb: float
+    files_mb: float
+
+    def total_mb(self) -> float:
+        return self.private_mb + self.shared_mb + self.files_mb
+
+
+def residents(box: Box) -> Iterator[Resident]:
     for process in box.processes():
-        with suppress(OSError):  # Faults remove processes and files at any moment.
-            pages += int((process / "statm").read_text().split()[1])
-    return pages * os.sysconf("SC_PAGE_SIZE") / 1e6
+        with suppress(OSError, KeyError):  # Faults remove processes and files at any moment.
+            status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+            born = int((process / "stat").read_text().rpartition(")")[2].split()[19]) / os.sysconf("SC_CLK_TCK")
+            sizes = [int(status[part].split()[0]) * 1024 / 1e6 for part in ("RssAnon", "RssShmem", "RssFile")]
+            yield Resident(box.name, kind_of(process), time.clock_gettime(time.CLOCK_BOOTTIME) - born, *sizes)
 
 
 def spilled_mb(box: Box) -> float:
@@ -50,7 +75,7 @@ def disk_mb(box: Box) -> float:
 
 
 class Usage:
-    """Sums over all boxes, also written to a CSV file."""
+    """Sums over all boxes. A CSV file gets the memory of each process."""
 
     def __init__(self, boxes: list[Box], path: Path) -> None:
         self._samples: list[Sample] = []
@@ -70,14 +95,23 @@ class Usage:
     def _sample(self, boxes: list[Box], path: Path) -> None:
         with path.open("w", buffering=1) as file:
             table = csv.writer(file)
-            table.writerow(Sample._fields)
-            while True:
-                self._samples.append(Sample(time.monotonic(), sum(map(memory_mb, boxes)), sum(map(disk_mb, boxes))))
-                table.writerow(f"{value:.1f}" for value in self._samples[-1])
+            table.writerow(["at", *Resident._fields])
+            for turn in count():
+                now = time.monotonic()
+                found = [resident for box in boxes for resident in residents(box)]
+                memory = [sum(each.total_mb() for each in found if each.kind == kind) for kind in KINDS]
+                self._samples.append(Sample._make([now, *memory, sum(map(disk_mb, boxes))]))
+                if turn % WRITTEN_EVERY == 0:
+                    table.writerows([f"{now:.1f}", box, kind, *(f"{value:.1f}" for value in figures)]
+                                    for box, kind, *figures in found)
                 time.sleep(PERIOD)
+
+
+def describe(thirds: list[Sample]) -> str:
+    return "; then ".join(map(str, thirds))
 
 
 def is_flat(thirds: list[Sample]) -> bool:
     """The first third is left for outputs, journals and queues to fill."""
     _, middle, last = thirds
-    return last.memory_mb <= ALLOWED_GROWTH * middle.memory_mb and last.disk_mb <= ALLOWED_GROWTH * middle.disk_mb
+    return last.memory_mb() <= ALLOWED_GROWTH * middle.memory_mb() and last.disk_mb <= ALLOWED_GROWTH * middle.disk_mb
