@@ -23,6 +23,13 @@ def kind_of(process: Path) -> str:
     return "host"
 
 
+def set_dial(path: Path, value: int) -> None:
+    """See dial.hpp. The file is mapped, so it is written in place."""
+    path.touch()
+    with path.open("r+b") as file:
+        file.write(struct.pack("q", value))
+
+
 class Box:
     def __init__(self, index: int, build: Path, folder: Path) -> None:
         self.index = index
@@ -31,11 +38,15 @@ class Box:
         self.log = folder / f"{self.name}.log"
         self.may_end = False  # Whether the host has a reason to stop by itself.
         self._clock = folder / f"{self.name}.clock"
-        self._clock.write_bytes(struct.pack("q", 0))
+        self._disk_delay = folder / f"{self.name}.delay"
+        self.set_clock(0)
+        self.set_disk_delay(0)
         self._command = [*network.inside(index), str(build / "bin/tandem"), "host",
                          "--config", str(folder / f"{self.name}.toml"), "--data", str(self.data)]
-        self._environment = {**os.environ, "LD_PRELOAD": str(build / "tests/faults/false_clock.so"),
-                             "FALSE_CLOCK": str(self._clock), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+        # Strict, since the loader would go on without them, and their faults would silently do nothing.
+        shims = [(build / "tests/faults" / shim).resolve(strict=True) for shim in ("false_clock.so", "false_disk.so")]
+        self._environment = {**os.environ, "LD_PRELOAD": ":".join(map(str, shims)), "FALSE_CLOCK": str(self._clock),
+                             "FALSE_DISK": str(self._disk_delay), "ASAN_OPTIONS": "verify_asan_link_order=0"}
         self._host: subprocess.Popen[bytes] | None = None
 
     def start(self, may_end: bool = False) -> None:
@@ -97,8 +108,10 @@ class Box:
         return [int(folder.name) for folder in self.processes() if kind_of(folder) == word]
 
     def set_clock(self, offset_seconds: int) -> None:
-        with self._clock.open("r+b") as file:
-            file.write(struct.pack("q", offset_seconds))
+        set_dial(self._clock, offset_seconds)
+
+    def set_disk_delay(self, seconds: float) -> None:
+        set_dial(self._disk_delay, round(seconds * 1000))
 
 
 def found_cluster(build: Path, folder: Path, count: int) -> list[Box]:

@@ -1,23 +1,17 @@
 // Preloaded into a box, this shifts its time of day by the seconds in the file named by FALSE_CLOCK, which the driver
 // changes at will. libfaketime would also shift the deadlines of monotonic timers, which no real step does.
-#include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdint>
-#include <cstdlib>
 #include <ctime>
+
+#include "dial.hpp"
 
 namespace {
 
 std::int64_t offset_seconds() {
-    static const auto* const offset = [] {
-        const int file = ::open(std::getenv("FALSE_CLOCK"), O_RDONLY | O_CLOEXEC);
-        return static_cast<const volatile std::int64_t*>(
-            ::mmap(nullptr, sizeof(std::int64_t), PROT_READ, MAP_SHARED, file, 0));
-    }();
-    return *offset;
+    static const Dial dial("FALSE_CLOCK");
+    return dial.value();
 }
 
 }  // namespace

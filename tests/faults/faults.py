@@ -14,6 +14,8 @@ from stage import Stage, together
 
 OUTAGES = [0.0, 0.1, 0.2, 0.3, 0.6, 1.2, 3.0, 7.0]  # Around the detection time, and beyond the longest allowed pause.
 PAUSES = [0.1, 0.15, 0.2, 0.3, 0.6, 1.5, 3.0, 7.0, 15.0]
+STUCK = 3600.0
+SYNC_DELAYS = [0.03, 0.1, 0.2, 0.35, 0.7, 1.5, STUCK]  # Around the 0.45 s at which a disk counts as stuck.
 LONG_ENOUGH = 7.0  # For a fault that the cluster fails to hide to show as a pause of over 5 s.
 BoxFault = Callable[[Stage, Box], None]
 
@@ -49,6 +51,11 @@ def kill_box(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None
     with dead(stage, box, silently=stage.chance.random() < 0.5):
         time.sleep(stage.chance.choice(OUTAGES))
         harm_disk(stage, box, damage)
+
+
+def kill_for_long(stage: Stage, box: Box) -> None:
+    with dead(stage, box):
+        time.sleep(LONG_ENOUGH)
 
 
 def kill_host(stage: Stage, box: Box) -> None:
@@ -120,6 +127,20 @@ def fill_disk(stage: Stage, box: Box, megabytes: int | None = None) -> None:
     box.start()
 
 
+@contextmanager
+def slow_disk(stage: Stage, box: Box, delay: float) -> Iterator[None]:
+    stage.note(f"let each sync of {box.name} take {delay} s")
+    box.set_disk_delay(delay)
+    yield
+    stage.note(f"the disk of {box.name} is quick again")
+    box.set_disk_delay(0)
+
+
+def drag_disk(stage: Stage, box: Box, delay: float | None = None) -> None:
+    with slow_disk(stage, box, delay or stage.chance.choice(SYNC_DELAYS)):
+        time.sleep(LONG_ENOUGH)
+
+
 def step_clock(stage: Stage, box: Box) -> None:
     offset = stage.chance.choice([-86400, -3600, -5, 5, 3600, 86400])
     stage.note(f"step the clock of {box.name} by {offset} s")
@@ -169,7 +190,7 @@ def lose_packets(stage: Stage, box: Box, percent: int | None = None) -> None:
 ONE_BOX: list[BoxFault] = [
     kill_box, kill_box, kill_box, kill_host, kill_child, partial(kill_child, word="etcd"), pause_child,
     partial(pause_child, word="etcd"), pause_box, starve, restart_gently, fill_disk, isolate, flap, deafen, mute,
-    lose_packets, step_clock]
+    lose_packets, step_clock, drag_disk]
 
 
 def one_fault(stage: Stage) -> None:

@@ -158,23 +158,46 @@ def sick_boxes(stage: Stage) -> None:
         stage.expect(after[index]["since_ms"] == before[index]["since_ms"], f"b{index} was healthy, and was taken down")
 
 
-def lossy_joiner(stage: Stage) -> None:
-    """A box that has just returned, and so has room for copies, loses packets while another flaps or dies."""
-    def die(stage: Stage, box: Box) -> None:
-        with dead(stage, box):
-            time.sleep(LONG_ENOUGH)
+def harm_joiner(stage: Stage, sickness: faults.BoxFault, harm: faults.BoxFault) -> None:
+    """A box that has just returned, and so has room for copies, falls sick as another is harmed."""
+    joiner, victim = stage.chance.sample(stage.boxes, 2)
+    with dead(stage, joiner, silently=False):
+        stage.settle()
+    stage.until(f"{joiner.name} to be readmitted", partial(stage.is_up, joiner))
+    time.sleep(stage.chance.uniform(0, 0.4))
+    together(partial(sickness, stage, joiner), partial(harm, stage, victim))
+    stage.settle()
 
-    harms: list[faults.BoxFault] = [faults.flap, die]
+
+def lossy_joiner(stage: Stage) -> None:
+    """A box that has just returned loses 10 to 50% of its packets, while another flaps or dies."""
     Pressure(stage).add_ballast()
     for percent in (10, 20, 30, 50):
-        for harm in harms:
-            joiner, victim = stage.chance.sample(stage.boxes, 2)
-            with dead(stage, joiner, silently=False):
-                stage.settle()
-            stage.until(f"{joiner.name} to be readmitted", partial(stage.is_up, joiner))
-            time.sleep(stage.chance.uniform(0, 0.4))
-            together(partial(faults.lose_packets, stage, joiner, percent), partial(harm, stage, victim))
-            stage.settle()
+        harm_joiner(stage, partial(faults.lose_packets, percent=percent), faults.flap)
+        harm_joiner(stage, partial(faults.lose_packets, percent=percent), faults.kill_for_long)
+
+
+def slow_joiner(stage: Stage) -> None:
+    """A box that has just returned has a disk that is slow or stuck, while another dies."""
+    Pressure(stage).add_ballast()
+    for delay in faults.SYNC_DELAYS:
+        harm_joiner(stage, partial(faults.drag_disk, delay=delay), faults.kill_for_long)
+
+
+def slow_disks(stage: Stage) -> None:
+    """Two of a process's disks stick. Then one is slow for 40 s, and is not let back in over and over."""
+    Pressure(stage).add_ballast()
+    one, other, _ = stage.holders("walker/0")
+    with faults.slow_disk(stage, one, faults.STUCK), faults.slow_disk(stage, other, faults.STUCK):
+        time.sleep(LONG_ENOUGH)
+        stage.expect(not stage.is_up(one) and not stage.is_up(other), "a box with a stuck disk was up")
+    stage.settle()
+    before = stage.ask("/v1/status")["failovers"]
+    with faults.slow_disk(stage, stage.boxes[stage.others(one, other)[0]], 0.7):
+        time.sleep(40)
+    stage.settle()
+    failovers = stage.ask("/v1/status")["failovers"] - before
+    stage.expect(1 <= failovers <= 2, f"one slow disk caused {failovers} failovers")
 
 
 def rolling_restart(stage: Stage) -> None:
@@ -295,5 +318,5 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, sick_boxes, lossy_joiner, rolling_restart, slow_reader, overload, bursts, long_idle,
-    large_state, rebuild]}
+    flapping, probation, sick_boxes, lossy_joiner, slow_joiner, slow_disks, rolling_restart, slow_reader, overload,
+    bursts, long_idle, large_state, rebuild]}
