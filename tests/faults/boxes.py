@@ -114,9 +114,9 @@ class Box:
         set_dial(self._disk_delay, round(seconds * 1000))
 
 
-def found_cluster(build: Path, folder: Path, count: int) -> list[Box]:
+def found_cluster(build: Path, folder: Path, count: int, lanes: int) -> list[Box]:
     places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(count)]
-    subprocess.run([build / "bin/tandem", "init", "--dir", folder, "--nodes", "2", *places,
+    subprocess.run([build / "bin/tandem", "init", "--dir", folder, "--nodes", "2", "--lanes", str(lanes), *places,
                     "--module", build / "tests/faults/walk.so"], check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())

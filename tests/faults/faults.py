@@ -17,11 +17,17 @@ PAUSES = [0.1, 0.15, 0.2, 0.3, 0.6, 1.5, 3.0, 7.0, 15.0]
 STUCK = 3600.0
 SYNC_DELAYS = [0.03, 0.1, 0.2, 0.35, 0.7, 1.5, STUCK]  # Around the 0.45 s at which a disk counts as stuck.
 LONG_ENOUGH = 7.0  # For a fault that the cluster fails to hide to show as a pause of over 5 s.
+Fault = Callable[[Stage], None]
 BoxFault = Callable[[Stage, Box], None]
 
 
 def names(*boxes: Box) -> str:
     return " and ".join(box.name for box in boxes)
+
+
+def after(seconds: float, action: Callable[[], object]) -> None:
+    time.sleep(max(0, seconds))
+    action()
 
 
 @contextmanager
@@ -200,12 +206,7 @@ def one_fault(stage: Stage) -> None:
 def two_faults(stage: Stage) -> None:
     """The second comes with the first, or during its repair."""
     first, second = (partial(stage.chance.choice(ONE_BOX), stage, box) for box in stage.chance.sample(stage.boxes, 2))
-    delay = stage.chance.choice([0, 0.1, 0.25, 0.4, 1])
-
-    def later() -> None:
-        time.sleep(delay)
-        second()
-    together(first, later)
+    together(first, partial(after, stage.chance.choice([0, 0.1, 0.25, 0.4, 1]), second))
 
 
 def kill_two_holders(stage: Stage) -> None:
@@ -273,9 +274,27 @@ def double_blackout(stage: Stage) -> None:
             time.sleep(stage.chance.uniform(0.2, 1.5))
 
 
-RANDOM_FAULTS: dict[Callable[[Stage], None], int] = {
+BESIDE_A_DEPLOY: list[Fault] = [one_fault, two_faults, kill_two_holders, kill_leaders, split, blackout, double_blackout]
+
+
+def deploy(stage: Stage, fault: Fault | None = None) -> None:
+    """Switches to the other build of the workload, starting just before or during a fault."""
+    harm = fault or stage.chance.choice(BESIDE_A_DEPLOY)
+    lead = stage.chance.choice([-1, -0.2, 0, 0.1, 0.2, 0.3, 0.5])
+    was_again = "added" in stage.ask("/v1/schema")["structs"]["Walker"]
+    module = stage.build / "tests/faults" / ("walk.so" if was_again else "walk_again.so")
+
+    def switch() -> None:
+        stage.note(f"deploy {module.name}")
+        stage.until("the deploy", lambda: stage.tandem("deploy", str(module)).returncode == 0)
+    together(partial(after, -lead, switch), partial(after, lead, partial(harm, stage)))
+    stage.settle()
+    stage.expect(("added" in stage.ask("/v1/processes/walker/0")["state"]) != was_again, "the deploy had no effect")
+
+
+RANDOM_FAULTS: dict[Fault, int] = {
     one_fault: 8, two_faults: 10, kill_two_holders: 2, kill_leaders: 2, split: 1, cut_pair: 2, cascade: 2, shatter: 1,
-    blackout: 1, double_blackout: 1}
+    blackout: 1, double_blackout: 1, deploy: 2}
 
 
 def at_random(stage: Stage, seconds: float, hurried: bool) -> None:

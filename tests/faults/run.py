@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--pace", type=float, default=1.0, help="1 is about 300 inputs a second")
     for command in (play, soak):
         command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N", default=5)
+        command.add_argument("--lanes", type=int, choices=[1, 2], default=1)
     soak.add_argument("--faults", choices=["spaced", "hurried", "none"], default="spaced",
                       help="a fault waits until every box is back in, or only until the status is healthy; "
                            "with none, a slow leak has time to show")
@@ -66,9 +67,9 @@ def load_for(cluster_file: Path, options: argparse.Namespace, folder: Path) -> L
 
 
 def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
-    boxes = found_cluster(options.build.resolve(), folder / "cluster", options.boxes)
+    boxes = found_cluster(options.build.resolve(), folder / "cluster", options.boxes, options.lanes)
     load = load_for(folder / "cluster/cluster.json", options, folder)
-    stage = Stage(options.build / "bin/tandem", boxes, load, options.seed)
+    stage = Stage(options.build, boxes, load, options.seed)
     usage = Usage(boxes, folder / "usage.csv")
     began = time.monotonic()
     try:

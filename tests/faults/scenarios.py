@@ -205,6 +205,24 @@ def rolling_restart(stage: Stage) -> None:
     in_turn(stage, *(partial(faults.restart_gently, stage, box) for box in stage.boxes))
 
 
+def deploys(stage: Stage) -> None:
+    """The state's layout changes back and forth, through lost disks, a lost coordinator, a split and blackouts."""
+    for fault in faults.BESIDE_A_DEPLOY:
+        faults.deploy(stage, fault)
+
+
+def exits(stage: Stage) -> None:
+    """Processes exit and start afresh, watched from their own shard and from others, through deaths and a blackout."""
+    parents, generations = 16, 1000
+    pressure = Pressure(stage)
+    for serial in range(parents):
+        key = f"{{{serial}}}" if serial % 2 else str(serial)  # In braces, a key names a group.
+        pressure.call(f"parent/{key}", "Breed", {"child": f"mayfly/{key}", "generations": generations})
+    in_turn(stage, lambda: faults.kill_two_holders(stage), lambda: faults.kill_child(stage, primary(stage)),
+            lambda: faults.blackout(stage, harmed=2), lambda: faults.pause_box(stage, primary(stage), 3))
+    pressure.audit(other_drops=parents * generations)
+
+
 def slow_reader(stage: Stage) -> None:
     """Beside 100 readers, one stops through a failover. Another stops until the clocks have passed what is kept."""
     for _ in range(4):
@@ -318,5 +336,5 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, sick_boxes, lossy_joiner, slow_joiner, slow_disks, rolling_restart, slow_reader, overload,
-    bursts, long_idle, large_state, rebuild]}
+    flapping, probation, sick_boxes, lossy_joiner, slow_joiner, slow_disks, rolling_restart, deploys, exits,
+    slow_reader, overload, bursts, long_idle, large_state, rebuild]}

@@ -28,12 +28,12 @@ def together(*actions: Callable[[], object]) -> None:
 
 
 class Stage:
-    def __init__(self, program: Path, boxes: list[Box], load: Load, seed: int) -> None:
+    def __init__(self, build: Path, boxes: list[Box], load: Load, seed: int) -> None:
         self.boxes = boxes
         self.load = load
         self.network = Network(len(boxes))
         self.chance = random.Random(seed)
-        self._program = program
+        self.build = build
 
     def open(self) -> None:
         for box in self.boxes:
@@ -71,7 +71,7 @@ class Stage:
         return [self.named(name) for name in self.ask(f"/v1/processes/{process}?state=false")["boxes"]]
 
     def tandem(self, *words: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([str(self._program), *words, "--cluster", str(self.load.access.path)],
+        return subprocess.run([str(self.build / "bin/tandem"), *words, "--cluster", str(self.load.access.path)],
                               capture_output=True, text=True, stdin=subprocess.DEVNULL)
 
     def ask(self, path: str) -> Any:

@@ -1,6 +1,6 @@
 // The fault workload. Walkers pass inputs on at random, through messages, replies and timers, and favour a few busy
-// keys. Pumps, sinks and whirls make the overload and the large state, and sleepers lie idle. history.py knows the
-// digest and the idle delay.
+// keys. Pumps, sinks and whirls make the overload and the large state, sleepers lie idle, and mayflies exit.
+// history.py knows the digest and the idle delay.
 #include "walk.hpp"
 
 #include <bit>
@@ -37,6 +37,9 @@ struct Idle {
 TANDEM_FIELDS(Idle, from)
 
 struct Walker {
+#ifdef WALK_AGAIN  // The same behaviour in another layout, to deploy.
+    std::string added = "again";
+#endif
     std::uint64_t number = 0;
     std::uint64_t digest = 0;
     std::int64_t balance =
@@ -56,7 +59,9 @@ struct Walker {
         --balance;
         advance(ctx, "timer", ctx.self(), alarm.token);
     }
-    void on(tandem::Context& ctx, const Idle& timer) { advance(ctx, "idle", ctx.self(), {timer.from, 0}); }
+    void on(tandem::Context& ctx, const Idle& timer) {
+        advance(ctx, "idle", ctx.self(), {timer.from, 0});
+    }
 
     void advance(tandem::Context& ctx, std::string_view kind, std::string_view origin, const Token& cause) {
         Step step;
@@ -93,7 +98,11 @@ struct Walker {
         }
     }
 };
+#ifdef WALK_AGAIN
+TANDEM_FIELDS(Walker, added, number, digest, balance, idle, awaits_idle)
+#else
 TANDEM_FIELDS(Walker, number, digest, balance, idle, awaits_idle)
+#endif
 
 struct Drop {
     std::uint64_t number = 0;
@@ -155,6 +164,50 @@ struct Sleeper {
     void count(tandem::Context& ctx) { ctx.send("sink/0", Drop{++events, {}}); }
 };
 TANDEM_FIELDS(Sleeper, events)
+
+struct Breed {
+    std::string child;
+    std::uint64_t generations = 0;
+};
+TANDEM_FIELDS(Breed, child, generations)
+
+// Answers one message and exits, so its count is 1 unless its state outlived an exit.
+struct Mayfly {
+    std::uint64_t events = 0;
+
+    void on(tandem::Context& ctx, const Nudge& /*nudge*/) {
+        ctx.reply(Count{++events});
+        ctx.exit();
+    }
+};
+TANDEM_FIELDS(Mayfly, events)
+
+// Starts and watches one mayfly after another, and tells the sink of each exit. It stalls unless each brings exactly
+// one answer and one notice.
+struct Parent {
+    Breed plan;
+    std::uint64_t answers = 0;
+    std::uint64_t exits = 0;
+
+    void on(tandem::Context& ctx, const Breed& breed) {
+        plan = breed;
+        ctx.watch(plan.child);
+        ctx.send(plan.child, Nudge{});
+    }
+    void on(tandem::Context& ctx, const Count& count) {
+        answers += count.events;
+        go_on(ctx);
+    }
+    void on(tandem::Context& ctx, const tandem::Exited& /*exited*/) {
+        ctx.send("sink/0", Drop{++exits, {}});
+        go_on(ctx);
+    }
+
+    void go_on(tandem::Context& ctx) const {
+        if (answers == exits && exits < plan.generations) ctx.after(20ms, plan);
+    }
+};
+TANDEM_FIELDS(Parent, plan, answers, exits)
 
 struct Hoard {
     std::uint32_t words = 0;
@@ -231,6 +284,8 @@ TANDEM_MODULE(types) {
     types.process<Walker, Push, Token, Alarm, Idle>("walker");
     types.process<Pump, Pour>("pump");
     types.process<Sleeper, Nudge, Doze, Ring>("sleeper");
+    types.process<Mayfly, Nudge>("mayfly");
+    types.process<Parent, Breed, Count>("parent");
     types.process<Sink, Drop, Hoard, Audit>("sink");
     types.process<Whirl, Spin, Bounce>("whirl");
 }
