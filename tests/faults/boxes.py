@@ -104,7 +104,7 @@ class Box:
         return found
 
     def children(self, word: str) -> list[int]:
-        """Those of one kind: "node" or "etcd"."""
+        """Those of one kind: "node", "etcd" or "host"."""
         return [int(folder.name) for folder in self.processes() if kind_of(folder) == word]
 
     def set_clock(self, offset_seconds: int) -> None:

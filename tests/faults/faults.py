@@ -8,7 +8,7 @@ from typing import Callable, Iterator
 
 import disks
 from boxes import Box
-from network import CLIENTS, both_ways, links, loss
+from network import CLIENTS, both_ways, larger_than, links, loss
 from record import Cut
 from stage import Stage, together
 
@@ -110,6 +110,17 @@ def starve(stage: Stage, box: Box) -> None:
         time.sleep(0.015)
 
 
+def starve_node(stage: Stage, box: Box) -> None:
+    if nodes := box.children("node"):
+        stage.note(f"let a node of {box.name} run a thirtieth of the time")
+        node = stage.chance.choice(nodes)
+        for _ in range(int(LONG_ENOUGH / 0.15)):
+            signal_child(node, signal.SIGSTOP)
+            time.sleep(0.145)
+            signal_child(node, signal.SIGCONT)
+            time.sleep(0.005)
+
+
 def restart_gently(stage: Stage, box: Box) -> None:
     stage.note(f"drain and restart {box.name}")
     box.signal_host(signal.SIGTERM)
@@ -142,9 +153,9 @@ def slow_disk(stage: Stage, box: Box, delay: float) -> Iterator[None]:
     box.set_disk_delay(0)
 
 
-def drag_disk(stage: Stage, box: Box, delay: float | None = None) -> None:
+def drag_disk(stage: Stage, box: Box, delay: float | None = None, seconds: float = LONG_ENOUGH) -> None:
     with slow_disk(stage, box, delay or stage.chance.choice(SYNC_DELAYS)):
-        time.sleep(LONG_ENOUGH)
+        time.sleep(seconds)
 
 
 def step_clock(stage: Stage, box: Box) -> None:
@@ -186,17 +197,24 @@ def mute(stage: Stage, box: Box) -> None:
         time.sleep(LONG_ENOUGH)
 
 
-def lose_packets(stage: Stage, box: Box, percent: int | None = None) -> None:
+def lose_packets(stage: Stage, box: Box, percent: int | None = None, seconds: float = LONG_ENOUGH) -> None:
     percent = percent or stage.chance.choice([1, 5, 20, 50])
     stage.note(f"lose {percent}% of the packets between {box.name} and other boxes")
     with stage.network.dropping(both_ways([box.index], stage.others(box)), loss(percent)):
-        time.sleep(LONG_ENOUGH)
+        time.sleep(seconds)
+
+
+def lose_large_packets(stage: Stage, box: Box, seconds: float = LONG_ENOUGH) -> None:
+    """As with a wrong MTU: heartbeats pass, and anything of size does not."""
+    stage.note(f"lose the large packets between {box.name} and other boxes")
+    with stage.network.dropping(both_ways([box.index], stage.others(box)), larger_than(1400)):
+        time.sleep(seconds)
 
 
 ONE_BOX: list[BoxFault] = [
     kill_box, kill_box, kill_box, kill_host, kill_child, partial(kill_child, word="etcd"), pause_child,
     partial(pause_child, word="etcd"), pause_box, starve, restart_gently, fill_disk, isolate, flap, deafen, mute,
-    lose_packets, step_clock, drag_disk]
+    lose_packets, lose_large_packets, step_clock, drag_disk, starve_node, partial(pause_child, word="host")]
 
 
 def one_fault(stage: Stage) -> None:
@@ -237,6 +255,14 @@ def cut_pair(stage: Stage, one_way: bool | None = None) -> None:
     one_way = stage.chance.random() < 0.5 if one_way is None else one_way
     stage.note(f"cut {'from' if one_way else 'between'} {one.name} {'to' if one_way else 'and'} {other.name}")
     with stage.network.dropping((links if one_way else both_ways)([one.index], [other.index])):
+        time.sleep(LONG_ENOUGH)
+
+
+def lossy_pair(stage: Stage) -> None:
+    one, other = stage.chance.sample(stage.boxes, 2)
+    percent = stage.chance.choice([10, 20, 50])
+    stage.note(f"lose {percent}% of the packets between {one.name} and {other.name}")
+    with stage.network.dropping(both_ways([one.index], [other.index]), loss(percent)):
         time.sleep(LONG_ENOUGH)
 
 
@@ -294,7 +320,7 @@ def deploy(stage: Stage, fault: Fault | None = None) -> None:
 
 RANDOM_FAULTS: dict[Fault, int] = {
     one_fault: 8, two_faults: 10, kill_two_holders: 2, kill_leaders: 2, split: 1, cut_pair: 2, cascade: 2, shatter: 1,
-    blackout: 1, double_blackout: 1, deploy: 2}
+    blackout: 1, double_blackout: 1, deploy: 2, lossy_pair: 1}
 
 
 def at_random(stage: Stage, seconds: float, hurried: bool) -> None:

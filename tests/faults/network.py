@@ -87,5 +87,9 @@ def loss(percent: int) -> str:
     return f"numgen random mod 100 < {percent}"
 
 
+def larger_than(size: int) -> str:
+    return f"meta length > {size}"
+
+
 def faster_than(megabytes_a_second: int) -> str:
     return f"limit rate over {megabytes_a_second} mbytes/second"

@@ -184,6 +184,17 @@ def slow_joiner(stage: Stage) -> None:
         harm_joiner(stage, partial(faults.drag_disk, delay=delay), faults.kill_for_long)
 
 
+def long_sickness(stage: Stage) -> None:
+    """For 30 s a box loses packets, or only large ones, or syncs slowly. Half way, another dies."""
+    Pressure(stage).add_ballast()
+    for sickness in (partial(faults.lose_packets, percent=15), partial(faults.lose_large_packets),
+                     partial(faults.drag_disk, delay=0.15)):
+        sick, victim = stage.chance.sample(stage.boxes, 2)
+        together(partial(sickness, stage, sick, seconds=30),
+                 partial(faults.after, 15, partial(faults.kill_for_long, stage, victim)))
+        stage.settle()
+
+
 def slow_disks(stage: Stage) -> None:
     """Two of a process's disks stick. Then one is slow for 40 s, and is not let back in over and over."""
     Pressure(stage).add_ballast()
@@ -193,8 +204,7 @@ def slow_disks(stage: Stage) -> None:
         stage.expect(not stage.is_up(one) and not stage.is_up(other), "a box with a stuck disk was up")
     stage.settle()
     before = stage.ask("/v1/status")["failovers"]
-    with faults.slow_disk(stage, stage.boxes[stage.others(one, other)[0]], 0.7):
-        time.sleep(40)
+    faults.drag_disk(stage, stage.boxes[stage.others(one, other)[0]], delay=0.7, seconds=40)
     stage.settle()
     failovers = stage.ask("/v1/status")["failovers"] - before
     stage.expect(1 <= failovers <= 2, f"one slow disk caused {failovers} failovers")
@@ -336,5 +346,5 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, sick_boxes, lossy_joiner, slow_joiner, slow_disks, rolling_restart, deploys, exits,
-    slow_reader, overload, bursts, long_idle, large_state, rebuild]}
+    flapping, probation, sick_boxes, lossy_joiner, slow_joiner, long_sickness, slow_disks, rolling_restart, deploys,
+    exits, slow_reader, overload, bursts, long_idle, large_state, rebuild]}
