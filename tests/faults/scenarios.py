@@ -170,7 +170,7 @@ def harm_joiner(stage: Stage, sickness: faults.BoxFault, harm: faults.BoxFault) 
 
 
 def lossy_joiner(stage: Stage) -> None:
-    """A box that has just returned loses 10 to 50% of its packets, while another flaps or dies."""
+    """A box that has just returned loses up to half of its packets, while another flaps or dies."""
     Pressure(stage).add_ballast()
     for percent in (10, 20, 30, 50):
         harm_joiner(stage, partial(faults.lose_packets, percent=percent), faults.flap)
