@@ -29,7 +29,8 @@ void Consoles::poll(Instant now) {
     if (consoles_.empty()) return;
     if (now >= next_check_) {
         next_check_ = now + check_interval;
-        for (std::size_t place = 0; place < boxes_.size(); ++place) check(place, now);
+        for (Box& box : boxes_) listen(box, now);
+        leave_silent_boxes(now);
         bring_one_home();
     }
     if (!homeless_.empty()) rehouse();
@@ -37,39 +38,64 @@ void Consoles::poll(Instant now) {
     const int count = ::epoll_wait(descriptor(), events.data(), events.size(), 0);
     for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(count, 0)))) {
         Console& console = consoles_[event.data.u64];
-        if (console.socket) serve(console, *console.socket);
+        if (console.socket) serve(console, *console.socket, now);
     }
 }
 
-void Consoles::check(std::size_t place, Instant now) {
-    Box& box = boxes_[place];
+Duration Consoles::Box::silence(Instant now) const {
+    return std::min(heartbeat ? heartbeat->silence() : Duration::max(), now - streamed);
+}
+
+void Consoles::listen(Box& box, Instant now) {
     if (!box.heartbeat && now < box.next_attempt) return;
     if (!box.heartbeat) box.heartbeat.emplace(box.target, from_client::Hello{token_}, ClientOptions{}.silence, now);
     client::Connection& heartbeat = *box.heartbeat;
-    heartbeat.receive(now, wire::Overloaded{
-                               [&](const to_client::Heartbeat&) { box.is_alive = true; },
-                               [&](const to_client::Goodbye& goodbye) { heartbeat.fail(std::string(goodbye.detail)); },
-                               [](const auto&) {},
-                           });
+    const bool heard = heartbeat.receive(now, [](const auto&) {});
     heartbeat.send();
+    box.patience.note_silence(heartbeat.take_broken_silence(), now);
+    if (heard && heartbeat.is_welcomed() && now >= box.shunned_until) box.is_alive = true;
     if (heartbeat.failure().empty()) return;
+    leave(box, heartbeat.failure());
     box.next_attempt = now + 250ms;
-    if (std::exchange(box.is_alive, false)) {
-        box.next_attempt = now + 2s;  // Until its consoles have other boxes, since it may be only half dead.
-        for (Console& console : consoles_) {
-            if (console.socket && console.box == place) evict(console, heartbeat.failure());
-        }
-    }
-    trouble_ = fmt::format("{}: {}", box.target.url, heartbeat.failure());
     box.heartbeat.reset();
+}
+
+void Consoles::leave_silent_boxes(Instant now) {
+    std::vector<Duration> patiences{Duration{}};
+    std::size_t alive = 0;
+    std::size_t on_time = 0;
+    for (const Box& box : boxes_) {
+        patiences.push_back(box.patience.at(now));
+        alive += box.is_alive ? 1 : 0;
+        on_time += box.is_alive && box.silence(now) < 2 * client_heartbeat_interval ? 1 : 0;
+    }
+    if (2 * on_time < alive) return;
+    // What only one box has shown may be its own slowness. What two have shown is taken for the link's.
+    std::ranges::nth_element(patiences, patiences.begin() + 1, std::greater());
+    for (Box& box : boxes_) {
+        if (!box.is_alive || box.silence(now) < std::max(patiences[1], box.patience.at(now))) continue;
+        leave(box, "it fell silent");
+        box.shunned_until = now + 2s;  // Until its consoles have other boxes, since it may be only half dead.
+    }
+}
+
+void Consoles::leave(Box& box, std::string_view why) {
+    trouble_ = fmt::format("{}: {}", box.target.url, why);
+    if (!std::exchange(box.is_alive, false)) return;
+    for (Console& console : consoles_) {
+        if (console.socket && &boxes_[console.box] == &box) evict(console, why);
+    }
 }
 
 // A few at a time, so that the thread keeps its schedule and no box's queue of new connections overflows.
 void Consoles::rehouse() {
     const int most_at_once = boxes_.front().target.tls ? 4 : 32;
     // Otherwise all would crowd onto the box that happened to answer first.
-    const auto is_untried = [](const Box& box) { return !box.is_alive && box.next_attempt == Instant{}; };
-    if (std::ranges::any_of(boxes_, is_untried) || std::ranges::none_of(boxes_, &Box::is_alive)) return;
+    const auto may_answer_soon = [](const Box& box) {
+        return box.next_attempt == Instant{} && box.heartbeat && !box.heartbeat->is_welcomed() &&
+               box.heartbeat->silence() < ClientOptions{}.silence;
+    };
+    if (std::ranges::any_of(boxes_, may_answer_soon) || std::ranges::none_of(boxes_, &Box::is_alive)) return;
     for (int count = 0; count < most_at_once && !homeless_.empty(); ++count) {
         Console& console = *homeless_.front();
         homeless_.pop_front();
@@ -116,9 +142,9 @@ void Consoles::connect(Console& console, std::size_t box) {
     os::checked(::epoll_ctl(descriptor(), EPOLL_CTL_ADD, socket.fd(), &event), "cannot watch a console");
 }
 
-void Consoles::serve(Console& console, client::Socket& socket) {
+void Consoles::serve(Console& console, client::Socket& socket, Instant now) {
     arrived_.clear();
-    socket.receive(arrived_);
+    if (socket.receive(arrived_)) boxes_[console.box].streamed = now;
     console.unread += arrived_.view();
     if (!console.since) {
         socket.send();

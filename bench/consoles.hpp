@@ -1,7 +1,8 @@
 // Thousands of Server-Sent Events streams on one thread. Each resumes after its last record when it has to move.
 //
 // A keepalive on every stream, frequent enough to notice a death in 200 ms, would cost more than the records do. So
-// the consoles share one heartbeat from each box, as the screens of one control room could.
+// the consoles share one heartbeat from each box, as the screens of one control room could. A box is left only
+// while most others are on time, since moving thousands of streams is the worst thing to do to a full link.
 //
 // Given the placement, each console reads from the box of its process's primary, which saves its records a hop.
 #pragma once
@@ -12,6 +13,7 @@
 
 #include "bench/placement.hpp"
 #include "client/connection.hpp"
+#include "client/patience.hpp"
 #include "rest/output_reader.hpp"
 
 namespace tandem::bench {
@@ -54,18 +56,25 @@ private:
     struct Box {
         client::Target target;
         std::optional<client::Connection> heartbeat;
+        client::Patience patience{ClientOptions{}.silence};
+        Instant streamed;  // When one of its consoles last got any bytes.
         bool is_alive = false;
         Instant next_attempt;
+        Instant shunned_until;
+
+        [[nodiscard]] Duration silence(Instant now) const;
     };
 
-    void check(std::size_t place, Instant now);
+    void listen(Box& box, Instant now);
+    void leave_silent_boxes(Instant now);
+    void leave(Box& box, std::string_view why);
     void rehouse();
     void bring_one_home();
     [[nodiscard]] std::optional<std::size_t> home_of(const Console& console) const;
     std::size_t next_live_box();
     void connect(Console& console, std::size_t box);
     void disconnect(Console& console);
-    void serve(Console& console, client::Socket& socket);
+    void serve(Console& console, client::Socket& socket, Instant now);
     bool take_header(Console& console);
     void evict(Console& console, std::string_view why);
 

@@ -87,7 +87,8 @@ carried 1.99 M/s and passed its audit, but **waits reached 9.8 s before any faul
 **Wrong guess:** fresh memory again. But the boxes' machines used 1.4 of their four cores, and every stall came with retransmissions
 on all of them at once. The load machine's tunnel thread was at 100%, and dropped 156,000 packets. The benchmark leaves a box whose
 heartbeat is 150 ms late and moves all its streams, which makes more packets: streams moved 205,000 times, against 1,900 with the load
-split. So the limit was the load machine's, but **a client on a saturated link makes its own trouble worse**, and that is not cured.
+split. So the limit was the load machine's, but **a client on a saturated link makes its own trouble worse**, which
+[has since been cured](slow-links.md).
 
 ### A full-size blackout never ended
 

@@ -66,7 +66,8 @@ struct ClientOptions {
     // The inputs that may await their outcome, and their total size. They are kept in memory to be sent again.
     std::size_t window = 100'000;
     std::size_t window_bytes = std::size_t{64} << 20U;
-    // A box that says nothing for this long is left. A healthy one speaks every 50 ms.
+    // A box that says nothing for this long is left, once another answers. A healthy one speaks every 50 ms.
+    // On a link that has shown longer silences the client waits longer.
     std::chrono::milliseconds silence{150};
     // A call that waits throws ClientError when nothing has been answered for this long. No input is given up.
     std::chrono::milliseconds patience{30'000};

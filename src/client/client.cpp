@@ -90,15 +90,15 @@ std::size_t Client::pending() const {
 }
 
 int Client::descriptor() const {
-    return session_->descriptor();
+    return session_->boxes().descriptor();
 }
 
 std::size_t Client::endpoint() const {
-    return session_->endpoint();
+    return session_->boxes().endpoint();
 }
 
 std::uint64_t Client::moves() const {
-    return session_->moves();
+    return session_->boxes().moves();
 }
 
 const std::string& Client::producer() const {

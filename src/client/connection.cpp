@@ -1,11 +1,18 @@
 #include "client/connection.hpp"
 
+#include <fmt/core.h>
+
 #include <limits>
 
 namespace tandem::client {
+namespace {
 
-Connection::Connection(const Target& target, const from_client::Hello& hello, Duration silence_limit, Instant now)
-    : socket_(target), silence_limit_(silence_limit), listened_(now) {
+constexpr const char* fell_silent = "it fell silent";
+
+}  // namespace
+
+Connection::Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now)
+    : socket_(target), silence_limit_(20 * usual), listened_(now) {
     socket_.outgoing().append(client_preamble);
     outbox_.put(hello);
 }
@@ -25,9 +32,30 @@ bool Connection::listen(Instant now) {
     const bool heard = socket_.receive(incoming_);
     // A long gap between two looks is this program's own stall, perhaps in mid-handshake, and accuses nobody.
     const Duration gap = std::min(now - std::exchange(listened_, now), client_heartbeat_interval);
-    silence_ = heard ? Duration{} : silence_ + gap;
-    if (silence_ >= silence_limit_ && failure().empty()) fail("it fell silent");
+    silence_ += gap;
+    if (heard) arrivals_.reset();
+    if (heard || (silence_ > client_heartbeat_interval && are_packets_arriving())) {
+        if (is_welcomed_) broken_silence_ = std::max(broken_silence_, silence_);
+        silence_ = {};
+    }
+    if (silence_ >= silence_limit_ && failure().empty()) fail(fell_silent);
     return heard;
+}
+
+// On a slow link a TLS record can take longer than a heartbeat to arrive, and on a lossy one all waits behind a hole.
+bool Connection::are_packets_arriving() {
+    const std::optional<std::uint64_t> before = std::exchange(arrivals_, socket_.arrivals());
+    return before && before != arrivals_;
+}
+
+void Connection::on(const to_client::Goodbye& goodbye) {
+    fail(fmt::format("it said: {}", goodbye.detail));
+    is_turned_away_ = goodbye.fault != to_client::Fault::busy && goodbye.fault != to_client::Fault::unknown;
+}
+
+void Connection::abandon() {
+    if (failure().empty()) fail(fell_silent);
+    socket_.discard_on_close();
 }
 
 std::optional<ByteView> Connection::next_frames() {

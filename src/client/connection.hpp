@@ -1,5 +1,5 @@
-// One conversation with one gateway in the binary protocol: it says hello, batches and checks frames, and knows when
-// the gateway has fallen silent. It never reconnects.
+// One conversation with one gateway in the binary protocol: it says hello, batches and checks frames, and knows for how
+// long the gateway has been silent. It never reconnects.
 #pragma once
 
 #include <poll.h>
@@ -36,29 +36,42 @@ private:
 
 class Connection {
 public:
-    Connection(const Target& target, const from_client::Hello& hello, Duration silence_limit, Instant now);
+    // It fails by itself only after twenty times the `usual` limit on silence. Leaving sooner is its owner's choice.
+    Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now);
 
     Outbox& outbox() { return outbox_; }
     void send();
 
-    // Calls `handle` with each frame that has arrived, and returns whether any bytes had.
+    // Calls `handle` with each frame but Welcome and Goodbye, and returns whether any bytes had arrived.
     template <class Handler>
     bool receive(Instant now, Handler&& handle) {
         const bool heard = listen(now);
+        const wire::Overloaded take{[this](const to_client::Welcome&) { is_welcomed_ = true; },
+                                    [this](const to_client::Goodbye& goodbye) { on(goodbye); },
+                                    [&](const auto& frame) { handle(frame); }};
         while (const auto frames = next_frames()) {
-            if (!wire::for_each_frame<to_client::Any>(*frames, handle).empty()) fail("it sent a malformed frame");
+            if (!wire::for_each_frame<to_client::Any>(*frames, take).empty()) fail("it sent a malformed frame");
         }
         return heard;
     }
 
     // Empty while all is well.
     [[nodiscard]] const std::string& failure() const { return failure_.empty() ? socket_.failure() : failure_; }
-    void fail(std::string why) { failure_ = std::move(why); }
-    void allow_silence(Duration limit) { silence_limit_ = limit; }
+    [[nodiscard]] bool is_welcomed() const { return is_welcomed_; }
+    // The failure is one that every box would repeat.
+    [[nodiscard]] bool is_turned_away() const { return is_turned_away_; }
+    [[nodiscard]] Duration silence() const { return silence_; }
+    // The longest silence since the last call after which the gateway, once it had said Welcome, spoke again.
+    Duration take_broken_silence() { return std::exchange(broken_silence_, {}); }
+    // Gives up on a gateway, and on whatever has not reached it.
+    void abandon();
     [[nodiscard]] pollfd interest() const;
 
 private:
+    void fail(std::string why) { failure_ = std::move(why); }
+    void on(const to_client::Goodbye& goodbye);
     bool listen(Instant now);
+    bool are_packets_arriving();
     std::optional<ByteView> next_frames();
 
     Socket socket_;
@@ -67,7 +80,11 @@ private:
     std::size_t handled_ = 0;  // The size of the batch at the front of `incoming_`, once it has been handed out.
     Duration silence_limit_;
     Duration silence_{};
+    Duration broken_silence_{};
+    std::optional<std::uint64_t> arrivals_;  // The socket's count, if it has been looked at in this silence.
     Instant listened_;
+    bool is_welcomed_ = false;
+    bool is_turned_away_ = false;
     std::string failure_;
 };
 

@@ -1,6 +1,7 @@
-// Keeps a client attached to a gateway that answers, and passes frames between it and the inputs and queries.
+// A client's turns: each passes frames between the box in use and the inputs and queries.
 #pragma once
 
+#include "client/boxes.hpp"
 #include "client/inputs.hpp"
 #include "client/queries.hpp"
 
@@ -19,38 +20,24 @@ public:
     Catalogue& catalogue() { return catalogue_; }
     Inputs& inputs() { return inputs_; }
     Queries& queries() { return queries_; }
-    [[nodiscard]] int descriptor() const { return connection_ ? connection_->interest().fd : -1; }
-    [[nodiscard]] std::size_t endpoint() const { return order_[place_]; }
-    [[nodiscard]] std::uint64_t moves() const { return moves_; }
+    [[nodiscard]] const Boxes& boxes() const { return boxes_; }
     [[nodiscard]] const std::string& producer() const { return producer_; }
 
 private:
     bool turn(Instant now);
-    void connect(Instant now);
-    void leave(Instant now);
     bool receive(Instant now);
-    void on(const to_client::Welcome& frame);
-    void on(const to_client::Goodbye& frame);
+    bool tend_boxes(Instant now);
     void on(const to_client::Failed& frame);
+    void keep_exception();
 
     ClientOptions options_;
-    std::vector<Target> targets_;
-    std::string token_;
     std::string producer_;
+    Boxes boxes_;
     Catalogue catalogue_;
     Inputs inputs_{catalogue_};
     Queries queries_{catalogue_};
 
-    std::optional<Connection> connection_;
-    bool welcomed_ = false;
-    std::vector<std::size_t> order_;  // Shuffled, so that a dead box's clients spread over the others.
-    std::size_t place_ = 0;
-    std::size_t failed_attempts_ = 0;
-    std::uint64_t moves_ = 0;
-    std::string trouble_;
-    Instant next_attempt_;
     Instant next_retry_;
-
     std::uint64_t answers_ = 0;  // Those that ended a call.
     bool in_turn_ = false;
     std::exception_ptr thrown_;

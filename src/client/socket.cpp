@@ -3,13 +3,14 @@
 #include <fmt/core.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <boost/url/parse.hpp>
 #include <system_error>
+
+#include <linux/tcp.h>
 
 namespace tandem::client {
 namespace {
@@ -111,6 +112,18 @@ bool Socket::receive(Buffer& into) {
         if (count == 0 || (!tls_ && count < room)) break;
     }
     return total != 0;
+}
+
+std::uint64_t Socket::arrivals() const {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    ::getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_bytes_received + info.tcpi_rcv_ooopack;
+}
+
+void Socket::discard_on_close() const {
+    const linger at_once{.l_onoff = 1, .l_linger = 0};
+    ::setsockopt(fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
 std::size_t Socket::read_plain(char* into, std::size_t room) {

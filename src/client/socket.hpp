@@ -39,6 +39,10 @@ public:
     void send();
     // Appends what has arrived, up to a few megabytes. Returns whether anything had.
     bool receive(Buffer& into);
+    // Grows with each packet that brings new bytes, even if they cannot be read yet.
+    [[nodiscard]] std::uint64_t arrivals() const;
+    // Otherwise the kernel goes on sending what it holds, in competition with the next connection.
+    void discard_on_close() const;
 
 private:
     void connect(const Target& target);

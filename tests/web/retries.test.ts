@@ -6,14 +6,19 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "tandem-client";
+import { Client, type ClientOptions } from "tandem-client";
+import { Link } from "../../clients/typescript/src/link.js";
 
-/** The client starts on the first of the boxes, and no request of its own ever times out. */
-async function withBoxes(boxes: RequestListener[], use: (client: Client) => Promise<void>): Promise<void> {
+/** The client starts on the first of the boxes, and by default no request of its own ever times out. */
+async function withBoxes(
+    boxes: RequestListener[],
+    use: (client: Client) => Promise<void>,
+    options: ClientOptions = { silenceMs: 3_600_000 },
+): Promise<void> {
     const servers = boxes.map((box) => createServer(box).listen(0, "127.0.0.1"));
     await Promise.all(servers.map((server) => once(server, "listening")));
     const endpoints = servers.map((server) => `http://127.0.0.1:${(server.address() as AddressInfo).port}`);
-    const client = new Client({ endpoints: endpoints.slice(0, 1), token: "any" }, { silenceMs: 3_600_000 });
+    const client = new Client({ endpoints: endpoints.slice(0, 1), token: "any" }, options);
     client.setEndpoints(endpoints);
     await use(client).finally(() => {
         client.close();
@@ -110,4 +115,31 @@ test("a box is not left for a slow shard, nor for a network that is slow to all"
             assert.equal(await client.ask("tally/a", "Add", {}), "first");
         });
     }
+});
+
+test("a large input gets the time that a slow link needs, and is sent once", async () => {
+    let copies = 0;
+    const box: RequestListener = (request, response) => {
+        ++copies;
+        void Promise.all([text(request), sleep(300)]).then(() => response.end('{"status":"saved"}\n'));
+    };
+    const send = (client: Client): Promise<void> => client.send("tally/a", "Note", { text: "x".repeat(900_000) });
+    await withBoxes([box], send, { silenceMs: 10 });
+    assert.equal(copies, 1);
+});
+
+test("deadlines follow the link's measured delay and speed, and an old delay fades", () => {
+    let nowMs = 0;
+    const link = new Link(() => nowMs);
+    assert.equal(link.allowanceMs(100), 0);
+    link.notePing(400);
+    link.notePing(1);
+    assert.equal(link.allowanceMs(100), 1600);
+    nowMs += 10_000;
+    assert.equal(link.allowanceMs(100), 400);
+
+    link.noteUpload(500_000, 5);
+    assert.equal(link.allowanceMs(500_000), 420);
+    link.noteLateUpload(500_000);
+    assert.ok(link.allowanceMs(500_000) > 30_000);
 });

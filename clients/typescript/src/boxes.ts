@@ -1,6 +1,7 @@
-// Talks to one box at a time, and leaves it when it fails or falls silent. A dead box sends no reset, so every wait
-// for a box has a deadline.
+// Talks to one box at a time, and leaves it when it fails or falls silent.
+import { Attempt } from "./attempt.js";
 import { TandemError } from "./error.js";
+import { Link } from "./link.js";
 import { Pulse } from "./pulse.js";
 
 export interface Timing {
@@ -26,79 +27,13 @@ export function isFinal(error: unknown): error is TandemError {
     return error instanceof TandemError && error.kind !== "unavailable";
 }
 
-async function failureOf(response: Response): Promise<TandemError> {
-    const { status } = response;
-    const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
-    const detail = isProblem ? ((await response.json()) as { detail: string }).detail : `HTTP status ${status}`;
-    if (status === 401 || status === 403) return new TandemError("denied", detail, status);
-    const mayPass = status === 408 || status === 429 || status >= 500;
-    return new TandemError(mayPass ? "unavailable" : "refused", detail, status);
-}
-
-/** One request to one box. */
-export class Attempt {
-    waiting = false;
-    /** It is a stream whose keepalives come often enough to save pinging its box. */
-    carriesHeartbeat = false;
-    private readonly aborter = new AbortController();
-
-    constructor(
-        readonly endpoint: string,
-        private readonly token: string,
-        private readonly waitMs: number,
-        private readonly pulse: Pulse,
-    ) {}
-
-    /** Resolves with the headers of a success. */
-    async start(path: string, body?: string): Promise<Response> {
-        const response = await this.inTime(
-            fetch(this.endpoint + path, {
-                method: body === undefined ? "GET" : "POST",
-                headers: { Authorization: `Bearer ${this.token}` },
-                body,
-                signal: this.aborter.signal,
-            }),
-        );
-        if (!response.ok) throw await this.inTime(failureOf(response));
-        return response;
-    }
-
-    async text(path: string, body?: string): Promise<string> {
-        return this.inTime((await this.start(path, body)).text());
-    }
-
-    /** Ends the attempt if a step of it takes too long. */
-    async inTime<Result>(step: Promise<Result>): Promise<Result> {
-        const timer = setTimeout(() => {
-            this.fail(`silent for ${this.waitMs} ms`);
-        }, this.waitMs);
-        this.waiting = true;
-        this.pulse.watch();
-        try {
-            const result = await step;
-            this.pulse.hear();
-            return result;
-        } finally {
-            this.waiting = false;
-            clearTimeout(timer);
-        }
-    }
-
-    fail(cause: string): void {
-        this.aborter.abort(new Error(cause));
-    }
-
-    readonly end = (): void => {
-        this.aborter.abort();
-    };
-}
-
 export class Boxes {
     closed = false;
     private endpoints: string[] = [];
     private current: string;
     private readonly leftAt = new Map<string, number>();
     private departures = 0;
+    private readonly link = new Link();
     private readonly attempts = new Set<Attempt>();
     private readonly pulses = new Map<string, Pulse>();
 
@@ -135,8 +70,10 @@ export class Boxes {
     /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */
     begin(failures: number): Attempt {
         const { silenceMs } = this.timing;
-        const waitMs = Math.max(silenceMs, Math.min(silenceMs * 2 ** Math.max(failures - 1, 0), longestWaitMs));
-        const attempt = new Attempt(this.current, this.token, waitMs, this.pulseOf(this.current));
+        const growth = 2 ** Math.max(failures - 1, 0);
+        const forBoxMs = Math.max(silenceMs, Math.min(silenceMs * growth, longestWaitMs));
+        const limitMs = (chars: number): number => forBoxMs + this.link.allowanceMs(chars);
+        const attempt = new Attempt(this.current, this.token, limitMs, this.pulseOf(this.current), this.link);
         this.attempts.add(attempt);
         return attempt;
     }
@@ -195,7 +132,7 @@ export class Boxes {
     private pulseOf(endpoint: string): Pulse {
         const pulse =
             this.pulses.get(endpoint) ??
-            new Pulse(endpoint, this.timing.heartbeatMs, {
+            new Pulse(endpoint, this.timing.heartbeatMs, this.link, {
                 isAwaited: () => this.attemptsOn(endpoint).some((attempt) => attempt.waiting),
                 alternatives: () => this.alternativesTo(endpoint),
                 onDead: (alternative) => {

@@ -1,6 +1,7 @@
 // Reads a process's output with no record skipped or repeated, through any number of boxes.
 // It uses fetch, because EventSource can send no token and cannot tell that a box has died silently.
-import { type Attempt, backOff, type Boxes, isFinal } from "./boxes.js";
+import type { Attempt } from "./attempt.js";
+import { backOff, type Boxes, isFinal } from "./boxes.js";
 import { parseJson } from "./json.js";
 import type { OutputRecord } from "./types.js";
 
@@ -30,13 +31,8 @@ export class EventParser {
 }
 
 async function* eventsOf(attempt: Attempt, path: string): AsyncGenerator<ServerEvent> {
-    const reader = (await attempt.start(path)).body?.getReader();
     const parser = new EventParser();
-    while (reader) {
-        const { value } = await attempt.inTime(reader.read());
-        if (!value) break;
-        yield* parser.take(value);
-    }
+    for await (const piece of attempt.pieces(path)) yield* parser.take(piece);
     throw new Error("the box ended the stream");
 }
 

@@ -1,5 +1,6 @@
 // Tells a dead box from a slow shard, long before a request's deadline could. A box that has gone quiet is pinged, and
 // counts as dead only if another box, pinged later, answers first. So a slow network or a busy page accuses nobody.
+import type { Link } from "./link.js";
 
 export interface Watched {
     /** Whether anything still waits for the box. */
@@ -11,15 +12,10 @@ export interface Watched {
 
 // At most two boxes die at once, so one of these answers.
 const witnesses = 2;
+const longestGraceMs = 2000;
 
 function sleep(ms: number): Promise<void> {
     return new Promise((resolve) => setTimeout(resolve, ms));
-}
-
-/** Resolves with the endpoint once it has answered, whatever it says. */
-async function ping(endpoint: string, signal: AbortSignal): Promise<string> {
-    await (await fetch(`${endpoint}/v1/ping`, { signal })).arrayBuffer();
-    return endpoint;
 }
 
 export class Pulse {
@@ -29,6 +25,7 @@ export class Pulse {
     constructor(
         private readonly endpoint: string,
         private readonly heartbeatMs: number,
+        private readonly link: Link,
         private readonly watched: Watched,
     ) {}
 
@@ -63,14 +60,39 @@ export class Pulse {
         const isQuiet = (): boolean => this.heardAt === quietSince && this.watched.isAwaited();
         const ignore = (): void => undefined;
 
-        const answer = ping(this.endpoint, pings.signal).then(() => this.hear(), ignore);
-        await Promise.race([answer, sleep(this.heartbeatMs)]);
+        const pingedAt = performance.now();
+        // The grace can grow meanwhile, since a slow witness shows a slow link.
+        const allowGrace = async (): Promise<void> => {
+            while (isQuiet()) {
+                const graceMs = Math.max(this.heartbeatMs, Math.min(2 * this.link.slowestPingMs(), longestGraceMs));
+                const leftMs = pingedAt + graceMs - performance.now();
+                if (leftMs <= 0) return;
+                await sleep(Math.min(leftMs, this.heartbeatMs));
+            }
+        };
+
+        const answer = this.ping(this.endpoint, pings.signal).then(() => this.hear(), ignore);
+        await allowGrace();
         if (isQuiet()) {
-            void Promise.any(others.map((other) => ping(other, pings.signal))).then((witness) => {
+            void Promise.any(others.map((other) => this.ping(other, pings.signal))).then(async (witness) => {
+                await allowGrace();
                 if (isQuiet()) this.watched.onDead(witness);
             }, ignore);
         }
         while (isQuiet()) await sleep(this.heartbeatMs);
-        pings.abort();
+        // A box that lives will answer its ping. That measures the link, and saves the connection for the next one.
+        const timer = setTimeout(() => pings.abort(), this.heardAt === quietSince ? 0 : longestGraceMs);
+        void answer.then(() => {
+            clearTimeout(timer);
+            pings.abort();
+        });
+    }
+
+    /** Resolves with the endpoint once it has answered, whatever it says. */
+    private async ping(endpoint: string, signal: AbortSignal): Promise<string> {
+        const began = performance.now();
+        await (await fetch(`${endpoint}/v1/ping`, { signal })).arrayBuffer();
+        this.link.notePing(performance.now() - began);
+        return endpoint;
     }
 }

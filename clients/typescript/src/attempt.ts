@@ -1,0 +1,94 @@
+// One request to one box. A dead box sends no reset, so each step of it has a deadline.
+import { TandemError } from "./error.js";
+import type { Link } from "./link.js";
+import type { Pulse } from "./pulse.js";
+
+async function failureOf(response: Response): Promise<TandemError> {
+    const { status } = response;
+    const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
+    const detail = isProblem ? ((await response.json()) as { detail: string }).detail : `HTTP status ${status}`;
+    if (status === 401 || status === 403) return new TandemError("denied", detail, status);
+    const mayPass = status === 408 || status === 429 || status >= 500;
+    return new TandemError(mayPass ? "unavailable" : "refused", detail, status);
+}
+
+export class Attempt {
+    waiting = false;
+    /** It is a stream whose keepalives come often enough to save pinging its box. */
+    carriesHeartbeat = false;
+    private readonly aborter = new AbortController();
+
+    /** `limitMs` says how long a step that sends so many characters may take. Its answer can grow meanwhile. */
+    constructor(
+        readonly endpoint: string,
+        private readonly token: string,
+        private readonly limitMs: (chars: number) => number,
+        private readonly pulse: Pulse,
+        private readonly link: Link,
+    ) {}
+
+    /** The body of a success, as it arrives. Each piece is a sign of life. */
+    async *pieces(path: string, body?: string): AsyncGenerator<Uint8Array> {
+        const reader = (await this.start(path, body)).body?.getReader();
+        while (reader) {
+            const { value } = await this.inTime(reader.read());
+            if (!value) return;
+            yield value;
+        }
+    }
+
+    async text(path: string, body?: string): Promise<string> {
+        const decoder = new TextDecoder();
+        let text = "";
+        for await (const piece of this.pieces(path, body)) text += decoder.decode(piece, { stream: true });
+        return text;
+    }
+
+    fail(cause: string): void {
+        this.aborter.abort(new Error(cause));
+    }
+
+    readonly end = (): void => {
+        this.aborter.abort();
+    };
+
+    private async start(path: string, body?: string): Promise<Response> {
+        const began = performance.now();
+        const chars = body?.length ?? 0;
+        const request = fetch(this.endpoint + path, {
+            method: body === undefined ? "GET" : "POST",
+            headers: { Authorization: `Bearer ${this.token}` },
+            body,
+            signal: this.aborter.signal,
+        });
+        const response = await this.inTime(request, chars);
+        if (!response.ok) throw await this.inTime(failureOf(response));
+        this.link.noteUpload(chars, performance.now() - began);
+        return response;
+    }
+
+    private async inTime<Result>(step: Promise<Result>, chars = 0): Promise<Result> {
+        const began = performance.now();
+        const check = (): void => {
+            const waitedMs = performance.now() - began;
+            const leftMs = this.limitMs(chars) - waitedMs;
+            if (leftMs > 0) {
+                timer = setTimeout(check, leftMs);
+                return;
+            }
+            this.link.noteLateUpload(chars);
+            this.fail(`silent for ${Math.round(waitedMs)} ms`);
+        };
+        let timer = setTimeout(check, this.limitMs(chars));
+        this.waiting = true;
+        this.pulse.watch();
+        try {
+            const result = await step;
+            this.pulse.hear();
+            return result;
+        } finally {
+            this.waiting = false;
+            clearTimeout(timer);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+// When a client changes boxes. The boxes are scripted sockets and the clock is stepped by hand.
+#include "client/boxes.hpp"
+
+#include <gmock/gmock.h>
+#include <openssl/ssl.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+
+#include "support/eventually.hpp"
+
+namespace tandem::client {
+namespace {
+
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+
+constexpr Duration usual = ClientOptions{}.silence;
+constexpr Duration step = 10ms;
+
+// Takes connections, and says nothing unless it is told to.
+class ScriptedBox {
+public:
+    [[nodiscard]] std::string endpoint() const {
+        return "http://127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port());
+    }
+    void answer() {
+        socket_ = acceptor_.accept();
+        say(to_client::Welcome{});
+    }
+    template <class Frame>
+    void say(const Frame& frame) {
+        Buffer frames;
+        Buffer batch;
+        wire::put_frame<to_client::Any>(frames, frame);
+        put_batch(batch, frames.view());
+        asio::write(socket_, asio::buffer(batch.view()));
+    }
+
+private:
+    asio::io_context io_;
+    asio::ip::tcp::acceptor acceptor_{io_, {asio::ip::address_v4::loopback(), 0}};
+    asio::ip::tcp::socket socket_{io_};
+};
+
+class TwoBoxes : public testing::Test {
+protected:
+    void SetUp() override {
+        turn();
+        first.answer();
+        ASSERT_TRUE(until([&] { return boxes.is_in_touch(); }));
+    }
+
+    void turn() {
+        if (Connection* const connection = boxes.current()) connection->receive(now, [](const auto&) {});
+        boxes.tend(now);
+    }
+    // The clock stands still meanwhile.
+    bool until(const std::function<bool()>& condition) {
+        return support::eventually([&] {
+            turn();
+            return condition();
+        });
+    }
+    void pass(Duration time) {
+        for (const Instant end = now + time; now < end; turn()) now += step;
+    }
+    void hear_first() {
+        first.say(to_client::Heartbeat{});
+        ASSERT_TRUE(until([&] { return boxes.current()->silence() == Duration{}; }));
+    }
+    Duration time_to_suspicion() {
+        const Instant began = now;
+        while (boxes.is_in_touch()) pass(step);
+        return now - began;
+    }
+
+    ScriptedBox first;
+    ScriptedBox second;
+    Boxes boxes{{{first.endpoint(), second.endpoint()}}, {.first_endpoint = 0}, "p"};
+    Instant now = Instant{} + 1h;
+};
+
+TEST_F(TwoBoxes, ASilentBoxIsLeftAsSoonAsAnotherAnswers) {
+    ASSERT_EQ(time_to_suspicion(), usual);
+    second.answer();
+    ASSERT_TRUE(until([&] { return boxes.moves() == 1; }));
+    EXPECT_EQ(boxes.endpoint(), 1);
+}
+
+TEST_F(TwoBoxes, WhenAllAreSilentTheConnectionIsKept) {
+    const Connection* const connection = boxes.current();
+    pass(2s);
+    ASSERT_EQ(boxes.moves(), 0);
+    hear_first();
+    EXPECT_TRUE(boxes.is_in_touch());
+    EXPECT_EQ(boxes.current(), connection);
+}
+
+TEST_F(TwoBoxes, ABoxThatIsSlowToWelcomeStillWins) {
+    pass(1s);
+    second.answer();
+    ASSERT_TRUE(until([&] { return boxes.moves() == 1; }));
+    EXPECT_EQ(boxes.endpoint(), 1);
+}
+
+TEST_F(TwoBoxes, PatienceFollowsTheSilencesThatWereSurvivedAndThenReturns) {
+    pass(400ms);
+    hear_first();
+    EXPECT_EQ(time_to_suspicion(), 800ms);
+    hear_first();
+    for (const Instant end = now + 4 * Patience::half_life; now < end; hear_first()) pass(140ms);
+    EXPECT_EQ(time_to_suspicion(), usual);
+}
+
+TEST(Patience, NoSilenceTeachesItToWaitBeyondThePromise) {
+    Patience patience(usual);
+    patience.note_silence(1min, Instant{});
+    EXPECT_EQ(patience.at(Instant{}), 2s);
+}
+
+TEST(Connection, PartOfATlsRecordIsASignOfLife) {
+    asio::io_context io;
+    asio::ip::tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+    const Target target{.host = "127.0.0.1",
+                        .port = std::to_string(acceptor.local_endpoint().port()),
+                        .tls = {SSL_CTX_new(TLS_client_method()), SSL_CTX_free}};
+    Instant now;
+    Connection connection(target, {}, usual, now);
+    asio::ip::tcp::socket box = acceptor.accept();
+    connection.send();
+    const auto listen = [&] { return connection.receive(now, [](const auto&) {}); };
+    for (; now < Instant{} + 100ms; now += step) listen();
+    ASSERT_GT(connection.silence(), Duration{});
+
+    constexpr std::string_view start_of_long_record("\x16\x03\x03\x30\x00\x02", 6);
+    asio::write(box, asio::buffer(start_of_long_record));
+    EXPECT_TRUE(support::eventually([&] { return !listen() && connection.silence() == Duration{}; }));
+    EXPECT_EQ(connection.failure(), "");
+}
+
+}  // namespace
+}  // namespace tandem::client
