@@ -23,6 +23,7 @@ class Connection::Socket {
 public:
     Socket(const ClusterFile& cluster, const std::string& endpoint, Instant deadline)
         : endpoint_(endpoint), token_(cluster.token) {
+        buffer_.reserve(64 * 1024);  // Beast reads no more than there is room for, or else 512 bytes at a time.
         const auto url = boost::urls::parse_uri(endpoint);
         if (!url || !url->has_port()) throw std::runtime_error(fmt::format("'{}' is not a URL with a port", endpoint));
         authority_ = url->encoded_host_and_port();
