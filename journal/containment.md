@@ -52,3 +52,34 @@ run the entry loads the shard again instead, up to 16 times, and raises an alert
 them raised the alert. A primary that had not yet run the entry itself can still park it.
 
 Whatever such a handler does, it no longer shifts its neighbours' messages: see [send-numbers.md](send-numbers.md).
+
+## Code outside a step
+
+Resting, snapshots, kills and deploys destroy, load and save processes outside any step, so no `Park` can name the place. A
+destructor that looped, or crashed in a kill or a deploy, stopped its node on all three copies for good. The first cure,
+starting a node that had died of a signal without resting, covered one case of these.
+
+| Option | Verdict |
+|---|---|
+| Make each a step | Reasoned. Who rests and when a snapshot is taken differ between copies, and old `Park` entries count steps |
+| Jump out of the signal handler and carry on | Reasoned. It may leave `malloc` half-way, or a heap that the destructor has broken |
+| Never run a destructor, and free the fields one by one | Reasoned. A field's own destructor still runs, and so do modules already built |
+| **The node names the *chore* as it dies, and the next does without it** | Chosen. The log and the snapshots do not change |
+
+A destructor can have no effect but on memory, so leaving it out only leaks. Loading moves into the process's next step, where
+it parks as a handler does; a resting process is now always loaded there, which for a loop saves one of two seconds. A state
+that cannot be saved is saved after each of its events, so the replay fails at the event that made it.
+
+`tests/containment/chores_test.cpp` has the cases. A bystander's longest wait, in single runs at a load of about 30:
+
+| What fails | By a crash or a throw | By a loop |
+|---|---|---|
+| A destructor, in a rest, a kill or a deploy | 29 to 47 ms | 1.5 to 2.3 s |
+| Loading, on a joiner | 137 to 204 ms | 1.8 s |
+| Saving: in an audit; in a snapshot for a joiner | 0.3 s; 1.8 s | |
+
+A wrong guess: that a default constructor could fail only when a state is loaded. The module's description constructs every
+type for its defaults, so such a module does not build. The tests use a set's comparison.
+
+**What is left.** A copy that still has an unloadable state in memory runs its events, so the verdict goes against a joiner
+that cannot, once for each such event. Testing every state by loading it would double the cost of a snapshot.

@@ -39,10 +39,8 @@ The benchmark's grouped case on 16 nodes went from 111 µs to 151, and to 91 onc
 [really prefetched](event-path.md).
 
 **A wrong guess: that resting runs no risk.** It runs the user's destructor, outside any step. One that asserted what holds
-only at an exit crashed its node on all three copies, and again on every replay: a real cluster never answered. Making the
-rest a step would have put it in the log's numbering (reasoned). Instead a node that dies of a signal is started again with
-`--keep-awake`, and a bystander then waited 34 ms. A destructor that loops, or that crashes in a kill or a deploy, still
-stops its node.
+only at an exit crashed its node on all three copies, and again on every replay: a real cluster never answered. [containment.md](containment.md#code-outside-a-step)
+has the cure.
 
 ## Dropped shards
 

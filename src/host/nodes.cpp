@@ -1,18 +1,21 @@
 #include "host/nodes.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
+#include <cstring>
 
 namespace tandem {
 namespace {
 
-// A crash that no handler answers for may come from a destructor, as its process was put to rest. A replay would put
-// it to rest again, on every copy, and the node's shards would never run.
-os::Command command_after(int status, os::Command command) {
-    if (WIFSIGNALED(status) && WTERMSIG(status) != SIGKILL) command.arguments.emplace_back("--keep-awake");
-    return command;
+// A replay would run into the same chore, on every copy, and the node's shards would never run.
+void heed(const LastWords& words, os::Command& command) {
+    if (words.reason.front() == '\0') return;
+    const std::string argument = fmt::format("--distrust={}", words.chore);
+    if (std::ranges::count(command.arguments, argument) != 0) return;
+    spdlog::warn("{}", std::string_view(words.reason.data(), ::strnlen(words.reason.data(), words.reason.size())));
+    command.arguments.push_back(argument);
 }
 
 }  // namespace
@@ -57,8 +60,9 @@ void Nodes::restart_ended(Lane& lane) {
         if (!status) return;
         receive(lane);  // Its last words may say which handler crashed.
         spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(*status));
+        heed(nodes_[node]->pipe().last_words(), command_);
         nodes_[node] = std::make_unique<NodeProcess>();
-        launch(node, command_after(*status, command_));
+        launch(node, command_);
         lane.on_node_restarted(node);
     });
 }

@@ -22,6 +22,9 @@ using namespace std::chrono_literals;
 constexpr std::chrono::nanoseconds cpu_limit = 1s;
 constexpr std::chrono::nanoseconds check_interval = 50ms;
 constexpr long memory_limit_kib = 1024L * 1024;
+// On top of those, while a state is destroyed, loaded or saved. A tree of small numbers is the dearest kind.
+constexpr std::chrono::nanoseconds cpu_per_state_kib = 125us;
+constexpr long memory_per_state = 32;
 
 struct Crash {
     int signal = 0;
@@ -50,23 +53,26 @@ public:
         if (reason_size_ != 0) send_and_exit();  // Walking the broken stack has crashed too.
         const bool sent_from_outside = info.si_code <= 0 && info.si_pid != getpid();
         for (const Crash& crash : crashes) {
-            if (crash.signal == signal && in_step() && !sent_from_outside) report(crash.description);
+            if (crash.signal == signal && in_user_code() && !sent_from_outside) report(crash.description);
         }
         std::signal(signal, SIG_DFL);
         std::raise(signal);
     }
 
-    // A step is measured from the first check that finds it running, so it always gets at least its limits.
+    // User code is measured from the first check that finds it running, so it always gets at least its limits.
     void on_check() {
-        if (!in_step() || reason_size_ != 0) return;
+        if (!in_user_code() || reason_size_ != 0) return;
         const std::chrono::nanoseconds cpu = os::cpu_time();
         rusage usage{};
         getrusage(RUSAGE_SELF, &usage);
         if (const std::uint64_t serial = activity_->serial; serial != watched_.serial) {
             watched_ = {serial, cpu, usage.ru_maxrss};
         }
-        if (usage.ru_maxrss - watched_.peak_kib > memory_limit_kib) report("allocated over 1 GiB of memory");
-        if (cpu - watched_.cpu >= cpu_limit) report("used over 1 s of CPU time");
+        const auto state_kib = static_cast<long>(activity_->state_bytes / 1024);
+        if (usage.ru_maxrss - watched_.peak_kib > memory_limit_kib + memory_per_state * state_kib) {
+            report("allocated over 1 GiB of memory");
+        }
+        if (cpu - watched_.cpu >= cpu_limit + cpu_per_state_kib * state_kib) report("used over 1 s of CPU time");
     }
 
 private:
@@ -76,7 +82,7 @@ private:
         long peak_kib = 0;
     };
 
-    [[nodiscard]] bool in_step() const { return activity_->serial % 2 == 1; }
+    [[nodiscard]] bool in_user_code() const { return activity_->running != Activity::Running::runtime; }
 
     template <class... Arguments>
     void write(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -86,7 +92,14 @@ private:
     }
 
     [[noreturn]] void report(std::string_view how) {
-        write("{} on {}: {}", activity_->process, activity_->doing, how);
+        if (activity_->in_step()) {
+            write("{} on {}: {}", activity_->process, activity_->doing, how);
+        } else {
+            constexpr std::array<std::string_view, 3> doing{"destroying a process of type", "loading a process of type",
+                                                            "saving"};
+            const Chore& chore = activity_->chore;
+            write("{} {} {}", doing[static_cast<std::size_t>(chore.kind)], chore.subject, how);
+        }
         write_stack();
         send_and_exit();
     }
@@ -109,9 +122,13 @@ private:
 
     [[noreturn]] void send_and_exit() {
         const ByteView reason(reason_.data(), reason_size_);
-        wire::put_frame<from_node::Any>(
-            frame_, from_node::Faulted{activity_->shard, activity_->generation, activity_->step, reason});
-        pipe_->send(frame_.view());
+        if (activity_->in_step()) {
+            wire::put_frame<from_node::Any>(
+                frame_, from_node::Faulted{activity_->shard, activity_->generation, activity_->step, reason});
+            pipe_->send(frame_.view());
+        } else {
+            pipe_->leave_last_words(activity_->chore.id(), reason);
+        }
         _exit(faulted_exit_status);
     }
 
@@ -150,7 +167,7 @@ void start_cpu_timer() {
 
 }  // namespace
 
-void guard_steps(const Activity& activity, NodePipe& pipe) {
+void guard_user_code(const Activity& activity, NodePipe& pipe) {
     guard().attach(activity, pipe);
     void* frame = nullptr;
     backtrace(&frame, 1);  // Its first call loads the unwinder, which allocates.

@@ -45,7 +45,7 @@ int run_node(int argc, char** argv) {
         app.add_option("--modules", modules, "The folder of module files")->required();
         app.add_option("--spill", spill, "The folder on whose disk backlogs wait")->required();
         app.add_option("--first-module", first_module, "The hash of the module that shards begin with")->expected(0, 1);
-        app.add_flag("--keep-awake", options.keep_awake, "Put no idle process to rest");
+        app.add_option("--distrust", options.distrusted, "The id of a chore in which an earlier node died");
         CLI11_PARSE(app, argc, argv);
     }
     options.first_module = parse_module_hash(first_module);
@@ -59,7 +59,7 @@ int run_node(int argc, char** argv) {
     ::prctl(PR_SET_NAME, "tandem-node");
     NodeCore core(options);
     NodePipe pipe;
-    guard_steps(core.activity(), pipe);
+    guard_user_code(core.activity(), pipe);
     serve_host(core, pipe);
 }
 

@@ -32,6 +32,8 @@ public:
     // While the host is asleep, the node rings the lane's doorbell when it sends. False if it has sent already.
     bool set_host_asleep(bool asleep);
 
+    [[nodiscard]] const LastWords& last_words() const { return memory_->last_words; }
+
 private:
     os::Fd fd_;
     MappedPipe memory_;

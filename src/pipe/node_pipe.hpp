@@ -19,6 +19,12 @@ public:
     void flush();
     // Sends these bytes without the outbox. Allocates nothing, so a signal handler may call it while a handler runs.
     void send(ByteView bytes);
+    // Nor does this.
+    void leave_last_words(std::uint64_t chore, ByteView reason) {
+        LastWords& words = memory_->last_words;
+        words.chore = chore;
+        reason.copy(words.reason.data(), words.reason.size() - 1);
+    }
 
 private:
     MappedPipe memory_ = map_pipe(pipe_memory_fd);

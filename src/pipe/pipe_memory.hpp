@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <memory>
 
 #include "os/error.hpp"
@@ -19,6 +20,12 @@ namespace tandem {
 constexpr int pipe_memory_fd = 3;
 constexpr int lane_doorbell_fd = 4;
 
+// What a node leaves when it dies in user code that no entry asked for: see runtime/activity.hpp.
+struct LastWords {
+    std::uint64_t chore;
+    std::array<char, 1024> reason;  // Ends in a zero. Empty if the node has left none.
+};
+
 struct PipeMemory {
     enum Sleep : std::uint32_t { awake, awaits_orders, awaits_room };
 
@@ -26,6 +33,7 @@ struct PipeMemory {
     std::atomic<bool> host_asleep;
     SharedQueue to_node;
     SharedQueue from_node;
+    LastWords last_words;
 
     // std::atomic's own wait and notify do not reach across processes.
     void sleep_node(Sleep reason) { ::syscall(SYS_futex, &node, FUTEX_WAIT, reason, nullptr); }

@@ -39,7 +39,7 @@ std::string state_json(const runtime::Process* process) {
     if (process == nullptr || !process->instance) return "null";
     Buffer state;
     Buffer json;
-    process->instance.save(state);
+    process->save_state(state);
     const runtime::ProcessType& type = process->instance.type();
     const auto problem = schema::value_to_json(type.program->schema(), type.description->state, state.view(), json);
     return problem ? json_string(*problem) : std::string(json.view());

@@ -25,7 +25,7 @@ std::uint8_t next_shift(const Process& process, std::size_t size) {
 std::size_t digest_state(Turn& turn, Process& process) {
     Buffer& state = turn.workspace.state;
     state.clear();
-    process.instance.save(state);
+    process.save_state(state);
     const std::size_t size = state.size();
     turn.shard.digests.record(hash64(state.view()), process.name, 0, turn.shard.position.index);
     if (size > limits::mib) state = Buffer();

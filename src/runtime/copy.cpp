@@ -18,7 +18,7 @@ constexpr Duration census_interval = 1s;
 // Reports that are due wait this long for an entry to ride on, so that a busy shard logs no Ticks for them.
 constexpr Duration patience = 200ms;
 
-static_assert(sizeof(Copy) == page_size);
+static_assert(sizeof(Copy) == page_bytes);
 
 }  // namespace
 
@@ -52,7 +52,6 @@ Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, R
       excused_through_(load.excused_through) {
     reports_.flush(out);
     state_.id = load.shard;
-    state_.keep_awake = workspace_.keep_awake;
     state_.position = load.position;
     try {
         load_snapshot(state_, snapshot, workspace_);

@@ -2,6 +2,7 @@
 // ShardState, depends on timing and on the copy's role, and never affects execution.
 #pragma once
 
+#include "base/page.hpp"
 #include "runtime/turn.hpp"
 
 namespace tandem::runtime {
@@ -27,9 +28,7 @@ private:
     std::size_t whole_ = 0;  // How much of `outputs_` is from entries that ran to their end.
 };
 
-inline constexpr std::size_t page_size = 4096;
-
-class alignas(page_size) Copy {
+class alignas(page_bytes) Copy {
 public:
     Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out);
 

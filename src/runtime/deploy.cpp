@@ -17,7 +17,9 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
     if (const event::Park* const park = turn.take_park()) return park->reason;
     const RunningStep step(turn, process.name, "its upgrade");
-    const schema::Problem problem = converted.migrate(*type, process.instance);
+    Buffer state;
+    process.save_state(state);
+    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type());
     if (!problem) return std::nullopt;
     return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
 }

@@ -188,6 +188,14 @@ constexpr abi::Calls calls{
     .watch = [](abi::Context* context, abi::Bytes name) { return call_of(context).watch(from_abi(name)); },
 };
 
+// Finds the event that leaves a state which cannot be saved, by failing in its step.
+void try_saving_if_distrusted(const Process& process) {
+    if (!process.instance) return;
+    const ProcessType& type = process.instance.type();
+    Buffer state;
+    if (type.chores->distrusts(type.saving(process.name))) process.save_state(state);
+}
+
 }  // namespace
 
 Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
@@ -199,6 +207,9 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
                          turn.shard.now.time_since_epoch().count()};
 
     const RunningStep step(turn, process.name, message_type);
+    if (process.instance.object() == nullptr) [[unlikely]] {
+        if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
+    }
     const abi::Status status = [&] {
         BufferOutput error(workspace.error);
         return process.instance.type().code.handle(process.instance.object(), &context, to_abi(event.message), &error);
@@ -210,6 +221,8 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
     if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
     handled.malformed = status != abi::Status::ok;
     if (handled.exits) process.instance.reset();  // Within the step, since a destructor is user code too.
+    if (!workspace.chores.distrusted.empty()) [[unlikely]]
+        try_saving_if_distrusted(process);
     return handled;
 }
 

@@ -6,7 +6,7 @@ void rest_idle_processes(ShardState& shard, std::size_t first_place) {
     constexpr std::size_t fewest_worth_it = 64;
     // About 5 ms of work. The rest of a huge shard that falls idle all at once waits for later sweeps.
     constexpr std::size_t most_at_once = 16'384;
-    if (shard.keep_awake || shard.processes.size() < fewest_worth_it) return;
+    if (shard.processes.size() < fewest_worth_it) return;
     std::size_t rested = 0;
     for (std::size_t place = first_place; place < shard.processes.size() && rested < most_at_once; ++place) {
         Process* const process = shard.processes.awake_at(place);

@@ -2,13 +2,13 @@
 // pure function of its snapshot and entries, however calls to `receive` and `work` are interleaved.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 
 #include "base/spill.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
+#include "runtime/activity.hpp"
 
 namespace tandem {
 
@@ -24,17 +24,7 @@ struct NodeOptions {
     Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
     NodeShelf* shelf = nullptr;
     SpillOptions spill;
-    bool keep_awake = false;  // Puts no process to rest. It affects only memory.
-};
-
-// Whose code the node is running, for signal handlers. The other fields hold only while `serial` is odd.
-struct Activity {
-    std::atomic<std::uint64_t> serial = 0;  // Raised when a step begins, and again when it ends.
-    ShardId shard = 0;
-    Generation generation = 0;
-    Step step;
-    std::string_view process;
-    std::string_view doing;  // Usually the message's type.
+    std::vector<std::uint64_t> distrusted;  // The ids of the chores in which earlier nodes died.
 };
 
 class NodeCore {

@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
+#include "runtime/instance.hpp"
 #include "runtime/output_log.hpp"
 #include "runtime/producers.hpp"
-#include "runtime/program.hpp"
 #include "runtime/ties.hpp"
 #include "runtime/timers.hpp"
 
@@ -73,6 +73,8 @@ struct Process {
     std::uint8_t audit_shift = 0;    // Its state is audited whenever `events` is a multiple of two to this power.
     bool pressed : 1 = false;        // Takes no inputs and no timers.
     bool outgrew_rest : 1 = false;   // Spares saving a large state again only to find that. Never affects execution.
+
+    void save_state(Buffer& out) const { instance.save(name, out); }
 
     [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
     // New events must wait behind the mail.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "module/module.hpp"
+#include "runtime/chores.hpp"
 #include "runtime/node_core.hpp"
 #include "runtime/output_log.hpp"
 #include "schema/utf8.hpp"
@@ -29,6 +30,12 @@ struct ProcessType {
     Retention retention;
     const Program* program = nullptr;
     const schema::Process* description = nullptr;
+    ModuleHash module{};
+    Chores* chores = nullptr;
+
+    [[nodiscard]] Chore destroying() const { return {Chore::Kind::destroying, module, name}; }
+    [[nodiscard]] Chore loading() const { return {Chore::Kind::loading, module, name}; }
+    [[nodiscard]] Chore saving(std::string_view process) const { return {Chore::Kind::saving, module, process}; }
 
     // Null unless the type has a handler for exactly this version of the message.
     [[nodiscard]] const Accepted* find_accepted(ByteView message) const {
@@ -47,7 +54,7 @@ struct ProcessType {
 
 class Program {
 public:
-    Program(ModuleHash hash, std::shared_ptr<const Module> module);
+    Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& chores);
     Program(const Program&) = delete;
     Program& operator=(const Program&) = delete;
     ~Program() = default;
@@ -75,52 +82,15 @@ private:
 // Loads each module once and keeps it, since processes and old messages may refer to it at any later time.
 class Programs {
 public:
-    explicit Programs(ModuleSource source) : source_(std::move(source)) {}
+    Programs(ModuleSource source, Chores& chores) : source_(std::move(source)), chores_(chores) {}
 
     // Throws whatever the source throws.
     const Program& get(ModuleHash hash);
 
 private:
     ModuleSource source_;
+    Chores& chores_;
     std::map<ModuleHash, Program> loaded_;
-};
-
-// A process's state as a native object. Empty while the process is not running.
-class Instance {
-public:
-    struct Saved {
-        const ProcessType* type = nullptr;
-        ByteView state;
-    };
-
-    Instance() = default;
-    Instance(Instance&& other) noexcept { *this = std::move(other); }
-    Instance& operator=(Instance&& other) noexcept;
-    Instance(const Instance&) = delete;
-    Instance& operator=(const Instance&) = delete;
-    ~Instance() { reset(); }
-
-    // These three fill an empty Instance, and leave it empty if there is a problem.
-    [[nodiscard]] schema::Problem start(const ProcessType& type);
-    [[nodiscard]] schema::Problem load(const ProcessType& type, ByteView state);
-    [[nodiscard]] schema::Problem migrate(const ProcessType& type, const Instance& earlier);
-    // Makes an empty Instance pass for a state that is not loaded. It has no object, and must not outlast `saved`.
-    void stand_for(const Saved& saved) {
-        saved_ = &saved;
-        type_ = saved.type;
-    }
-
-    void save(Buffer& out) const;
-    void reset();
-
-    explicit operator bool() const { return type_ != nullptr; }
-    [[nodiscard]] void* object() const { return object_; }
-    [[nodiscard]] const ProcessType& type() const { return *type_; }
-
-private:
-    void* object_ = nullptr;
-    const ProcessType* type_ = nullptr;
-    const Saved* saved_ = nullptr;
 };
 
 // Whether the name is "type/key" with a key that is short enough and UTF-8.

@@ -1,7 +1,5 @@
 #include "runtime/resting.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace tandem::runtime {
@@ -21,7 +19,9 @@ struct Head {
 bool can_rest(const Process& process) {
     const bool has_timers = process.timers && !process.timers->is_unused();
     const bool may_be_small = process.audited_size < largest_block && !process.outgrew_rest;
-    return process.instance && may_be_small && !has_timers && !process.ties && !process.output;
+    if (!process.instance || !may_be_small || has_timers || process.ties || process.output) return false;
+    const ProcessType& type = process.instance.type();
+    return !type.chores->distrusts(type.destroying());  // Each rest would leak.
 }
 
 std::size_t habit_of(const Process& process, Resting::Habits& habits) {
@@ -49,7 +49,7 @@ std::unique_ptr<Resting> Resting::pack(Process& process, Habits& habits, Buffer&
     } else {
         process.producers.save(scratch);
     }
-    process.instance.save(scratch);
+    process.save_state(scratch);
     if (scratch.size() > largest_block) {
         process.outgrew_rest = true;
         scratch = Buffer();  // The state has grown since its audit, by any amount.
@@ -83,10 +83,7 @@ Instance::Saved Resting::unpack(const Habits& habits, Process& process) const {
 
 std::unique_ptr<Process> Resting::wake(const Habits& habits) const {
     auto process = std::make_unique<Process>();
-    const Instance::Saved saved = unpack(habits, *process);
-    if (const schema::Problem problem = process->instance.load(*saved.type, saved.state)) {
-        throw std::runtime_error(fmt::format("the saved state of {} cannot be read: {}", process->name, *problem));
-    }
+    process->instance.keep(unpack(habits, *process));
     return process;
 }
 

@@ -22,15 +22,14 @@ public:
 
     // Null unless the process is small and has nothing but a state and producers. `scratch` is overwritten.
     static std::unique_ptr<Resting> pack(Process& process, Habits& habits, Buffer& scratch);
-    // Throws std::runtime_error if the module cannot read the state that it saved.
+    // Calls no user code: the state is loaded by the process's next step, where a failure can park it.
     [[nodiscard]] std::unique_ptr<Process> wake(const Habits& habits) const;
 
     // Calls `look(process)` with a passing record, whose state can be saved but not run. No user code is called.
     template <class Look>
     void peek(const Habits& habits, Look&& look) const {
         Process process;
-        const Instance::Saved saved = unpack(habits, process);
-        process.instance.stand_for(saved);
+        process.instance.stand_for(unpack(habits, process));
         look(std::as_const(process));
     }
 

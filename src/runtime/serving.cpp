@@ -96,7 +96,7 @@ private:
         if (process == nullptr) return;
         if (read.with_state && turn_.outputs->size() > limits::answer_bytes) return answer(answer::Busy{});
         Buffer state;
-        if (read.with_state && process->instance) process->instance.save(state);
+        if (read.with_state && process->instance) process->save_state(state);
         if (state.size() > most_bytes) {
             return refuse(fmt::format("its state of {} bytes is over the {} MiB that can be read", state.size(),
                                       most_bytes / limits::mib));

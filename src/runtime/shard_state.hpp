@@ -31,7 +31,6 @@ struct ShardState {
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
     std::uint64_t last_timer = 0;
     bool in_format_1 = false;  // It is replaying a log of that format, and must yield what that did.
-    bool keep_awake = false;   // As in NodeOptions.
     Digests digests;
     LocalLetters local;
     Fifo<Process*> draining;  // Those that have mail to work off.

@@ -98,7 +98,7 @@ void save_life(const ShardState& shard, const Process& process, Buffer& out) {
     const auto module = std::ranges::find(shard.ran, process.instance.type().program->hash()) - shard.ran.begin();
     wire::put(out, Life{static_cast<std::uint32_t>(module), process.events, process.audited_size, process.audit_shift});
     process.rate.save(out);
-    put_in_place(out, [&] { process.instance.save(out); });
+    put_in_place(out, [&] { process.save_state(out); });
     const bool has_timers = process.timers && process.timers->size() != 0;
     wire::put(out, has_timers);
     if (has_timers) process.timers->save(out);
@@ -113,9 +113,7 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, Programs& 
     if (!in.ok() || life.module >= shard.ran.size() || life.audit_shift >= event_count_bits) return in.fail();
     const ProcessType* const type = programs.get(shard.ran[life.module]).type_of(process.name);
     if (type == nullptr || process.instance) return in.fail();
-    if (const schema::Problem problem = process.instance.load(*type, state)) {
-        throw std::runtime_error(fmt::format("the snapshot's state of {} cannot be read: {}", process.name, *problem));
-    }
+    process.instance.restore({type, state});
     process.events = life.events;
     process.audited_size = life.audited_size;
     process.audit_shift = life.audit_shift;

@@ -32,15 +32,16 @@ struct Workspace {
     explicit Workspace(const NodeOptions& options)
         : shard_count(options.shard_count),
           stopwatch(options.clock),
+          chores{activity, options.distrusted},
           first_module(options.first_module),
-          programs(options.modules),
-          spill(options.spill),
-          keep_awake(options.keep_awake) {}
+          programs(options.modules, chores),
+          spill(options.spill) {}
 
     std::uint32_t shard_count;
     Stopwatch stopwatch;
     Observer* observer = nullptr;
     Activity activity;
+    Chores chores;
     Postbag postbag;
     Buffer encoded;       // An answer on its way out.
     Buffer reply;         // The running handler's, to a client.
@@ -53,7 +54,6 @@ struct Workspace {
     Programs programs;
     Spill spill;
     HeldState held_state;
-    bool keep_awake;
 };
 
 // The first byte of an event::Note.
@@ -126,11 +126,12 @@ public:
         activity_.step = {turn.shard.position.index, turn.steps++};
         activity_.process = process;
         activity_.doing = doing;
-        advance();
+        activity_.state_bytes = 0;
+        activity_.enter(Activity::Running::step);
     }
     RunningStep(const RunningStep&) = delete;
     RunningStep& operator=(const RunningStep&) = delete;
-    ~RunningStep() { advance(); }
+    ~RunningStep() { activity_.enter(Activity::Running::runtime); }
 
     [[noreturn]] void fail(std::string_view how) const {
         throw Fault(activity_.step,
@@ -138,12 +139,6 @@ public:
     }
 
 private:
-    void advance() {
-        std::atomic_signal_fence(std::memory_order_seq_cst);
-        activity_.serial.store(activity_.serial.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-        std::atomic_signal_fence(std::memory_order_seq_cst);
-    }
-
     Activity& activity_;
 };
 

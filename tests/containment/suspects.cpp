@@ -155,6 +155,50 @@ struct Loan {
 };
 TANDEM_FIELDS(Loan, total)
 
+void fail_as(Flaw flaw) {
+    const volatile bool forever = !is_mended;
+    if (!forever) return;
+    if (flaw == Flaw::loading_throws) throw std::runtime_error("no order");
+    if (flaw == Flaw::destructor_crashes || flaw == Flaw::loading_crashes) __builtin_trap();
+    while (forever) continue;
+}
+
+// Loading a set compares its items.
+struct Clause {
+    std::int64_t number = 0;
+    mutable Flaw flaw = Flaw::none;
+
+    bool operator<(const Clause& other) const {
+        if (flaw != Flaw::none) fail_as(flaw);
+        return number < other.number;
+    }
+};
+TANDEM_FIELDS(Clause, number, flaw)
+
+struct Lease {
+    std::int64_t total = 0;
+    Flaw flaw = Flaw::none;
+    std::set<Clause> clauses;
+    Text history;
+
+    ~Lease() {
+        if (flaw == Flaw::destructor_crashes || flaw == Flaw::destructor_loops) fail_as(flaw);
+    }
+    void on(tandem::Context& ctx, const Add& add) { ctx.reply(Total{total += add.amount, tariff}); }
+    void on(tandem::Context& /*ctx*/, const Spoil& spoil) {
+        flaw = spoil.flaw;
+        if (flaw == Flaw::loading_throws || flaw == Flaw::loading_crashes || flaw == Flaw::loading_loops) {
+            clauses = {{1}, {2}};
+            clauses.begin()->flaw = flaw;
+        }
+        Text* deepest = &history;  // Nested more deeply than any stack can follow.
+        for (int depth = 0; flaw == Flaw::saving_crashes && depth < 500'000; ++depth) {
+            deepest = &deepest->quotes.emplace_back();
+        }
+    }
+};
+TANDEM_FIELDS(Lease, total, flaw, clauses, history)
+
 }  // namespace suspects
 
 TANDEM_MODULE(types) {
@@ -162,4 +206,5 @@ TANDEM_MODULE(types) {
     types.process<Account, Add, Total, Grow, Text, Say, Relay, OnlyOn, Misbehave>("account");
     types.process<Flooder, Flood, Due, Parcel, Spin>("flooder");
     types.process<Loan, Add>("loan");
+    types.process<Lease, Add, Spoil>("lease");
 }

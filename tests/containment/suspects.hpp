@@ -53,6 +53,22 @@ struct Relay {
 };
 TANDEM_FIELDS(Relay, to, misbehave, add)
 
+// What a lease does outside its handlers.
+enum class Flaw : std::uint8_t {
+    none,
+    destructor_crashes,
+    destructor_loops,
+    loading_throws,
+    loading_crashes,
+    loading_loops,
+    saving_crashes,
+};
+
+struct Spoil {
+    Flaw flaw = Flaw::none;
+};
+TANDEM_FIELDS(Spoil, flaw)
+
 struct Grow {
     std::uint64_t bytes = 0;
 };

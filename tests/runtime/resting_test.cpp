@@ -95,7 +95,9 @@ void define_worker(Types& types) {
 
 TEST(Resting, OnlyASmallProcessWithNothingElseRests) {
     using namespace runtime;
-    const Program program(first_version, Module::linked(&module_entry<&define_worker>));
+    Activity activity;
+    Chores chores{activity};
+    const Program program(first_version, Module::linked(&module_entry<&define_worker>), chores);
     ProcessTable table;
     const auto rests = [&](std::string_view name, const auto& prepare) {
         Process& process = table.find_or_add(name);
@@ -108,6 +110,7 @@ TEST(Resting, OnlyASmallProcessWithNothingElseRests) {
     EXPECT_FALSE(rests("w/large", [](Process&, Worker& worker) { worker.ballast.resize(1000); }));
     EXPECT_FALSE(rests("w/read", [](Process& process, Worker&) { ensure(process.output); }));
     EXPECT_FALSE(rests("w/tied", [](Process& process, Worker&) { ensure(process.ties); }));
+    ASSERT_EQ(table.find("w/small")->instance.load_kept(), std::nullopt);
     EXPECT_EQ(static_cast<Worker*>(table.find("w/small")->instance.object())->ballast, "kept");
     EXPECT_NE(table.awake_at(0), nullptr);
 }

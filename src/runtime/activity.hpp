@@ -1,0 +1,54 @@
+// Whose code the node is running, for its signal handlers. User code runs in a step or in a chore.
+//
+// A *step* has a place in the log, so one that fails parks its process. A *chore* has none: each copy destroys, loads
+// and saves processes when it sees fit. A node that dies in one is started again with that chore *distrusted*, and
+// then does without it, or does it only within steps.
+#pragma once
+
+#include <atomic>
+
+#include "base/hash.hpp"
+#include "protocol/node_frames.hpp"
+#include "protocol/requests.hpp"
+
+namespace tandem {
+
+struct Chore {
+    enum class Kind : std::uint8_t { destroying, loading, saving };
+
+    Kind kind = Kind::destroying;
+    ModuleHash module{};
+    std::string_view subject;  // For saving, a process. Otherwise a type, since a loop costs a second each time.
+
+    // The same in every run of a node.
+    [[nodiscard]] std::uint64_t id() const {
+        return hash64(subject, static_cast<std::uint64_t>(module) + static_cast<std::uint64_t>(kind));
+    }
+};
+
+struct Activity {
+    enum class Running : std::uint8_t { runtime, step, chore };
+
+    // Call once the other fields are set.
+    void enter(Running next) {
+        std::atomic_signal_fence(std::memory_order_seq_cst);
+        serial.store(serial.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+        running.store(next, std::memory_order_relaxed);
+        std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
+    [[nodiscard]] bool in_step() const { return running.load(std::memory_order_relaxed) == Running::step; }
+
+    std::atomic<std::uint64_t> serial = 0;  // Tells one step or chore from the next.
+    std::atomic<Running> running = Running::runtime;
+    std::size_t state_bytes = 0;  // Being destroyed, loaded or saved, which earns more time and memory.
+
+    ShardId shard = 0;
+    Generation generation = 0;
+    Step step;
+    std::string_view process;
+    std::string_view doing;  // Usually the message's type.
+
+    Chore chore;
+};
+
+}  // namespace tandem
