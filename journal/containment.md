@@ -67,7 +67,7 @@ starting a node that had died of a signal without resting, covered one case of t
 | **The node names the *chore* as it dies, and the next does without it** | Chosen. The log and the snapshots do not change |
 
 A destructor can have no effect but on memory, so leaving it out only leaks. Loading moves into the process's next step, where
-it parks as a handler does; a resting process is now always loaded there, which for a loop saves one of two seconds. A state
+it parks as a handler does; a resting process is now always loaded there, so a loop there runs once and not twice. A state
 that cannot be saved is saved after each of its events, so the replay fails at the event that made it.
 
 `tests/containment/chores_test.cpp` has the cases. A bystander's longest wait, in single runs at a load of about 30:
@@ -75,7 +75,8 @@ that cannot be saved is saved after each of its events, so the replay fails at t
 | What fails | By a crash or a throw | By a loop |
 |---|---|---|
 | A destructor, in a rest, a kill or a deploy | 29 to 47 ms | 1.5 to 2.3 s |
-| Loading, on a joiner | 137 to 204 ms | 1.8 s |
+| Loading, on waking | 60 to 170 ms | 1.3 s; 4.1 s when waking loaded at once |
+| Loading, on a joiner | 137 to 204 ms | 1.8 to 2.0 s |
 | Saving: in an audit; in a snapshot for a joiner | 0.3 s; 1.8 s | |
 
 A wrong guess: that a default constructor could fail only when a state is loaded. The module's description constructs every
