@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "os/error.hpp"
 
@@ -41,6 +42,13 @@ void File::write_at(std::uint64_t offset, ByteView bytes) const {
 
 void File::sync() const {
     checked(::fsync(fd()), "cannot sync {}", path_.native());
+}
+
+// Not O_TMPFILE, which a container's overlay refuses before Linux 6.10.
+File create_unnamed_file(const fs::path& stem) {
+    File file(fmt::format("{}-{}", stem.native(), ::gettid()), O_CREAT | O_TRUNC | O_RDWR);
+    fs::remove(file.path());
+    return file;
 }
 
 std::string read_file(const fs::path& path) {

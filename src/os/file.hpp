@@ -31,6 +31,9 @@ private:
     Fd fd_;
 };
 
+// An empty file for reading and writing, which is gone once it is closed. For a moment its name is `stem` and more.
+File create_unnamed_file(const std::filesystem::path& stem);
+
 std::string read_file(const std::filesystem::path& path);
 
 // After a crash the file is either all old or all new; once this returns it is new. Uses `path` + ".new" meanwhile.

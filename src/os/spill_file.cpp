@@ -1,8 +1,5 @@
 #include "os/spill_file.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <optional>
 #include <tuple>
 
@@ -21,12 +18,8 @@ public:
     void clear() noexcept override { file_.reset(); }
 
 private:
-    // Not O_TMPFILE, which a container's overlay refuses before Linux 6.10.
     const File& file() {
-        if (!file_) {
-            file_.emplace(folder_ / ("spill-" + std::to_string(::getpid())), O_CREAT | O_TRUNC | O_RDWR);
-            std::filesystem::remove(file_->path());
-        }
+        if (!file_) file_ = create_unnamed_file(folder_ / "spill");
         return *file_;
     }
 

@@ -73,6 +73,11 @@ ByteView plain_payload(const Block& block, Buffer& scratch) {
     return size == static_cast<int>(length) ? ByteView(plain, length) : ByteView{};
 }
 
+std::size_t claimed_size(ByteView bytes, BlockPlace place) {
+    const BlockHeader header = header_of(bytes);
+    return header.place == place ? sizeof header + header.length : 0;
+}
+
 std::optional<Block> parse_any_block(ByteView bytes) {
     const BlockHeader header = header_of(bytes);
     if ((header.magic != block_magic && header.magic != compressed_magic) ||

@@ -54,20 +54,27 @@ std::optional<Block> parse_any_block(ByteView bytes);
 // The same, but only if it was written for that place, in a format that is readable.
 std::optional<Block> parse_block(ByteView bytes, BlockPlace place);
 
-// Calls `handle` with each valid block of a file. Returns how many damaged stretches it passed over to reach one.
-template <class Handler>
-std::size_t for_each_block(ByteView file, std::uint64_t cluster, std::uint64_t serial, Handler&& handle) {
+// How long the block that `bytes` starts with says that it is, if it was written for that place. Otherwise 0.
+std::size_t claimed_size(ByteView bytes, BlockPlace place);
+
+// Calls `handle` with each valid block of a file, which needs only a string's `size` and `substr`.
+// Returns how many damaged stretches it passed over to reach one.
+template <class Bytes, class Handler>
+std::size_t for_each_block(Bytes&& file, std::uint64_t cluster, std::uint64_t serial, Handler&& handle) {
     std::size_t damaged = 0;
     std::size_t expected = 0;
     for (std::size_t offset = 0; offset < file.size();) {
-        const auto block = parse_block(file.substr(offset), {cluster, serial, offset});
+        const BlockPlace place{cluster, serial, offset};
+        const std::size_t size = claimed_size(file.substr(offset, sizeof(BlockHeader)), place);
+        const auto& bytes = file.substr(offset, size);
+        const auto block = parse_block(bytes, place);
         if (!block) {
             offset += page_bytes;
             continue;
         }
         if (offset != expected) ++damaged;
         handle(*block);
-        expected = offset += whole_pages(sizeof(BlockHeader) + block->payload.size());
+        expected = offset += whole_pages(size);
     }
     return damaged;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "storage/entry_finder.hpp"
 #include "storage/journal.hpp"
 #include "storage/retention.hpp"
 
@@ -41,8 +42,8 @@ class DiskStore::Parts {
 public:
     explicit Parts(const StoreOptions& options)
         : folder_{options.folder, options.cluster_id}, retention_(options.journal_bytes) {
+        survey();
         begin_segment();
-        keeper_.post([this] { survey(snapshots_.summarise()); });
     }
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) {
@@ -56,7 +57,6 @@ public:
         const std::uint64_t bytes = state->view().size();
         keeper_.post([=, this, state = std::move(state), stamp = retention_.begin_save(shard)] {
             snapshots_.save(shard, position, state->view());
-            reader_.post([=, this] { finder_.note_snapshot(shard, position); });
             completions_.post([=, this](StoreListener& listener) {
                 retention_.end_save(shard, stamp, position, bytes);
                 listener.on_snapshot_saved(shard, position);
@@ -69,7 +69,7 @@ public:
         reads_.tickets[shard] = ticket;
         reads_.selection.shards[shard].first_write = first_write_[shard];
         for (const auto& [serial, lease] : segments_) {
-            if (!lease->inherited && retention_.needs(shard, serial)) reads_.leases[serial] = lease;
+            if ((lease->inherited && !surveyed_) || retention_.needs(shard, serial)) reads_.leases[serial] = lease;
         }
         completions_.doorbell().ring();  // Those asked for until the next `poll` go together.
     }
@@ -79,10 +79,7 @@ public:
         if (retention_.needs(shard, journal_.segment())) journal_.withdraw(shard);
         first_write_[shard] = journal_.next_write();
         retention_.drop(shard);
-        keeper_.post([this, shard] {
-            snapshots_.drop(shard);
-            reader_.post([this, shard] { finder_.drop(shard); });
-        });
+        keeper_.post([this, shard] { snapshots_.drop(shard); });
     }
 
     void flush() {
@@ -157,15 +154,19 @@ private:
         retire_segments();
     }
 
-    // On the keeper's thread.
-    void survey(std::vector<SnapshotSummary> snapshots) {
-        reader_.post([this, snapshots = std::move(snapshots)] {
-            std::map<Serial, std::uint64_t> sizes;
-            for (const Serial serial : found_.segments) sizes[serial] = file_size(folder_.segment(serial));
-            completions_.post([=, this, survey = finder_.inherit(found_.segments, snapshots)](StoreListener&) {
-                for (const auto& [serial, bytes] : sizes)
-                    segments_[serial] = std::make_shared<Extent>(Extent{serial, bytes});
-                retention_.inherit(survey, sizes, snapshots);
+    // Until it ends, nobody knows which shards need the inherited segments, and they all stay.
+    void survey() {
+        std::vector<Extent> extents;
+        for (const Serial serial : found_.segments) {
+            extents.push_back({serial, file_size(folder_.segment(serial))});
+            segments_[serial] = std::make_shared<Extent>(extents.back());
+        }
+        keeper_.post([this, extents] {
+            reader_.post([this, extents, snapshots = snapshots_.summarise()] {
+                completions_.post([this, snapshots, survey = finder_.inherit(extents, snapshots)](StoreListener&) {
+                    retention_.inherit(survey, snapshots);
+                    surveyed_ = true;
+                });
             });
         });
     }
@@ -201,8 +202,7 @@ private:
             Selection selection;
             for (const ShardId shard : overdue->shards) selection.shards[shard].first_write = first_write_[shard];
             reader_.post([this, selection, lease = segments_.at(overdue->segment)] {
-                Pages scratch;
-                auto found = scan_segment(folder_, *lease, selection, scratch);
+                auto found = scan_segment(folder_, *lease, selection);
                 completions_.post([this, found = std::move(found)](StoreListener&) { append_copies(found); });
             });
             copy_ = {std::move(*overdue)};
@@ -226,14 +226,9 @@ private:
             if (lease.use_count() > 1 || serial >= journal_.oldest_open_segment()) return false;
             if (!retention_.release(serial)) return false;
             keeper_.post([this, serial = serial] { segment_files_.retire(serial); });
-            inherited_retired_ += lease->inherited ? 1 : 0;
+            if (lease->inherited) reader_.post([this, serial = serial] { finder_.forget(serial); });
             return true;
         });
-        // A read that is still waiting may count on the inherited entries.
-        if (inherited_retired_ != 0 && inherited_retired_ == found_.segments.size() && reads_.tickets.empty()) {
-            inherited_retired_ = 0;
-            keeper_.post([this] { reader_.post([this] { finder_.drop_all(); }); });
-        }
     }
 
     // Shared by the threads.
@@ -252,7 +247,7 @@ private:
     WriteNumber synced_ = 0;
     Retention retention_;
     std::map<Serial, Lease> segments_;
-    std::size_t inherited_retired_ = 0;
+    bool surveyed_ = false;
     ByShard<WriteNumber> first_write_;  // Since the shard was last dropped.
     ReadBatch reads_;
     unsigned batches_in_flight_ = 0;

@@ -1,33 +1,40 @@
-// Finds shards' entries. What an earlier run of the host left is read once and then kept in memory, each shard's part
-// until its next snapshot, because after a blackout every shard asks for its own.
+// Finds shards' entries, and keeps none in memory. After a blackout every shard asks for its own, a few at a time, so a
+// segment of an earlier run of the host is sorted by shard when it is first read, and not scanned again.
 #pragma once
 
 #include <map>
+#include <span>
 
-#include "storage/scan.hpp"
 #include "storage/snapshot_files.hpp"
+#include "storage/sorted_segment.hpp"
 
 namespace tandem::storage {
 
-// For each segment, each shard's highest entry in it that its snapshot does not cover.
-using Survey = std::map<Serial, ByShard<Position>>;
-
+// Every call but the constructor blocks.
 class EntryFinder {
 public:
     explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {}
 
-    // The first call. Blocks.
-    Survey inherit(const std::set<Serial>& segments, const std::vector<SnapshotSummary>& snapshots);
-    // Adds each shard's entries after its snapshot: the inherited ones, and those in `extents`. Blocks.
-    void find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection) const;
-
-    void note_snapshot(ShardId shard, Position position);
-    void drop(ShardId shard) { inherited_.erase(shard); }
-    void drop_all() { inherited_ = {}; }
+    // The first call.
+    Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotSummary>& snapshots);
+    // Adds each shard's entries in `extents` after its snapshot.
+    void find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
+    // No read will name that segment again.
+    void forget(Serial segment) { inherited_.erase(segment); }
 
 private:
+    struct Inherited {
+        ByShard<Position> highest;
+        std::optional<SortedSegment> sorted;
+    };
+
+    ByShard<Found> find_in(Extent extent, const Selection& selection);
+    [[nodiscard]] bool has_room_to_sort() const;
+
     const Folder folder_;
-    ByShard<std::vector<Found>> inherited_;
+    Selection unsaved_{.other_shards = true};  // What the snapshots did not cover at the start.
+    std::uint64_t inherited_bytes_ = 0;
+    std::map<Serial, Inherited> inherited_;
 };
 
 }  // namespace tandem::storage

@@ -38,14 +38,13 @@ void unless_gone(Read&& read) {
 // Looks for newer segments at the end, because what a vanished one held may have been copied forward into them.
 template <class Handler>
 void scan_journal(const Folder& folder, const Selection& selection, Handler&& handle) {
-    Pages scratch;
     Serial last = 0;
     for (int pass = 0; pass < 2; ++pass) {
         // The last two may have been open, so they are read again.
         const Serial first = last - std::min<Serial>(last, 1);
         for (const Serial serial : folder.list().segments) {
             if (serial < first) continue;
-            unless_gone([&] { handle(scan_segment(folder, {serial}, selection, scratch)); });
+            unless_gone([&] { handle(scan_segment(folder, {serial}, selection)); });
             last = serial;
         }
     }

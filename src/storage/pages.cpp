@@ -29,8 +29,7 @@ void Pages::load(const os::File& file, std::uint64_t offset, std::size_t length)
     size_ = std::min(length, static_cast<std::size_t>(os::checked(count, "cannot read {}", file.path().native())));
 }
 
-os::File open_direct(const std::filesystem::path& path, int flags) {
-    os::File file(path, flags);
+os::File direct(os::File file) {
     ::fcntl(file.fd(), F_SETFL, O_DIRECT);  // A file system that refuses this is slower, but no less safe.
     return file;
 }

@@ -47,6 +47,7 @@ private:
     std::size_t capacity_ = 0;
 };
 
-os::File open_direct(const std::filesystem::path& path, int flags);
+// From now on, the file is read and written only in whole pages, from and to Pages.
+os::File direct(os::File file);
 
 }  // namespace tandem::storage

@@ -16,17 +16,16 @@ void Retention::note_written(std::uint64_t bytes) {
     asks_due_ += asks_per_byte_ * static_cast<double>(bytes);
 }
 
-void Retention::inherit(const Survey& survey, const std::map<Serial, std::uint64_t>& sizes,
-                        const std::vector<SnapshotSummary>& snapshots) {
+void Retention::inherit(const Survey& survey, const std::vector<SnapshotSummary>& snapshots) {
     for (const SnapshotSummary& summary : snapshots) {
         Shard& shard = shards_[summary.shard];
         if (!shard.snapshot && shard.dropped == 0) set_snapshot(shard, summary.position, summary.bytes);
     }
     Clock start = 0;
     for (auto surveyed = survey.rbegin(); surveyed != survey.rend(); ++surveyed) {
-        const auto& [serial, highest] = *surveyed;
-        Segment& segment = segments_[serial];
-        if (!highest.empty()) start -= static_cast<Clock>(sizes.at(serial));
+        const auto& [bytes, highest] = surveyed->second;
+        Segment& segment = segments_[surveyed->first];
+        if (!highest.empty()) start -= static_cast<Clock>(bytes);
         segment.start = start;
         for (const auto& [id, position] : highest) {
             const Shard& shard = shards_[id];

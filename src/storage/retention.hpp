@@ -9,7 +9,8 @@
 #include <vector>
 
 #include "base/fifo.hpp"
-#include "storage/entry_finder.hpp"
+#include "storage/scan.hpp"
+#include "storage/snapshot_files.hpp"
 
 namespace tandem::storage {
 
@@ -35,8 +36,7 @@ public:
     }
     void note_written(std::uint64_t bytes);
     // Takes on what an earlier run left, except for what was replaced or dropped meanwhile.
-    void inherit(const Survey& survey, const std::map<Serial, std::uint64_t>& sizes,
-                 const std::vector<SnapshotSummary>& snapshots);
+    void inherit(const Survey& survey, const std::vector<SnapshotSummary>& snapshots);
 
     Stamp begin_save(ShardId shard);
     void end_save(ShardId shard, Stamp stamp, Position position, std::uint64_t bytes);

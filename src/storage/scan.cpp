@@ -4,56 +4,57 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 
 #include "storage/block.hpp"
 
 namespace tandem::storage {
 namespace {
 
-constexpr std::size_t scan_threads = 4;
+// The start of a file, of which only the part in use is in memory.
+class Window {
+public:
+    Window(const os::File& file, std::uint64_t most_bytes) : file_(file), size_(std::min(most_bytes, file.size())) {}
+
+    [[nodiscard]] std::size_t size() const { return size_; }
+    // From a page boundary, and never before the last call's. Valid until the next.
+    ByteView substr(std::size_t offset, std::size_t length) {
+        length = std::min(length, size_ - offset);
+        if (offset + length > start_ + pages_.size()) {
+            start_ = offset;
+            pages_.load(file_, offset, std::min(std::max(length, transfer_bytes), size_ - offset));
+        }
+        return pages_.view().substr(offset - start_, length);
+    }
+
+private:
+    const os::File& file_;
+    std::size_t size_;
+    std::size_t start_ = 0;
+    Pages pages_;
+};
 
 bool selected(const Selection& selection, const Entry& entry, WriteNumber write) {
     const auto listed = selection.shards.find(entry.shard);
-    if (listed == selection.shards.end()) return selection.other_shards;
-    return entry.position > listed->second.after && write >= listed->second.first_write;
+    return listed == selection.shards.end() ? selection.other_shards : listed->second.admit(entry.position, write);
 }
 
 }  // namespace
 
-ByShard<Found> scan_segment(const Folder& folder, Extent extent, const Selection& selection, Pages& scratch) {
-    const os::File file = open_direct(folder.segment(extent.serial), O_RDONLY);
-    scratch.load(file, 0, std::min(extent.bytes, file.size()));
+ByShard<Found> scan_segment(const Folder& folder, Extent extent, const Selection& selection) {
+    const os::File file = direct({folder.segment(extent.serial), O_RDONLY});
     ByShard<Found> found;
     Buffer plain;
-    const std::size_t damaged = for_each_block(scratch.view(), folder.cluster, extent.serial, [&](const Block& block) {
-        const WriteNumber write = extent.inherited ? 0 : block.header.write;
+    const auto take = [&](const Block& block) {
+        const WriteNumber write = extent.inherited ? inherited_write : block.header.write;
         for_each_entry(plain_payload(block, plain), [&](const Entry& entry, ByteView bytes) {
             if (!selected(selection, entry, write)) return;
             Found& of_shard = found[entry.shard];
             of_shard.highest = std::max(of_shard.highest, entry.position);
-            of_shard.entries += bytes;
+            if (selection.with_entries) of_shard.entries += bytes;
         });
-    });
+    };
+    const std::size_t damaged = for_each_block(Window(file, extent.bytes), folder.cluster, extent.serial, take);
     if (damaged != 0) spdlog::warn("{} is damaged in {} places; the rest of it is used", file.path().native(), damaged);
-    return found;
-}
-
-std::vector<ByShard<Found>> scan_segments(const Folder& folder, std::span<const Extent> extents,
-                                          const Selection& selection) {
-    std::vector<ByShard<Found>> found(extents.size());
-    std::atomic<std::size_t> next = 0;
-    std::vector<std::future<void>> threads(std::min(scan_threads, extents.size()));
-    for (auto& thread : threads) {
-        thread = std::async(std::launch::async, [&] {
-            Pages scratch;
-            for (std::size_t place = next++; place < extents.size(); place = next++) {
-                found[place] = scan_segment(folder, extents[place], selection, scratch);
-            }
-        });
-    }
-    for (auto& thread : threads) thread.get();
     return found;
 }
 

@@ -16,8 +16,11 @@ constexpr std::size_t most_spares = 3;
 
 // Not filled with zeros: that would make the first lap's syncs cheaper, but write every byte of it twice.
 void allocate(const fs::path& path, std::uint64_t bytes) {
-    const os::File file(path, O_WRONLY | O_CREAT);
-    errno = ::posix_fallocate(file.fd(), 0, static_cast<off_t>(bytes));
+    // Where the file system cannot allocate, the C library does it by reading and writing.
+    const os::File file(path, O_RDWR | O_CREAT);
+    do {
+        errno = ::posix_fallocate(file.fd(), 0, static_cast<off_t>(bytes));
+    } while (errno == EINTR);
     os::checked(-errno, "cannot allocate {}", path.native());
     file.sync();
 }
@@ -39,7 +42,7 @@ OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
     }
     allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
-    auto file = std::make_shared<os::File>(open_direct(path, O_WRONLY | O_DSYNC));
+    auto file = std::make_shared<os::File>(direct({path, O_WRONLY | O_DSYNC}));
     return {highest_, file->size(), std::move(file), recycled};
 }
 

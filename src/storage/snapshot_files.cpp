@@ -29,7 +29,7 @@ std::optional<SnapshotSummary> read_summary(const os::File& file, const Folder& 
 }  // namespace
 
 std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial) {
-    const os::File file = open_direct(folder.snapshot(shard, serial), O_RDONLY);
+    const os::File file = direct({folder.snapshot(shard, serial), O_RDONLY});
     const auto summary = read_summary(file, folder, shard, serial);
     if (!summary) return std::nullopt;
     Holdings holdings{.snapshot_position = summary->position};
@@ -57,7 +57,7 @@ SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing) : folder_(st
 std::vector<SnapshotSummary> SnapshotFiles::summarise() const {
     std::vector<SnapshotSummary> summaries;
     for (const auto& [shard, serial] : current_) {
-        const os::File file = open_direct(folder_.snapshot(shard, serial), O_RDONLY);
+        const os::File file = direct({folder_.snapshot(shard, serial), O_RDONLY});
         if (const auto summary = read_summary(file, folder_, shard, serial)) summaries.push_back(*summary);
     }
     return summaries;
@@ -78,7 +78,7 @@ void SnapshotFiles::save(ShardId shard, Position position, ByteView state) {
     piece_.append(wire::encode(SnapshotSummary{shard, position, state.size(), wire::Fixed64{hash64(state)}}));
     seal_block(piece_, {folder_.cluster, serial, 0});
 
-    const os::File file = open_direct(take_spare(page_bytes + state.size()), O_WRONLY | O_CREAT);
+    const os::File file = direct({take_spare(page_bytes + state.size()), O_WRONLY | O_CREAT});
     std::uint64_t offset = 0;
     do {
         const ByteView part = state.substr(0, transfer_bytes - piece_.size());

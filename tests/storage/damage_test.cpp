@@ -86,6 +86,27 @@ TEST_F(DamageTest, WhatARecycledSegmentHeldDoesNotPassForNew) {
     EXPECT_EQ(indexes(1), Indexes{});
 }
 
+TEST_F(DamageTest, AnOldSegmentIsNotScannedAgainUnlessItsSortedCopyIsDamaged) {
+    const fs::path segment = write_three_blocks();
+    reopen();
+    EXPECT_EQ(indexes(1), range(1, 6));
+    flip(segment, 3 * page_bytes);
+    EXPECT_EQ(indexes(1), range(1, 6));
+    flip(segment, 3 * page_bytes);
+    flip(sorted_files().at(0), page_bytes);
+    EXPECT_EQ(indexes(1), range(1, 6));
+}
+
+TEST_F(DamageTest, AnOldSegmentIsReadWithoutRoomToSortIt) {
+    write_three_blocks();
+    reopen();
+    save(2, 1, "");  // By the end of this, the next segment has been made.
+    settle();
+    const FullDisk full(page_bytes);
+    EXPECT_EQ(indexes(1), range(1, 6));
+    EXPECT_THAT(sorted_files(), testing::IsEmpty());
+}
+
 TEST_F(DamageTest, ADamagedIdentityFileCostsNothing) {
     write_three_blocks();
     flip(options.folder / "identity", 17);

@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <atomic>
 #include <random>
 #include <thread>
@@ -98,6 +100,48 @@ TEST_F(DiskStoreTest, DiskUseStaysFlatAndAStoppedShardIsCarriedForward) {
     reopen();
     for (ShardId shard = 0; shard < 10; ++shard) expect_complete(shard);
     EXPECT_EQ(indexes(0), range(1, 20));
+}
+
+TEST_F(DiskStoreTest, AnOldJournalIsNotKeptInMemory) {
+    constexpr std::size_t entry_bytes = 100'000;
+    options.journal_bytes = 1U << 30U;
+    reopen();
+    for (int round = 0; round < 40; ++round) {
+        for (ShardId shard = 0; shard < 10; ++shard) append(shard, entry_bytes);
+        settle();
+    }
+    store.reset();
+    const auto heap_in_use = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+    const std::size_t before = heap_in_use();
+    reopen();
+    for (ShardId shard = 0; shard < 10; ++shard) expect_complete(shard);
+    EXPECT_LT(heap_in_use(), before + 10 * entry_bytes);
+}
+
+TEST_F(DiskStoreTest, OldSegmentsAreSortedOnlyIfReadAndGoWithTheirSortedCopies) {
+    for (int round = 0; round < 20; ++round) write_round();
+    reopen();
+    save(1, 20, "joined");
+    settle();
+    EXPECT_THAT(indexes(1), IsEmpty());
+    EXPECT_THAT(sorted_files(), IsEmpty());
+    expect_complete(2);
+    EXPECT_THAT(sorted_files(), testing::Not(IsEmpty()));
+    for (int round = 0; round < 200; ++round) write_round();
+    expect_complete(2);
+    EXPECT_THAT(sorted_files(), IsEmpty());
+}
+
+TEST_F(DiskStoreTest, AReadAtTheStartFindsWhatIsDroppedRightAfterIt) {
+    stopped = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+    for (int round = 0; round < 20; ++round) write_round();
+    reopen();
+    for (ShardId shard = 0; shard < 10; ++shard) {
+        store->read(shard, shard);
+        store->drop(shard);
+    }
+    for (ShardId shard = 0; shard < 10; ++shard) EXPECT_EQ(indexes_in(await(shard), shard), range(1, 20));
+    EXPECT_THAT(indexes(1), IsEmpty());
 }
 
 TEST_F(DiskStoreTest, NothingSyncedIsLostUnderRandomUseAndRestarts) {

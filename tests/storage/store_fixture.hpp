@@ -105,6 +105,16 @@ protected:
 
     [[nodiscard]] Folder folder() const { return {options.folder, options.cluster_id}; }
 
+    // Paths that open the store's sorted copies of old segments, which have no name.
+    static std::vector<std::filesystem::path> sorted_files() {
+        std::vector<std::filesystem::path> files;
+        for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+            std::error_code closed;
+            if (read_symlink(open, closed).filename().native().starts_with("sorted-")) files.push_back(open);
+        }
+        return files;
+    }
+
     void on_synced(WriteNumber through) override { synced = through; }
     void on_snapshot_saved(ShardId /*shard*/, Position /*position*/) override { --saves_pending; }
     void on_read(ShardId /*shard*/, std::uint64_t ticket, Holdings holdings) override {
