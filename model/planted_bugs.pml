@@ -54,3 +54,8 @@
 #undef SOURCES
 #define SOURCES ((keepers & ~BIT(2)) | members)
 #endif
+
+#ifdef RECOVERY_SHIPS_NOTHING
+#undef HELD_BY_BOTH
+#define HELD_BY_BOTH(one, another) COUNT(box[self].log)
+#endif

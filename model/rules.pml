@@ -20,3 +20,5 @@
 #define KEEPERS_MAY_GO (COUNT(complete) >= 3)
 /* Recovery: the disks that it reads. */
 #define SOURCES (keepers | members)
+/* Recovery::held_by_three: how much need not be shipped, given how far two other disks reach. */
+#define HELD_BY_BOTH(one, another) MIN(one, another)

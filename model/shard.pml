@@ -58,6 +58,7 @@ inline adopt_map(b) {
     :: HAS(members, b) && recovering -> box[b].role = recoverer
     :: HAS(members, b) && !recovering && leader == b ->
         check_successor(b);
+        box[b].committed = (box[b].role == rebuilt -> box[b].matched : box[b].committed);
         box[b].role = primary;
         box[b].members = members;
         box[b].opening = 2 * changes;
@@ -123,7 +124,7 @@ inline advance_commit(p) {
     fi
 }
 
-/* Recovery::rebuild. The entries after the snapshot stay uncommitted. */
+/* Recovery::rebuild. What two other disks hold too is noted in `matched`, and counts as committed once the box leads. */
 inline rebuild(b) {
     find_reach(SOURCES);
     find_last(part);
@@ -137,6 +138,14 @@ inline rebuild(b) {
     save_snapshot(b, part);
     box[b].committed = COUNT(part);
     box[b].unsynced = box[b].unsynced | (box[b].log & ~part);
+    box[b].matched = box[b].committed;
+    point = box[b].committed;
+    for (other : 0 .. BOXES - 1) {
+        find_reach(SOURCES & BIT(other) & ~BIT(b));
+        last = COUNT(reach & box[b].log);
+        box[b].matched = (HELD_BY_BOTH(last, point) > box[b].matched -> HELD_BY_BOTH(last, point) : box[b].matched);
+        point = (last > point -> last : point)
+    }
     box[b].role = rebuilt
 }
 

@@ -63,7 +63,7 @@ byte revealed = FIRST_ENTRY;
 byte changes, inputs, bad_disks, snapshots;
 
 /* Scratch, alive within one d_step. */
-hidden byte i, j, last, part, reach, quorum, point;
+hidden byte i, j, last, part, reach, quorum, point, other;
 
 #define DURABLE(b) COUNT(box[b].log & ~box[b].unsynced)
 

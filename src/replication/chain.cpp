@@ -22,13 +22,16 @@ public:
         std::ranges::sort(all, {}, &Link::position);
         for (const Link& link : all) {
             const bool repeat = !links_.empty() && links_.back().position == link.position;
-            if (!repeat && (find(link.previous) != nullptr || snapshots_.contains(link.previous)))
-                links_.push_back(link);
+            if (!repeat && contains(link.previous)) links_.push_back(link);
         }
     }
 
     [[nodiscard]] Position furthest() const {
         return std::max(snapshots_.rbegin()->first, links_.empty() ? Position{} : links_.back().position);
+    }
+
+    [[nodiscard]] bool contains(Position position) const {
+        return find(position) != nullptr || snapshots_.contains(position);
     }
 
     [[nodiscard]] std::optional<Chain> chain_to(Position end) const {
@@ -79,6 +82,15 @@ Position furthest_position(std::span<const Holdings> disks) {
 Chain longest_chain(std::span<const Holdings> disks) {
     const Reachable reachable(disks);
     return reachable.chain_to(reachable.furthest()).value_or(Chain{});
+}
+
+LogIndex held_by(const Holdings& disk, const Chain& chain) {
+    const Reachable reachable({&disk, 1});
+    for (auto bytes = chain.entries.rbegin(); bytes != chain.entries.rend(); ++bytes) {
+        const Position position = wire::Reader(*bytes).get<Entry>().position;
+        if (reachable.contains(position)) return position.index;
+    }
+    return chain.start.index;
 }
 
 }  // namespace tandem

@@ -23,7 +23,7 @@ void Recovery::on(BoxId from, const peer::Chunk& chunk) {
     const auto whole = download->on(from, chunk);
     auto holdings = whole ? wire::decode<Holdings>(whole->state->view()) : std::nullopt;
     if (!holdings) return;
-    disks_.push_back(std::move(*holdings));
+    disks_.insert(from == lane_.self.box ? disks_.begin() : disks_.end(), std::move(*holdings));
     downloads_.erase(download);
     if (!downloads_.empty()) return;
     rebuild();
@@ -41,7 +41,10 @@ void Recovery::rebuild() {
             fmt::format("shard {} is stopped: the disks that held it lack part of its log", replica_.shard()));
     }
     TANDEM_RARE("shard recovered from disks");
-    // The entries stay uncommitted, so they reach the joiners' disks before anything that they cause is let out.
+    std::vector<LogIndex> held(2, chain.start.index);
+    for (const Holdings& other : std::span(disks_).subspan(1)) held.push_back(held_by(other, chain));
+    std::ranges::sort(held, std::greater<>{});
+    held_by_three_ = held[1];
     replica_.start_log_after(chain.start);
     replica_.excuse_through(chain.end.index);
     replica_.install({chain.start, lane_.ports.shelf().shelve(chain.snapshot)});

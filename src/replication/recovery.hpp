@@ -15,6 +15,9 @@ public:
 
     [[nodiscard]] bool is_fetching() const { return !downloads_.empty(); }
     [[nodiscard]] bool found_a_hole() const { return found_a_hole_; }
+    // How much of the rebuilt log two other disks hold as well. Only the rest must be shipped to the joiners before
+    // anything that it causes is let out. They get this much in their snapshot.
+    [[nodiscard]] LogIndex held_by_three() const { return held_by_three_; }
 
     void on(BoxId from, const peer::Chunk& chunk);
     void retry_overdue();
@@ -27,7 +30,8 @@ private:
     bool forced_;
     bool found_a_hole_ = false;
     std::list<Download> downloads_;
-    std::vector<Holdings> disks_;
+    std::vector<Holdings> disks_;  // This box's own comes first.
+    LogIndex held_by_three_{};
 };
 
 }  // namespace tandem
