@@ -89,11 +89,13 @@ private:
         const MapPtr& map = maps_.newest();
         return map && config_.self < map->boxes.size() ? &map->boxes[config_.self] : nullptr;
     }
-    // With no shards it has no stalls either, so it must try every link to show that the trouble is over.
-    [[nodiscard]] bool must_probe() const {
+    [[nodiscard]] bool is_down_for(BoxFault fault) const {
         const Box* own = own_entry();
-        return own != nullptr && own->state == BoxState::down && own->fault == BoxFault::unreachable;
+        return own != nullptr && own->state == BoxState::down && own->fault == fault;
     }
+    // With no shards it has no stalls either, so it must try every link, or its disk, to show that the trouble is over.
+    [[nodiscard]] bool must_probe() const { return is_down_for(BoxFault::unreachable); }
+    [[nodiscard]] bool must_try_disk() const { return is_down_for(BoxFault::stuck_disk); }
 
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
     [[nodiscard]] bool knows_the_time(Instant now) const {
@@ -114,6 +116,7 @@ private:
         const Duration gap = config_.tuning.heartbeat;
         next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
         detector_.weigh_lateness(neighbours());
+        if (must_try_disk()) maps_.try_disk(now);
         const agent_frame::News news = roster_.digest(now);
         for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
         const auto answering =

@@ -22,7 +22,8 @@ void MapHolder::journal_newest(Instant now) {
 void MapHolder::on_journaled(Instant now) {
     TANDEM_CHECK(journaling_ != nullptr);
     const MapPtr map = std::exchange(journaling_, nullptr);
-    if (config_.self < map->boxes.size()) {
+    const bool is_new = std::exchange(journaled_, map->version) != map->version;
+    if (is_new && config_.self < map->boxes.size()) {
         const Box& own = map->boxes[config_.self];
         // Lanes would erase their shards. If the box was wrongly named as gone, they hold what no other disk does.
         if (own.incarnation == config_.incarnation && own.state != BoxState::removed) shell_.adopt(map);

@@ -17,6 +17,10 @@ public:
     // True if it is now the newest.
     bool offer(MapPtr map, ByteView bytes, Instant now);
     void on_journaled(Instant now);
+    // Writes the newest map again, only to see how long that takes.
+    void try_disk(Instant now) {
+        if (!journaling_) journal_newest(now);
+    }
     void fence(std::uint32_t founding) { founding_ = founding; }
 
     void push_to(BoxId box) { post_.send(box, agent_frame::PushMap{version(), *bytes_}); }
@@ -32,6 +36,7 @@ private:
     MapPtr newest_;
     Blob bytes_;
     MapPtr journaling_;
+    std::uint64_t journaled_ = 0;
     Instant journal_began_;
     Instant fetched_ = long_ago;
     std::uint32_t founding_ = 0;

@@ -15,7 +15,7 @@ void Patience::on_new_map(const Map* before, const Map& map, Instant now) {
         if (!before->boxes[box].serves() || map.boxes[box].state != BoxState::down) continue;
         fallen_.insert(box);
         last_fall_ = now;
-        if (map.boxes[box].fault == BoxFault::stuck_disk) disk_failed_at_[box] = now;
+        if (map.boxes[box].fault == BoxFault::stuck_disk) disks_.on_failed(box, now);
     }
     is_unborn_ = std::ranges::count(map.shards, Phase::unborn, &ShardPlan::phase) > 0;
     const auto is_whole = [](const ShardPlan& plan) { return plan.complete_count() >= copies_per_shard; };
@@ -23,6 +23,7 @@ void Patience::on_new_map(const Map* before, const Map& map, Instant now) {
 }
 
 void Patience::observe(std::vector<Trouble> troubles, Instant now) {
+    disks_.observe(troubles, now);
     const Duration length = longest_unexplained(std::move(troubles), faulty_at_once);
     if (length >= tuning_.stall) TANDEM_RARE("jury: many boxes are slow at once");
     while (!common_.empty() && common_.back().length <= length) common_.pop_back();
@@ -39,12 +40,7 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     if (std::cmp_greater_equal(others_fallen, faulty_at_once) || is_unborn_) return false;
     if (trouble.length < outlier_factor * common_stall()) return false;
 
-    // A slow disk looks well while its box has no shards, and copying them back would excuse it for as long as it took.
-    const auto failed = disk_failed_at_.find(trouble.awaited);
-    if (trouble.fault == BoxFault::stuck_disk && failed != disk_failed_at_.end() &&
-        now - failed->second < tuning_.forgiveness) {
-        return trouble.length >= usual;
-    }
+    if (trouble.fault == BoxFault::stuck_disk && disks_.has_no_excuse(trouble.awaited, now)) return trouble.length >= usual;
 
     const Instant began = now - trouble.length;
     // It counts from a lane's last report, which may be from a little before the copying that holds the lane up.

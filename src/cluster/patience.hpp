@@ -3,16 +3,16 @@
 //  - Others are slow too. Only two boxes are taken to be faulty, so the third worst shows what a sound one suffers.
 //  - The box's lane is running.
 //  - The box was copying shards when the trouble began, or many boxes have more work than their nodes can do.
-//    This is no excuse for a disk that has lately failed.
+//    This is no excuse for a disk that stays slow, or has lately failed.
 //  - Two other boxes have been taken down, and their repair is not over. Or the cluster is still being born.
 // No patience is endless, so whatever has stopped for good is removed in the end.
 #pragma once
 
 #include <deque>
-#include <map>
 #include <set>
 
 #include "cluster/copy_spells.hpp"
+#include "cluster/slow_disks.hpp"
 #include "cluster/troubles.hpp"
 #include "cluster/tuning.hpp"
 
@@ -46,7 +46,7 @@ private:
     const CopySpells& copying_;
     std::deque<Sample> common_;  // Ever newer and ever shorter.
     std::set<BoxId> fallen_;     // Since every shard last had three complete copies.
-    std::map<BoxId, Instant> disk_failed_at_;
+    SlowDisks disks_{tuning_};
     Instant overloaded_at_ = long_ago;
     bool is_unborn_ = false;
     Instant last_fall_ = long_ago;
