@@ -18,6 +18,7 @@ struct Petition {
         rejoin,     // The copy on `box` is damaged: make it a joiner, or recover if no other member is complete.
         recovered,  // `box` has rebuilt the shard on its disk: make it the complete primary and add joiners.
         lost,       // Recovery heard every keeper and found a hole. Changes nothing; status shows it.
+        slow_copy,  // The copy to joiner `box` crawls while acknowledgements wait: have two other boxes make it.
     };
     Kind kind = Kind::born;
     ShardId shard = 0;

@@ -1,7 +1,10 @@
 #include "cluster/shard_planner.hpp"
 
+#include <fmt/core.h>
+
 #include "base/rare.hpp"
 #include "cluster/shard_edits.hpp"
+#include "cluster/tuning.hpp"
 
 namespace tandem {
 namespace {
@@ -129,6 +132,10 @@ void ShardPlanner::grant(const Petition& petition) {
             plan.members.front().complete = true;
             add_joiners(petition.shard, plan, copies_per_shard);
             return open_epoch(draft_.edit(), petition.shard, std::move(plan));
+        case Petition::Kind::slow_copy:
+            if (names_member && plan == draft_.base().shards[petition.shard])
+                reroute_copy(petition.shard, petition.box);
+            return;
         case Petition::Kind::lost:
             if (plan.phase != Phase::recovering || std::ranges::binary_search(draft_.map().lost, petition.shard))
                 return;
@@ -145,6 +152,31 @@ void ShardPlanner::mark_complete(const Petition& petition) {
     for (Member& member : plan.members) member.complete = member.complete || birth || member.box == petition.box;
     release_keepers(plan);
     if (plan != draft_.map().shards[petition.shard]) draft_.edit().shards[petition.shard] = std::move(plan);
+}
+
+// Either end of the link may be at fault, so both are changed and neither is blamed. Each joiner that is given up
+// becomes a keeper, which bounds the tries where every link is slow.
+void ShardPlanner::reroute_copy(ShardId shard, BoxId joiner) {
+    ShardPlan plan = draft_.map().shards[shard];
+    const bool is_repair = plan.phase == Phase::running && plan.complete_count() < copies_per_shard;
+    if (!is_repair || plan.find(joiner)->complete || plan.keepers.size() > faulty_at_once + 1) return;
+    if (!std::ranges::all_of(plan.members, [&](Member member) { return serves(member.box); })) return;
+    std::optional<BoxId> untried;
+    placement_.walk(shard, [&](BoxId box) {
+        if (fit_[box] && plan.find(box) == nullptr && !plan.is_keeper(box)) untried = box;
+        return !untried;
+    });
+    if (!untried) return;
+    TANDEM_RARE("map: a slow copy is given to other boxes");
+    dismiss(plan, joiner);
+    plan.members.push_back({.box = *untried});
+    const auto other_source = std::ranges::find_if(plan.members, [&](Member member) {
+        return member.complete && member.box != plan.primary() && fit_[member.box];
+    });
+    if (other_source != plan.members.end()) make_primary(plan, other_source->box);
+    draft_.note(fmt::format("the copy of shard {} to {} was too slow, so {} takes it", shard,
+                            draft_.map().boxes[joiner].name, draft_.map().boxes[*untried].name));
+    open_epoch(draft_.edit(), shard, std::move(plan));
 }
 
 ShardPlanner::Triple ShardPlanner::target_of(ShardId shard) const {

@@ -39,6 +39,7 @@ private:
     void add_joiners(ShardId shard, ShardPlan& plan, std::size_t wanted) const;
     void promote(ShardPlan& plan);
     void mark_complete(const Petition& petition);
+    void reroute_copy(ShardId shard, BoxId joiner);
     void finish_move(ShardId shard, const Triple& target);
 
     Draft& draft_;

@@ -12,6 +12,7 @@
 #include "cluster/map.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
+#include "replication/copy_pace.hpp"
 #include "replication/frames.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
@@ -105,8 +106,7 @@ struct LaneContext {
     SpareBuffers spare_buffers;
     PeerWatch peers;
     std::map<BinNumber, LentBin> lent_bins;
-    std::size_t downloads = 0;  // Under way.
-    Duration chunk_round_trip{};
+    CopyPace copy_pace{tuning};
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;

@@ -108,6 +108,9 @@ struct Chunk {
     ByteView bytes;
 };
 
+// Sent now and then while a Fetch waits for a snapshot or a disk, to show that the link is not to blame.
+struct Preparing {};
+
 struct Fetched {
     ShardId shard = 0;
     Epoch epoch{};
@@ -118,6 +121,6 @@ struct Ping {};
 struct Pong {};
 
 using Any = std::variant<AfterMap, Append, Ack, Probe, Standing, Message, Confirm, ChannelProbe, Resend, Request,
-                         Answer, Busy, Fetch, Chunk, Fetched, Ping, Pong, Reloaded>;
+                         Answer, Busy, Fetch, Chunk, Fetched, Ping, Pong, Reloaded, Preparing>;
 
 }  // namespace tandem::peer

@@ -36,7 +36,7 @@ void Lane::begin_turn(Instant now, WallTime wall) {
 void Lane::end_turn(Entries entries) {
     if (lane_.now >= sweep_at_) {
         sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
-        uploads_.forget_stale();
+        uploads_.sweep([&](ShardId shard) { return find(shard) != nullptr && find(shard)->replica.has_snapshot(); });
         // Any packet will do, since it takes the next Ping along.
         if (lane_.map) lane_.peers.sweep(*lane_.map, lane_.now, [&](Endpoint to) { lane_.send(to, peer::AfterMap{}); });
         for (Membership* membership : memberships_) {
@@ -145,15 +145,15 @@ NodeId Lane::choose_node(ShardId shard) {
 // Shards that are down to one complete copy go first.
 void Lane::start_fetches() {
     std::vector<Membership*> waiting;
-    lane_.downloads = 0;
+    std::size_t downloads = 0;
     for (Membership* membership : memberships_) {
-        if (membership->is_fetching()) ++lane_.downloads;
+        if (membership->is_fetching()) ++downloads;
         if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
     }
     std::ranges::stable_sort(waiting, {}, [](const Membership* each) { return each->plan().complete_count(); });
     const std::size_t most = lane_.tuning.copies_at_once;
-    waiting.resize(std::min(waiting.size(), most - std::min(most, lane_.downloads)));
-    lane_.downloads += waiting.size();
+    waiting.resize(std::min(waiting.size(), most - std::min(most, downloads)));
+    lane_.copy_pace.set_downloads(downloads + waiting.size(), lane_.now);
     for (Membership* membership : waiting) membership->start_fetching();
 }
 
@@ -214,6 +214,8 @@ void Lane::handle(Endpoint from, const Frame& frame) {
     } else if constexpr (std::is_same_v<Frame, peer::Chunk>) {
         if (Membership* membership = find(frame.shard)) membership->on(from.box, frame);
         fetches_may_start_ = true;
+    } else if constexpr (std::is_same_v<Frame, peer::Preparing>) {
+        lane_.copy_pace.fetching.excuse(lane_.now);
     } else {
         uploads_.on(from.box, frame);
     }
@@ -294,7 +296,8 @@ std::optional<LaneReport> Lane::take_report() {
     LaneReport report;
     for (const Membership* membership : memberships_) membership->add_to(report, awake_since_);
     lane_.peers.add_to(report, lane_.now, awake_since_);
-    for (const Duration lag : node_lags()) report.node_lag = std::max(report.node_lag, lag);
+    for (const Membership* membership : memberships_)
+        report.node_lag = std::max(report.node_lag, membership->node_lag());
     return report;
 }
 
@@ -330,10 +333,8 @@ std::vector<Endpoint> Lane::partners() const {
 std::vector<Duration> Lane::node_lags() const {
     std::vector<Duration> lags(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) {
-        const Replica& replica = membership->replica;
-        if (replica.state() != Replica::State::live) continue;
-        const Duration lead_lag = membership->primary ? membership->primary->lead_lag() : Duration{};
-        lags[replica.node()] = std::max({lags[replica.node()], replica.lag(), lead_lag});
+        Duration& lag = lags[membership->replica.node()];
+        lag = std::max(lag, membership->node_lag());
     }
     return lags;
 }

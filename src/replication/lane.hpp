@@ -43,7 +43,7 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
-    [[nodiscard]] bool is_copying() const { return lane_.downloads != 0 || !uploads_.empty(); }
+    [[nodiscard]] bool is_copying() const { return lane_.copy_pace.has_downloads() || !uploads_.empty(); }
     // The lanes with which this one shares a shard.
     [[nodiscard]] std::vector<Endpoint> partners() const;
     // How long each node has owed the results of some entry.

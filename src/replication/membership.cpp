@@ -25,6 +25,9 @@ void Membership::follow_map(const Map* before) {
     }
     if (plan().primary() == lane_.self.box) {
         backup.reset();
+        // Only now, so that no snapshot of those entries is saved until one of this epoch has committed behind them.
+        const LogIndex safe = recovery_ ? std::min(recovery_->held_by_three(), replica.log().durable()) : LogIndex{};
+        if (safe > replica.log().committed()) replica.commit_through(safe);
         recovery_.reset();
         if (!primary && replica.state() != Replica::State::damaged) primary = std::make_unique<Primary>(lane_, replica);
         if (primary) primary->follow_map(before);
@@ -83,6 +86,21 @@ void Membership::sweep() {
     if (recovery_) recovery_->retry_overdue();
 }
 
+Duration Membership::node_lag() const {
+    if (replica.state() != Replica::State::live) return {};
+    return std::max(replica.lag(), primary ? primary->lead_lag() : Duration{});
+}
+
+// A copy that awaits its turn behind crawling ones is held up as much as they are.
+bool Membership::holds_up_repair(Instant awake_since) const {
+    if (!backup || replica.installed() || followed_.complete_count() >= copies_per_shard) return false;
+    const CopyPace& pace = lane_.copy_pace;
+    const bool fetched = replica.state() != Replica::State::empty;
+    if (!fetched && !pace.has_downloads()) return false;
+    const Arrears& arrears = fetched ? pace.saving : pace.fetching;
+    return arrears.since(std::max(joined_at_, awake_since), lane_.now) > lane_.tuning.slow_copy_patience;
+}
+
 void Membership::add_to(LaneReport& report, Instant awake_since) const {
     const auto petition = [&](Petition::Kind kind) {
         report.petitions.push_back({kind, replica.shard(), followed_.epoch, lane_.self.box});
@@ -90,6 +108,7 @@ void Membership::add_to(LaneReport& report, Instant awake_since) const {
     if (replica.state() == Replica::State::damaged) return petition(Petition::Kind::rejoin);
     if (primary) return primary->add_to(report, awake_since);
     if (recovery_ && recovery_->found_a_hole()) return petition(Petition::Kind::lost);
+    if (holds_up_repair(awake_since)) return petition(Petition::Kind::slow_copy);
     if (!replica.installed()) return;
     if (recovery_ && replica.log().durable() == replica.log().last()) petition(Petition::Kind::recovered);
     // Every commit of this epoch has waited for this joiner's disk, so with the snapshot it lacks nothing.

@@ -27,6 +27,8 @@ public:
     void on_synced(WriteNumber through);
     void sweep();
     void add_to(LaneReport& report, Instant awake_since) const;
+    // How long its node has owed the results of some entry.
+    [[nodiscard]] Duration node_lag() const;
 
     [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica.shard()]; }
 
@@ -39,8 +41,10 @@ public:
 
 private:
     [[nodiscard]] bool sources_are_up() const;
+    [[nodiscard]] bool holds_up_repair(Instant awake_since) const;
 
     LaneContext& lane_;
+    Instant joined_at_ = lane_.now;
     ShardPlan followed_;
     std::optional<Download> download_;
     std::optional<Recovery> recovery_;

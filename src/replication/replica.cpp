@@ -151,7 +151,7 @@ void Replica::on(const from_node::Faulted& faulted) {
 
 void Replica::install(const ShardSnapshot& snapshot) {
     installing_ = snapshot.position;
-    lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    save(snapshot);
     if (snapshot.position.index < log_.base().index) {
         TANDEM_RARE("joiner catches up from its journal");
         state_ = State::reading;
@@ -162,7 +162,14 @@ void Replica::install(const ShardSnapshot& snapshot) {
     log_.forget_committed();
 }
 
+void Replica::save(const ShardSnapshot& snapshot) {
+    saving_bytes_ = snapshot.state->view().size();
+    lane_.copy_pace.saving.excuse(lane_.now, saving_bytes_);
+    lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+}
+
 void Replica::on_snapshot_saved(Position position) {
+    lane_.copy_pace.saving.pay(saving_bytes_, true, lane_.now);
     if (installing_ == position) {
         installing_.reset();
         lane_.new_petition = true;
@@ -190,7 +197,7 @@ ShardSnapshot Replica::take_snapshot() {
     TANDEM_CHECK(taken_.has_value());
     ShardSnapshot snapshot = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
     snapshot_requested_ = false;
-    if (std::exchange(snapshot_to_save_, false)) lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    if (std::exchange(snapshot_to_save_, false)) save(snapshot);
     return snapshot;
 }
 

@@ -70,6 +70,7 @@ public:
     void on_snapshot_saved(Position position);
     [[nodiscard]] bool installed() const { return state_ != State::empty && !installing_; }
     void request_snapshot(bool to_save);
+    [[nodiscard]] bool has_snapshot() const { return taken_.has_value(); }
     // Hands over a requested snapshot, once its last entry is committed.
     [[nodiscard]] bool has_snapshot_ready() const { return taken_ && taken_->position.index <= log_.committed(); }
     ShardSnapshot take_snapshot();
@@ -87,6 +88,7 @@ private:
 
     void load(Position position, const BinPtr& snapshot);
     void feed();
+    void save(const ShardSnapshot& snapshot);
 
     LaneContext& lane_;
     ShardId shard_;
@@ -108,6 +110,7 @@ private:
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
     std::optional<Position> installing_;
+    std::size_t saving_bytes_ = 0;
     std::uint64_t read_ticket_ = 0;
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
     LogIndex excused_through_{};

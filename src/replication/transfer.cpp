@@ -13,15 +13,11 @@ wire::Fixed64 checksum_of(peer::Chunk chunk) {
 
 }  // namespace
 
-// Small chunks keep each turn short, so downloads ask for more only as far as the round trip calls for it.
 void Download::fetch(Duration patience) {
-    const Tuning& tuning = lane_.tuning;
-    patience_ = std::min(patience, tuning.longest_retry);
+    patience_ = std::min(patience, lane_.tuning.longest_retry);
     asked_at_ = lane_.now;
-    const std::uint64_t in_flight = tuning.copy_bytes_per_ms * lane_.chunk_round_trip / std::chrono::milliseconds(1);
-    asked_ = std::min(length_, std::max(in_flight, tuning.chunk_bytes));
-    const std::uint64_t share = asked_ / std::max<std::size_t>(1, lane_.downloads) + 1;
-    lane_.send(source_, peer::Fetch{shard_, epoch_, received_, share}, Traffic::bulk);
+    asked_ = std::min(length_, lane_.copy_pace.bytes_on_order());
+    lane_.send(source_, peer::Fetch{shard_, epoch_, received_, lane_.copy_pace.share_of(asked_)}, Traffic::bulk);
 }
 
 // Between overworked lanes every chunk is late, however small. Asking for ever less would starve the repair.
@@ -51,12 +47,11 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     }
     if (chunk.offset != received_) return std::nullopt;
     if (asked_at_ == first_asked_at_) length_ = std::min(2 * length_, lane_.tuning.largest_chunk());
-    // The first chunk also waits for a snapshot. And a busy moment must not make chunks larger, and the lane busier.
     const Duration took = lane_.now - first_asked_at_;
-    Duration& round_trip = lane_.chunk_round_trip;
-    if (received_ != 0) round_trip = std::min(took, round_trip + (took - round_trip) / 4);
+    if (received_ != 0) lane_.copy_pace.note_round_trip(took);  // The first chunk also waits for a snapshot.
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     lane_.figures.bytes_copied += chunk.bytes.size();
+    lane_.copy_pace.fetching.pay(chunk.bytes.size(), received_ == chunk.total, lane_.now);
     if (received_ < chunk.total) {
         fetch_next(took);
         return std::nullopt;
@@ -68,7 +63,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
 void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica* replica) {
     const Key key{fetch.shard, from};
     Upload& upload = uploads_[key];
-    if (upload.epoch != fetch.epoch) upload = Upload{.epoch = fetch.epoch};
+    if (upload.epoch != fetch.epoch) upload = Upload{.epoch = fetch.epoch, .excused_at = lane_.now};
     upload.asked_at = lane_.now;
     upload.length = std::min(fetch.length, lane_.tuning.largest_chunk());
     if (upload.content.state) return send_chunk(key, upload, fetch.offset);
@@ -113,12 +108,18 @@ void Uploads::send_chunk(Key key, const Upload& upload, std::uint64_t offset) {
     lane_.send(key.second, chunk, Traffic::bulk);
 }
 
-void Uploads::forget_stale() {
+void Uploads::sweep(const std::function<bool(ShardId)>& has_taken_snapshot) {
     std::erase_if(uploads_, [&](const auto& item) {
         const auto& [key, upload] = item;
         return upload.epoch != lane_.map->shards[key.first].epoch ||
                lane_.now - upload.asked_at > lane_.tuning.upload_lifetime;
     });
+    for (auto& [key, upload] : uploads_) {
+        if (upload.content.state || lane_.now - upload.excused_at < lane_.tuning.slow_copy_patience / 4) continue;
+        upload.excused_at = lane_.now;
+        if (upload.read_ticket != 0) lane_.copy_pace.saving.excuse(lane_.now);  // Saves queue behind the read.
+        if (!has_taken_snapshot(key.first)) lane_.send(key.second, peer::Preparing{}, Traffic::bulk);
+    }
 }
 
 }  // namespace tandem

@@ -2,6 +2,7 @@
 // carries on after a broken link or a damaged chunk, and starts again if the sender has.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "replication/replica.hpp"
@@ -12,7 +13,7 @@ class Download {
 public:
     Download(LaneContext& lane, ShardId shard, Epoch epoch, BoxId source)
         : lane_(lane), shard_(shard), epoch_(epoch), source_(source), length_(lane.tuning.largest_chunk()) {
-        fetch_next(lane.chunk_round_trip);
+        fetch_next(lane.copy_pace.round_trip());
     }
 
     [[nodiscard]] BoxId source() const { return source_; }
@@ -49,13 +50,15 @@ public:
     void on(BoxId from, const peer::Fetched& fetched);
     void offer(ShardId shard, const ShardSnapshot& snapshot);
     void on_read(std::uint64_t ticket, const Holdings& holdings);
-    void forget_stale();
+    // A snapshot that has been taken waits only for a commit, for which the joiner may be to blame.
+    void sweep(const std::function<bool(ShardId)>& has_taken_snapshot);
     [[nodiscard]] bool empty() const { return uploads_.empty(); }
 
 private:
     using Key = std::pair<ShardId, BoxId>;
     struct Upload {
         Epoch epoch{};
+        Instant excused_at;
         Instant asked_at;
         std::uint64_t length = 0;
         std::uint64_t read_ticket = 0;

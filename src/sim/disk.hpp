@@ -42,6 +42,7 @@ public:
     // At the end of each turn: starts the next journal write and file operation, if none is in flight.
     void flush();
     void set_stuck(bool stuck);
+    void slow_down(Duration per_sync) { slowness_ = per_sync; }
     // How long the oldest write has waited for its sync.
     [[nodiscard]] Duration stall() const { return writing_.empty() ? Duration{} : world_.now() - write_began_; }
     // The host has died. Some of the write in flight may have reached the disk.
@@ -53,7 +54,7 @@ private:
     void finish_write();
     void finish_operation();
     Instant completion_time() {
-        return world_.now() + world_.random().between(options_.sync_delay / 4, options_.sync_delay);
+        return world_.now() + slowness_ + world_.random().between(options_.sync_delay / 4, options_.sync_delay);
     }
 
     World& world_;
@@ -65,6 +66,7 @@ private:
     Write writing_;
     WriteNumber open_number_ = 1;
     Instant write_began_;
+    Duration slowness_{};
     std::deque<Job> operations_;
     bool write_posted_ = false;
     bool operation_posted_ = false;

@@ -60,6 +60,11 @@ void Host::set_disk_stuck(bool stuck) {
     for (const auto& lane : lanes_) lane->store().set_stuck(stuck);
 }
 
+void Host::slow_disk_down(Duration per_sync) {
+    disk_slowness_ = per_sync;
+    for (const auto& lane : lanes_) lane->store().slow_down(per_sync);
+}
+
 Instant Host::end_turn() {
     const WallTime wall = world().true_time() + site_.machine.clock_error;
     return site_.world_time(agent_.tick(site_.steady(), wall));
@@ -75,7 +80,8 @@ void Host::try_swap(std::uint64_t expected, std::uint64_t /*version*/, Blob byte
 
 void Host::journal(Blob bytes) {
     journaling_ = std::move(bytes);
-    post(world().now() + world().random().between({}, site_.options.sync_delay), [this] { finish_journal(); });
+    const Duration takes = disk_slowness_ + world().random().between({}, site_.options.sync_delay);
+    post(world().now() + takes, [this] { finish_journal(); });
 }
 
 void Host::finish_journal() {

@@ -26,6 +26,7 @@ public:
     // Its lanes run without ending their turns.
     void overwork_until(Instant end);
     void set_disk_stuck(bool stuck);
+    void slow_disk_down(Duration per_sync);
 
     [[nodiscard]] bool frozen() const { return world().now() < frozen_until_; }
     [[nodiscard]] bool may_serve() const { return agent_.may_serve(site_.steady()); }
@@ -50,6 +51,7 @@ private:
     std::vector<std::unique_ptr<LaneThread>> lanes_;
     std::map<std::uint64_t, ChangeDone> changes_;
     Blob journaling_;
+    Duration disk_slowness_{};
     bool disk_stuck_ = false;
     Instant frozen_until_;
     Instant overworked_until_;

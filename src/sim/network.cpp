@@ -30,7 +30,7 @@ Weather Network::weather_between(BoxId one, BoxId other) const {
     for (const auto& [box, weather] : weather_) {
         if (one == other || (box != one && box != other)) continue;
         sum = {sum.loss + weather.loss, sum.delay + weather.delay, sum.scramble + weather.scramble,
-               sum.garble + weather.garble};
+               sum.garble + weather.garble, sum.per_kilobyte + weather.per_kilobyte};
     }
     return sum;
 }
@@ -55,6 +55,7 @@ void Network::carry(Packet packet) {
 
     Instant& last = last_arrival_[link_of(packet)];
     last = std::max(last, at) + Duration(1s) * packet.bytes.size() / options_.link_bytes_per_second;
+    last += weather.per_kilobyte * packet.bytes.size() / 1000;
     receiver_.deliver(std::move(packet), last);
 }
 

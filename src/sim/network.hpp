@@ -24,6 +24,8 @@ struct Weather {
     Duration delay{};     // Added to each packet.
     double scramble = 0;  // The share that is lost; as many are repeated, and as many overtaken.
     double garble = 0;    // The share of large bulk packets in which a byte is flipped, past every link's checksum.
+    Duration
+        per_kilobyte{};  // Added to the time that a link takes to send, as when heavy loss keeps TCP's window small.
 };
 
 class Network {

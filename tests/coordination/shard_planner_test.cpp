@@ -59,6 +59,21 @@ TEST_F(OneShard, RaisesTheEpochWhenAJoinerRestarts) {
     EXPECT_TRUE(plan().is_keeper(before.members[2].box));
 }
 
+TEST_F(OneShard, ChangesBothEndsOfASlowCopyButNotForEver) {
+    map = after_deaths(map, {third});
+    const BoxId slow = plan().members[2].box;
+    petition(Petition::Kind::slow_copy, slow);
+    EXPECT_EQ(plan().primary(), second);
+    EXPECT_EQ(plan().find(slow), nullptr);
+    EXPECT_THAT(plan().keepers, UnorderedElementsAre(third, slow));
+
+    for (int again = 0; again < 2; ++again) petition(Petition::Kind::slow_copy, plan().members[2].box);
+    const ShardPlan last_try = plan();
+    petition(Petition::Kind::slow_copy, plan().members[2].box);
+    EXPECT_EQ(plan(), last_try);
+    EXPECT_EQ(plan().complete_count(), 2);
+}
+
 TEST_F(OneShard, WaitsForItsLastCompleteMemberAndRecoversIfThatRestarts) {
     map = after_deaths(map, {first, second});
     const ShardPlan before = plan();

@@ -9,6 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::Field;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 auto petitions_for(Petition::Kind kind) {
@@ -122,6 +123,28 @@ TEST(Failover, RecordsFlowAtOnceButAcknowledgementsWaitForThreeCompleteCopies) {
     EXPECT_THAT(shard.boxes[2].heard, ElementsAre("record ab", "saved ab"));
 }
 
+TEST(Failover, AJoinerComplainsOfASilentSourceButNotOfOneThatIsMakingItsSnapshot) {
+    Shard shard;
+    shard.boxes[0].node_stuck = true;
+    shard.publish(Shard::running(2, {{0, true}, {1, true}, {3, false}}, {2}));
+    for (int half_seconds = 0; half_seconds < 6; ++half_seconds) shard.run();
+    EXPECT_THAT(shard.boxes[3].petitions, IsEmpty());
+    shard.cut_off = {0};
+    shard.run();
+    shard.run();
+    EXPECT_THAT(shard.boxes[3].petitions, petitions_for(Petition::Kind::slow_copy));
+}
+
+TEST(Failover, AJoinerComplainsOfItsOwnDiskIfThatDoesNotSaveTheSnapshot) {
+    Shard shard;
+    shard.boxes[3].saves_stuck = true;
+    shard.publish(Shard::running(2, {{0, true}, {1, true}, {3, false}}, {2}));
+    shard.run();
+    EXPECT_THAT(shard.boxes[3].petitions, IsEmpty());
+    shard.run();
+    EXPECT_THAT(shard.boxes[3].petitions, petitions_for(Petition::Kind::slow_copy));
+}
+
 TEST(Failover, AReplacedPrimaryThatKnowsNoBetterHasNoEffect) {
     Shard shard;
     shard.cut_off = {0};
@@ -173,6 +196,26 @@ TEST(Recovery, SplicesAJoinersEntriesOntoAnOlderCopy) {
     shard.submit(2, "c");
     shard.run();
     EXPECT_THAT(shard.boxes[2].heard, ElementsAre("record abc"));
+}
+
+TEST(Recovery, ShipsOnlyWhatFewerThanThreeDisksHold) {
+    Shard shard;
+    shard.submit(0, "on three disks, ");
+    shard.run();
+    shard.cut_off = {1};
+    shard.submit(0, "on two");
+    shard.run();
+    shard.cut_off = {};
+    shard.publish({Epoch{2}, Epoch{2}, Phase::recovering, {{2, false}}, {0, 1, 2}});
+    shard.run();
+
+    shard.boxes[2].node_stuck = true;  // So the joiners get no snapshot.
+    shard.publish(Shard::running(3, {{2, true}, {1, false}, {3, false}}, {0, 1, 2}));
+    shard.run();
+    EXPECT_THAT(shard.boxes[3].disk.entries, testing::AllOf(HasSubstr("on two"), testing::Not(HasSubstr("on three"))));
+    shard.boxes[2].node_stuck = false;
+    shard.run();
+    EXPECT_EQ(shard.boxes[3].state, "on three disks, on two");
 }
 
 TEST(Recovery, WaitsForEveryDisk) {

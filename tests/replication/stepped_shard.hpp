@@ -59,6 +59,7 @@ public:
     MapPtr map;
     Holdings disk;
     bool disk_stuck = false;
+    bool saves_stuck = false;
     bool node_stuck = false;
     bool congested = false;
     Lane::Entries entries = Lane::Entries::close;
@@ -74,6 +75,7 @@ private:
     void complete_disk_work() {
         disk.entries += std::exchange(unsynced_, {});
         lane.on_synced(++writes_);
+        if (saves_stuck) return;
         for (const Position position : std::exchange(saved_, {})) lane.on_snapshot_saved(0, position);
         for (const std::uint64_t ticket : std::exchange(reads_, {})) lane.on_read(0, ticket, disk);
     }

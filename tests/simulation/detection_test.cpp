@@ -148,6 +148,34 @@ TEST(Detection, EachFaultOfOneBoxIsHiddenInASecond) {
     }
 }
 
+TEST(Detection, ASlowDiskStaysOutUntilItIsQuickAgain) {
+    Story story(with_boxes(5), busy);
+    story.workload.start();
+    story.cluster.host(3)->slow_disk_down(800ms);
+    story.cluster.run_for(40s);
+    EXPECT_EQ(story.cluster.map().failovers, 1);
+    EXPECT_FALSE(story.cluster.map().boxes[3].serves());
+    story.cluster.host(3)->slow_disk_down({});
+    story.cluster.run_for(2s);
+    EXPECT_TRUE(story.cluster.map().boxes[3].serves());
+    story.finish();
+}
+
+TEST(Detection, ADiskThatTurnsSlowWhileItsBoxIsCopyingIsNotExcusedForLong) {
+    Story story(with_boxes(5), busy);
+    story.workload.start();
+    story.cluster.crash(4);
+    story.cluster.run_for(1s);
+    story.cluster.start(4);
+    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.map().boxes[4].serves(); }));
+    story.cluster.host(4)->slow_disk_down(1200ms);
+    story.cluster.run_for(3500ms);
+    EXPECT_EQ(story.cluster.map().boxes[4].fault, BoxFault::stuck_disk);
+    story.cluster.run_for(10s);
+    story.cluster.host(4)->slow_disk_down({});
+    story.finish();
+}
+
 TEST(Detection, TwoDisksThatStickTogetherCostNoThirdBox) {
     for (std::uint64_t seed = 0; seed < 40; ++seed) {
         Options options = with_boxes(5, seed);

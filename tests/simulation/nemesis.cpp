@@ -82,11 +82,11 @@ Duration Nemesis::pick_length() {
 }
 
 void Nemesis::strike(BoxId victim, Duration delay) {
-    const Fault fault = random_.one_of<Fault>({&Nemesis::kill, &Nemesis::kill, &Nemesis::kill, &Nemesis::spoil_disk,
-                                               &Nemesis::spoil_disk, &Nemesis::pause, &Nemesis::pause,
-                                               &Nemesis::isolate, &Nemesis::cut_one_way, &Nemesis::cut_pair,
-                                               &Nemesis::flap, &Nemesis::bad_weather, &Nemesis::stick_disk,
-                                               &Nemesis::trouble_lane, &Nemesis::trouble_lane, &Nemesis::step_clock});
+    const Fault fault = random_.one_of<Fault>(
+        {&Nemesis::kill, &Nemesis::kill, &Nemesis::kill, &Nemesis::spoil_disk, &Nemesis::spoil_disk, &Nemesis::pause,
+         &Nemesis::pause, &Nemesis::isolate, &Nemesis::cut_one_way, &Nemesis::cut_pair, &Nemesis::flap,
+         &Nemesis::bad_weather, &Nemesis::stick_disk, &Nemesis::slow_disk, &Nemesis::trouble_lane,
+         &Nemesis::trouble_lane, &Nemesis::step_clock});
     undo_after(delay, [=, this] {
         affect(victim);
         (this->*fault)(victim, pick_length());
@@ -191,13 +191,16 @@ void Nemesis::flap(BoxId victim, Duration length) {
 }
 
 void Nemesis::bad_weather(BoxId victim, Duration length) {
-    const auto weather = random_.one_of<Weather>(
-        {{.loss = 0.05}, {.delay = random_.between(5ms, 100ms)}, {.scramble = 0.1}, {.garble = 0.3}});
-    world_.trace("b{}'s links: loss {}, delay {:.3f} s, scramble {}, garble {}", victim, weather.loss,
-                 seconds(weather.delay), weather.scramble, weather.garble);
+    const auto weather = random_.one_of<Weather>({{.loss = 0.05},
+                                                  {.delay = random_.between(5ms, 100ms)},
+                                                  {.scramble = 0.1},
+                                                  {.garble = 0.3},
+                                                  {.per_kilobyte = 5ms}});
+    world_.trace("b{}'s links: loss {}, delay {:.3f} s, scramble {}, garble {}, {:.3f} s a kB", victim, weather.loss,
+                 seconds(weather.delay), weather.scramble, weather.garble, seconds(weather.per_kilobyte));
     // No real link scrambles, and any number of retries in a row may be lost, so no bound can hold while that lasts.
     // A window of a few messages for each slow round trip is less than a heavy load offers.
-    const bool overloads = workload_.load().is_heavy && (weather.loss > 0 || weather.delay > Duration{});
+    const bool overloads = workload_.load().is_heavy && weather.garble == 0;
     if (weather.scramble > 0 || overloads) excuse_outage(world_.now(), world_.now() + 2 * length);
     cluster_.network().set_weather(victim, weather);
     undo_after(2 * length, [=, this] { cluster_.network().set_weather(victim, {}); });
@@ -206,6 +209,16 @@ void Nemesis::bad_weather(BoxId victim, Duration length) {
 void Nemesis::stick_disk(BoxId victim, Duration length) {
     cluster_.set_disk_stuck(victim, true);
     undo_after(length, [=, this] { cluster_.set_disk_stuck(victim, false); });
+}
+
+void Nemesis::slow_disk(BoxId victim, Duration length) {
+    Host* host = cluster_.host(victim);
+    if (host == nullptr) return;
+    const Duration per_sync = random_.between(50ms, 1500ms);
+    world_.trace("b{}'s disk takes {:.3f} s more for each sync", victim, seconds(per_sync));
+    if (workload_.load().is_heavy) excuse_outage(world_.now(), world_.now() + 2 * length);
+    host->slow_disk_down(per_sync);
+    undo_after(2 * length, [host] { host->slow_disk_down({}); });
 }
 
 void Nemesis::trouble_lane(BoxId victim, Duration length) {

@@ -45,6 +45,7 @@ private:
     void flap(BoxId victim, Duration length);
     void bad_weather(BoxId victim, Duration length);
     void stick_disk(BoxId victim, Duration length);
+    void slow_disk(BoxId victim, Duration length);
     void trouble_lane(BoxId victim, Duration length);
     void step_clock(BoxId victim, Duration length);
     // Faults of the whole, and an operator's doings.

@@ -231,6 +231,26 @@ TEST(Scenario, ALargeStateReachesItsNewBackupOverASlowLinkThatBreaks) {
     story.finish();
 }
 
+// Commits are small and get through, so nothing counts against the box. Each of its copies would take ten seconds.
+TEST(Scenario, ARepairGoesAroundABoxWithANarrowLinkWhicheverEndItIs) {
+    for (BoxId narrow = 0; narrow < 4; ++narrow) {
+        SCOPED_TRACE(narrow);
+        Story story(with_boxes(5), {.cells = 20, .ballast = 500'000});
+        const auto feed_all = [&] {
+            for (std::size_t cell = 0; cell < 20; ++cell)
+                story.workload.send(story.workload.client(0), cell_name(cell));
+            story.cluster.run_for(500ms);
+        };
+        feed_all();
+        story.cluster.network().set_weather(narrow, {.per_kilobyte = 20ms});
+        story.cluster.power_off(4);
+        for (int round = 0; round < 24; ++round) feed_all();
+        story.cluster.network().heal_all();
+        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
+        EXPECT_LT(story.finish(), 3s);
+    }
+}
+
 TEST(Scenario, OnlySickBoxesAreTakenDown) {
     Story story(with_boxes(9));
     story.workload.start();

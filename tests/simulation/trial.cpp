@@ -32,6 +32,7 @@ void vary_tuning(Options& options, Random& random) {
 
     sometimes(lane.chunk_bytes, 2048);
     sometimes(lane.copies_at_once, 1);
+    sometimes(lane.slow_copy_patience, 60ms);
 
     sometimes(lane.probe_after, 10ms);
     sometimes(lane.channel_probe_after, 20ms);
