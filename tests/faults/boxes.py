@@ -36,7 +36,6 @@ class Box:
         self.name = f"b{index}"
         self.data = folder / f"{self.name}.data"
         self.log = folder / f"{self.name}.log"
-        self.may_end = False  # Whether the host has a reason to stop by itself.
         self._clock = folder / f"{self.name}.clock"
         self._disk_delay = folder / f"{self.name}.delay"
         self.set_clock(0)
@@ -48,13 +47,16 @@ class Box:
         self._environment = {**os.environ, "LD_PRELOAD": ":".join(map(str, shims)), "FALSE_CLOCK": str(self._clock),
                              "FALSE_DISK": str(self._disk_delay), "ASAN_OPTIONS": "verify_asan_link_order=0"}
         self._host: subprocess.Popen[bytes] | None = None
+        self._excused: subprocess.Popen[bytes] | None = None  # A host that has been given a reason to end.
 
     def start(self, may_end: bool = False) -> None:
         assert self._host is None
-        self.may_end = may_end
         with self.log.open("a") as log:
-            self._host = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                          env=self._environment, start_new_session=True)
+            host = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                    env=self._environment, start_new_session=True)
+        if may_end:
+            self._excused = host
+        self._host = host
 
     def is_started(self) -> bool:
         return self._host is not None
@@ -64,13 +66,19 @@ class Box:
         host = self._host
         return host.poll() if host else None
 
+    def ended_by_itself(self) -> bool:
+        """Another thread may be killing it just now, which does not count."""
+        host = self._host
+        return host is not None and host.poll() is not None and host is not self._excused
+
     def signal_all(self, number: signal.Signals) -> None:
         assert self._host
         with suppress(ProcessLookupError):
             os.killpg(self._host.pid, number)
 
-    def signal_host(self, number: signal.Signals) -> None:
+    def end_host(self, number: signal.Signals) -> None:
         assert self._host
+        self._excused = self._host
         self._host.send_signal(number)
 
     def await_end(self, timeout: float = 60) -> int:
@@ -84,6 +92,7 @@ class Box:
         return status
 
     def kill(self) -> None:
+        self._excused = self._host
         self.signal_all(signal.SIGKILL)
         self.await_end()
 

@@ -59,14 +59,14 @@ def kill_box(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None
         harm_disk(stage, box, damage)
 
 
-def kill_for_long(stage: Stage, box: Box) -> None:
-    with dead(stage, box):
+def kill_for_long(stage: Stage, *boxes: Box) -> None:
+    with dead(stage, *boxes):
         time.sleep(LONG_ENOUGH)
 
 
 def kill_host(stage: Stage, box: Box) -> None:
     stage.note(f"kill the host of {box.name}, and not its children")
-    box.signal_host(signal.SIGKILL)
+    box.end_host(signal.SIGKILL)
     box.await_end()
     time.sleep(stage.chance.choice(OUTAGES))
     box.start()
@@ -83,6 +83,12 @@ def kill_child(stage: Stage, box: Box, word: str = "node") -> None:
             stage.note(f"kill {word} of {box.name}")
             signal_child(stage.chance.choice(children), signal.SIGKILL)
         time.sleep(stage.chance.uniform(0.05, 1))
+
+
+def kill_seat(stage: Stage, box: Box) -> None:
+    stage.note(f"kill the seat of {box.name}")
+    for seat in box.children("etcd"):
+        signal_child(seat, signal.SIGKILL)
 
 
 def pause_child(stage: Stage, box: Box, word: str = "node", seconds: float | None = None) -> None:
@@ -123,7 +129,7 @@ def starve_node(stage: Stage, box: Box) -> None:
 
 def restart_gently(stage: Stage, box: Box) -> None:
     stage.note(f"drain and restart {box.name}")
-    box.signal_host(signal.SIGTERM)
+    box.end_host(signal.SIGTERM)
     stage.expect(box.await_end(timeout=120) == 0, f"{box.name} did not end cleanly on SIGTERM")
     box.start()
 

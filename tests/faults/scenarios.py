@@ -147,6 +147,38 @@ def probation(stage: Stage) -> None:
         time.sleep(LONG_ENOUGH)
 
 
+def few_seats(stage: Stage) -> None:
+    """Two boxes die while another, long since well, waits to be readmitted; and just after a seat was killed twice."""
+    suspect, *victims = stage.chance.sample(stage.boxes, 3)
+    in_turn(stage, *[lambda: faults.isolate(stage, suspect, seconds=1)] * 4)
+    faults.isolate(stage, suspect, seconds=LONG_ENOUGH)
+    time.sleep(2)
+    stage.settle(all_in=False)
+    faults.kill_for_long(stage, *victims)
+    stage.settle()
+    for gap in (0.1, 0.2, 0.3):
+        suspect, *victims = stage.chance.sample(stage.boxes, 3)
+        for _ in range(2):
+            faults.kill_seat(stage, suspect)
+            time.sleep(gap)
+        time.sleep(0.5)
+        stage.settle()
+        faults.kill_for_long(stage, *victims)
+        stage.settle()
+
+
+def lone_learner(stage: Stage) -> None:
+    """Three of etcd's seats die at each moment of a fourth's replacement, so that it must be founded afresh."""
+    for step in range(12):
+        learner, *victims = stage.chance.sample(stage.boxes, 4)
+        with stage.excused():
+            faults.kill_seat(stage, learner)
+            time.sleep(0.04 * step)
+            with dead(stage, *victims, silently=False):
+                faults.harm_disk(stage, victims[0], disks.empty)
+        time.sleep(2)
+
+
 def sick_boxes(stage: Stage) -> None:
     """A box cannot hear; then one is starved while another loses packets. Healthy boxes stay in."""
     one, other = stage.chance.sample(stage.boxes, 2)
@@ -346,5 +378,5 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, sick_boxes, lossy_joiner, slow_joiner, long_sickness, slow_disks, rolling_restart, deploys,
-    exits, slow_reader, overload, bursts, long_idle, large_state, rebuild]}
+    flapping, probation, few_seats, lone_learner, sick_boxes, lossy_joiner, slow_joiner, long_sickness, slow_disks,
+    rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle, large_state, rebuild]}

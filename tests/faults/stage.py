@@ -110,8 +110,8 @@ class Stage:
         deadline = time.monotonic() + HEALING_TIME
         while not (found := look()):
             for box in self.boxes:
-                if not box.may_end and (status := box.exit_status()) is not None:
-                    raise Failure(f"{box.name} ended by itself with status {status}; see {box.log}")
+                if box.ended_by_itself():
+                    raise Failure(f"{box.name} ended by itself with status {box.exit_status()}; see {box.log}")
             if time.monotonic() > deadline:
                 raise Failure(f"waited {HEALING_TIME} s for {what}: {self.tandem('status', '--json').stdout}")
             time.sleep(0.1)
