@@ -15,6 +15,10 @@ means from knowledge of the standard, which was not opened again.
 | A file in memory may be as long as it likes | `RLIMIT_FSIZE` covers it too: under a limit of 100 GB the host died of `SIGXFSZ`, with an empty log. Under `RLIMIT_AS` it started, but a node could not have mapped a bin of 256 GiB | A host refuses either limit, and names it | Tested; the mapping is reasoned |
 | A sparse mapping costs nothing | A core dump reads every page of it, which allocates each | `MADV_DONTDUMP` | Recalled (`get_dump_page`) |
 | Beast refuses a body that it cannot frame | With `Transfer-Encoding: gzip` it sees no body. A batch would be answered as an empty one, and its lines read as the next request | 400, and the connection closes | Beast's `basic_parser.ipp` |
+| Beast's limit on headers covers trailers | It covers neither them nor a chunk's size line. A trailer of 64 KiB threw `length_error`, which **stopped the host**, and `/v1/ping` needs no token. Trailers were also mixed into the headers | Chunks are offered 16 KiB at a time, and the headers are kept apart | `basic_parser.ipp`, `fields.hpp`; tested |
+| `HEAD` and a whole URL as the target are optional | A server must take both, and must close after chunks from an HTTP/1.0 client | Done | Summaries of RFC 9112; `HEAD` and the closing are recalled |
+| Closing the socket ends a TLS connection | Without `close_notify`, OpenSSL 3 reports "unexpected EOF" to a client that reads to the end | Sent. The client port now also changes its keys each GiB | Tried with Python's `ssl`, and with both clients at 4 KiB a key. No test: loopback has no TLS |
+| A reader of events keeps its position across connections | Browsers do. By the letter, a first event without an `id`, such as `alive`, clears it | After `Last-Event-ID`, the first event has one | Recalled (the HTML standard) |
 | `Date` is optional | A server with a clock must send it | Sent | Recalled (RFC 9110) |
 | A certificate from our CA says who is calling | It only says that some box is | It carries the box's number, which both ends check. A name would not do: names are used again, and a box with an old map does not know the new ones | Tested |
 
@@ -38,10 +42,9 @@ means from knowledge of the standard, which was not opened again.
 
 ## Mismatches that remain
 
-- Read literally (recalled), the Server-Sent Events standard clears the position at the first event without an `id` after a
-  reconnection, such as `alive`. Browsers keep it. A reader written to the letter must keep the last `id` itself.
-- The client port does not change its TLS key, so a connection that carries 390 GB passes the limit above.
-- A request without `Host` is served, and `HEAD` is refused. A host name is tried at its first address only.
+- A request without `Host` is served, though RFC 9112 says to refuse it. Nothing here reads it, so a refusal would only break
+  hand-written clients that work today.
+- A host name is tried at its first address only.
 - A link sets `SO_RCVLOWAT` before it dials. Older kernels, 6.1 among them, then choose the window's scale for that size, so
   the dialling end never offers over 2 MiB (`tcp_select_initial_window`). That is 200 MB/s at a round trip of 10 ms.
 - etcd advises an election timeout of ten round trips (recalled), which 75 ms meets up to 7 ms.

@@ -24,8 +24,9 @@ public:
           head_(std::move(takeover.head)),
           chunked_(takeover.chunked) {}
 
-    void open(std::string process, std::optional<RecordNumber> after) {
+    void open(std::string process, std::optional<RecordNumber> after, bool is_resumed) {
         starts_now_ = !after;
+        if (is_resumed) unsaid_position_ = after;
         expect_next_event();
         // A browser gives up for good on any status but 200, so even a box that cannot serve says 200 and then ends.
         if (!services_.is_serving()) return end(not_serving);
@@ -40,7 +41,8 @@ public:
         on_cluster_change();
         if (ended_) return;
         if (connection().unsent_bytes() == 0 && services_.feeds().in_touch(*this)) {
-            events().append("event: alive\ndata: {}\n\n");
+            events().append("event: alive\n");
+            repeat_position().append("data: {}\n\n");
         }
         expect_next_event();
     }
@@ -100,13 +102,17 @@ private:
         events().append("id: ");
         events_.append({digits.data(), digits.size()});
         events_.append("\n");
+        unsaid_position_.reset();
         return events_;
     }
+
+    // By the letter of the standard, a reader forgets its position if a new connection's first event has no id.
+    Buffer& repeat_position() { return unsaid_position_ ? append_id(*unsaid_position_) : events(); }
 
     void expect_next_event() { connection().set_alarm(services_.now() + keepalive_); }
 
     void end(std::string_view why) {
-        events().append(fmt::format(": {}\nretry: 500\n\n", why));
+        repeat_position().append(fmt::format(": {}\nretry: 500\n\n", why));
         ended_ = true;
         connection().finish();
     }
@@ -118,6 +124,7 @@ private:
     Duration keepalive_;
     std::string head_;  // Until it has been sent.
     Buffer events_;     // This turn's.
+    std::optional<RecordNumber> unsaid_position_;
     bool chunked_;
     bool starts_now_ = false;
     bool ended_ = false;
@@ -128,9 +135,8 @@ private:
 void get_output(Exchange& exchange) {
     std::string process = exchange.process();
     std::optional<RecordNumber> after = exchange.target.count("after");
-    if (const auto last = exchange.header("Last-Event-ID"); last && !last->empty()) {
-        after = parse_count(*last, "Last-Event-ID");
-    }
+    const std::string_view last_id = exchange.header("Last-Event-ID").value_or("");
+    if (!last_id.empty()) after = parse_count(last_id, "Last-Event-ID");
     const std::uint64_t keepalive_ms = exchange.target.count("keepalive").value_or(default_keepalive_ms);
     if (keepalive_ms == 0) throw Refusal("keepalive: expected a number of milliseconds above zero");
     const milliseconds keepalive(std::clamp(keepalive_ms, shortest_keepalive_ms, longest_keepalive_ms));
@@ -140,7 +146,7 @@ void get_output(Exchange& exchange) {
     const auto stream =
         std::make_shared<EventStream>(std::move(takeover), exchange.services, exchange.token, keepalive);
     connection.hand_over(stream);
-    stream->open(std::move(process), after);
+    stream->open(std::move(process), after, !last_id.empty());
 }
 
 }  // namespace tandem::gateway

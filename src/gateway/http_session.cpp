@@ -84,13 +84,17 @@ private:
     bool parse(Buffer& input) {
         if (stage_ == Stage::idle && !begin_request(input)) return false;
         boost::system::error_code error;
-        const std::size_t taken = parser_->put(boost::asio::buffer(input.view()), error);
+        // Beast bounds neither a chunk's size line nor the trailers, and throws at a field of 64 KiB.
+        const bool is_in_chunks = stage_ == Stage::body && parser_->chunked();
+        const ByteView offered = is_in_chunks ? input.view().substr(0, limits::header_bytes) : input.view();
+        const std::size_t taken = parser_->put(boost::asio::buffer(offered), error);
+        if (error == http::error::need_more && offered.size() < input.size()) error = http::error::header_limit;
         input.consume(taken);
         if (stage_ == Stage::body) count_body(taken);
         if (!error || error == http::error::need_more) return !error;
         if (error == http::error::body_limit) refuse_as_too_large();
         if (error == http::error::header_limit) {
-            throw Refusal(fmt::format("a request's headers may have {} bytes", limits::header_bytes),
+            throw Refusal(fmt::format("a request's headers or trailers may have {} bytes", limits::header_bytes),
                           Status::request_header_fields_too_large);
         }
         throw Refusal(fmt::format("this is not valid HTTP/1.1: {}", error.message()));
@@ -101,6 +105,7 @@ private:
         input.consume(std::min(input.view().find_first_not_of("\r\n"), input.size()));
         if (input.empty()) return false;
         parser_.emplace();
+        head_of_chunks_.reset();
         parser_->header_limit(limits::header_bytes);
         parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
         stage_ = Stage::headers;
@@ -122,9 +127,11 @@ private:
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
         if (parser_->content_length().value_or(0) > route_->body_bytes) refuse_as_too_large();
 
+        check_coding();
         parser_->body_limit(route_->body_bytes);
         stage_ = Stage::body;
         if (parser_->is_done()) return;
+        if (parser_->chunked()) head_of_chunks_ = std::make_unique<http::request_header<>>(request);
         connection().set_alarm(services_.now() + limits::transfer_time);
         if (boost::beast::iequals(request[http::field::expect], "100-continue") && !is_http_1_0()) {
             connection().output().append("HTTP/1.1 100 Continue\r\n\r\n");
@@ -135,15 +142,23 @@ private:
     void check_framing() {
         const auto& request = parser_->get();
         const std::size_t codings = request.count(http::field::transfer_encoding);
-        if (codings == 0 || (codings == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked")))
-            return;
-        unframed_ = true;
-        throw Refusal("the only Transfer-Encoding allowed is chunked");
+        if (codings == 0) return;
+        const bool is_chunked =
+            codings == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked");
+        unframed_ = !is_chunked || is_http_1_0();  // A proxy that speaks HTTP/1.0 may not have seen the chunks.
+        if (!is_chunked) throw Refusal("the only Transfer-Encoding allowed is chunked");
+    }
+
+    void check_coding() const {
+        const std::string_view coding = parser_->get()[http::field::content_encoding];
+        if (coding.empty() || boost::beast::iequals(coding, "identity")) return;
+        throw Refusal("send the body uncompressed, with no Content-Encoding", Status::unsupported_media_type);
     }
 
     [[nodiscard]] std::string_view secret() const {
         const auto& request = parser_->get();
-        if (request.method() == http::verb::get && request.count(http::field::authorization) == 0) {
+        const bool only_reads = request.method() == http::verb::get || request.method() == http::verb::head;
+        if (only_reads && request.count(http::field::authorization) == 0) {
             return token_in_cookies(request[http::field::cookie]);
         }
         return token_in_authorization(request[http::field::authorization]);
@@ -161,6 +176,7 @@ private:
             throw Refusal(std::string(not_serving), Status::service_unavailable);
         }
         auto& request = parser_->get();
+        if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);
         std::string body = std::move(request.body());
         release_body();
         Exchange exchange{services_, token_, target_, request, body, reply()};
@@ -210,6 +226,7 @@ private:
     Services& services_;
     Stage stage_ = Stage::idle;
     std::optional<http::request_parser<http::string_body>> parser_;
+    std::unique_ptr<http::request_header<>> head_of_chunks_;  // As it was before Beast mixed the trailers in.
     Target target_;
     const Route* route_ = nullptr;
     Token token_;

@@ -46,11 +46,16 @@ constexpr auto routes = std::to_array<Route>({
     even_out_of_touch({verb::get, "/dashboard/*", get_dashboard_file, anyone}),
 });
 
+// HEAD is GET without the body, but a stream has no end from which to tell its length.
+bool takes(const Route& route, verb method) {
+    return route.method == method || (method == verb::head && route.method == verb::get && route.handle != get_output);
+}
+
 }  // namespace
 
 const Route* find_route(verb method, const Target& target) {
     const auto* found = std::ranges::find_if(
-        routes, [&](const Route& route) { return route.method == method && target.matches(route.pattern); });
+        routes, [&](const Route& route) { return takes(route, method) && target.matches(route.pattern); });
     return found == routes.end() ? nullptr : found;
 }
 
@@ -60,6 +65,7 @@ std::string methods_for(const Target& target) {
         if (!target.matches(route.pattern)) continue;
         if (!methods.empty()) methods += ", ";
         methods += to_string(route.method);
+        if (takes(route, verb::head)) methods += ", HEAD";
     }
     return methods;
 }

@@ -19,6 +19,7 @@ constexpr std::size_t largest_chunk_bytes = std::size_t{128} << 10U;
 constexpr std::size_t small_write_bytes = std::size_t{16} << 10U;
 constexpr std::size_t kept_buffer_bytes = std::size_t{1} << 20U;
 constexpr std::size_t most_unread_bytes = max_client_batch_bytes + sizeof(BatchHeader);
+constexpr std::uint64_t bytes_per_key = std::uint64_t{1} << 30U;
 constexpr Duration linger_time = 2s;
 // Alarms are rounded to this, so that thousands of them cost few wake-ups.
 using AlarmGrain = std::chrono::duration<std::int64_t, std::centi>;
@@ -60,12 +61,15 @@ void SocketConnection::on_handshake(error_code error) {
 void SocketConnection::read() {
     if (reading_ || input_ended_ || input_.size() >= most_unread_bytes) return;
     reading_ = true;
-    if (tls_) return tls_->async_read_some(asio::buffer(chunk_), then(&SocketConnection::on_read));
+    if (tls_ && stage_ < Stage::lingering)
+        return tls_->async_read_some(asio::buffer(chunk_), then(&SocketConnection::on_read));
     socket_.async_read_some(asio::buffer(chunk_), then(&SocketConnection::on_read));
 }
 
 void SocketConnection::on_read(error_code error, std::size_t count) {
     reading_ = false;
+    if (std::exchange(is_tls_read_spent_, false)) return read();
+    bytes_with_key_ += count;
     input_ended_ = error.failed();
     if (error && (error != asio::error::eof || stage_ == Stage::lingering)) return close();
     if (stage_ != Stage::open) return read();
@@ -106,11 +110,19 @@ void SocketConnection::flush() {
     }
     if (write_at_once()) return on_written({}, 0);
     sending_.swap(output_);
+    bytes_with_key_ += sending_.size();
+    renew_spent_key();
     const auto bytes = asio::buffer(sending_.view());
     // Asio would otherwise write 64 KiB at a time.
     const auto all = [](error_code error, std::size_t /*sent*/) { return error ? 0 : kept_buffer_bytes; };
     if (tls_) return asio::async_write(*tls_, bytes, all, then(&SocketConnection::on_written));
     asio::async_write(socket_, bytes, all, then(&SocketConnection::on_written));
+}
+
+// TLS 1.3 limits what one key may encrypt, and OpenSSL does not count. Call only between writes.
+void SocketConnection::renew_spent_key() {
+    if (!tls_ || bytes_with_key_ < bytes_per_key || SSL_version(tls_->native_handle()) < TLS1_3_VERSION) return;
+    if (SSL_key_update(tls_->native_handle(), SSL_KEY_UPDATE_REQUESTED) == 1) bytes_with_key_ = 0;
 }
 
 // Most writes are a record or a few answers, and cost less than a completion handler would. One that lets the session
@@ -165,13 +177,20 @@ void SocketConnection::finish() {
     output();
 }
 
+// Without TLS's own goodbye, a client cannot tell the end of an answer from a cut, and OpenSSL 3 reports an error.
 void SocketConnection::linger() {
-    if (input_ended_) return close();
     stage_ = Stage::lingering;
-    error_code ignored;
-    socket_.shutdown(asio::socket_base::shutdown_send, ignored);
     set_alarm(port_.services().now() + linger_time);
     input_.clear();
+    if (!tls_) return on_last_word({});
+    SSL_set_shutdown(tls_->native_handle(), SSL_RECEIVED_SHUTDOWN);  // The client's need not be awaited.
+    is_tls_read_spent_ = reading_;
+    tls_->async_shutdown(then(&SocketConnection::on_last_word));
+}
+
+void SocketConnection::on_last_word(error_code error) {
+    if (error || input_ended_) return close();
+    socket_.shutdown(asio::socket_base::shutdown_send, error);
     read();
 }
 

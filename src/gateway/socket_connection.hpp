@@ -42,11 +42,13 @@ private:
     void read();
     void on_read(boost::system::error_code error, std::size_t count);
     void offer_input();
+    void renew_spent_key();
     bool write_at_once();
     void on_written(boost::system::error_code error, std::size_t count);
     void wait_for_alarm();
     void on_timer(boost::system::error_code error);
     void linger();
+    void on_last_word(boost::system::error_code error);
     void end_session();
 
     ClientPort& port_;
@@ -60,9 +62,11 @@ private:
     Buffer input_;
     Buffer output_;
     Buffer sending_;
+    std::uint64_t bytes_with_key_ = 0;  // In both directions.
     Stage stage_ = Stage::open;
     bool over_limit_;
     bool reading_ = false;
+    bool is_tls_read_spent_ = false;  // After our goodbye it can only report an end, even if more is coming.
     bool input_ended_ = false;
     bool flush_due_ = false;
     bool timer_running_ = false;

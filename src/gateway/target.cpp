@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/pct_string_view.hpp>
 
 #include "gateway/refusal.hpp"
@@ -17,6 +18,14 @@ std::string decode(std::string_view encoded, bool plus_is_space) {
     return checked->decode(boost::urls::encoding_opts(plus_is_space));
 }
 
+// A server must take a whole URL as well, though usually only a proxy is sent one.
+std::string_view after_authority(std::string_view url) {
+    if (!boost::istarts_with(url, "http://") && !boost::istarts_with(url, "https://")) {
+        throw Refusal("the request's target must be a path");
+    }
+    return url.substr(std::min(url.find_first_of("/?", url.find("//") + 2), url.size()));
+}
+
 bool has_word(std::string_view words, std::string_view word) {
     while (!words.empty()) {
         if (take_until(words, ' ') == word) return true;
@@ -27,8 +36,8 @@ bool has_word(std::string_view words, std::string_view word) {
 }  // namespace
 
 Target::Target(std::string_view target) {
-    if (!target.starts_with('/')) throw Refusal("the request's target must be a path");
-    target.remove_prefix(1);
+    if (!target.starts_with('/')) target = after_authority(target);
+    if (target.starts_with('/')) target.remove_prefix(1);
     for (std::string_view path = take_until(target, '?'); !path.empty();) {
         segments_.push_back(decode(take_until(path, '/'), false));
     }
