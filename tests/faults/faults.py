@@ -329,9 +329,24 @@ RANDOM_FAULTS: dict[Fault, int] = {
     blackout: 1, double_blackout: 1, deploy: 2, lossy_pair: 1}
 
 
-def at_random(stage: Stage, seconds: float, hurried: bool) -> None:
+def without_deaths(stage: Stage) -> None:
+    """Shards fail over and are copied, but every process grows old."""
+    harms: list[BoxFault] = [partial(isolate, seconds=1), partial(pause_box, seconds=1), flap, lose_packets]
+    stage.chance.choice(harms)(stage, stage.chance.choice(stage.boxes))
+
+
+def any_fault(stage: Stage) -> None:
+    stage.chance.choices(list(RANDOM_FAULTS), list(RANDOM_FAULTS.values()))[0](stage)
+
+
+SOAKS: dict[str, Fault] = {"spaced": any_fault, "hurried": any_fault, "no-deaths": without_deaths,
+                           "none": lambda stage: None}
+
+
+def at_random(stage: Stage, seconds: float, kind: str) -> None:
     deadline = time.monotonic() + seconds
+    hurried = kind == "hurried"
     while time.monotonic() < deadline:
-        stage.chance.choices(list(RANDOM_FAULTS), list(RANDOM_FAULTS.values()))[0](stage)
+        SOAKS[kind](stage)
         stage.settle(all_in=not hurried)
         time.sleep(stage.chance.uniform(0, 0.5 if hurried else 2))

@@ -47,9 +47,9 @@ def parse_arguments() -> argparse.Namespace:
     for command in (play, soak):
         command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N", default=5)
         command.add_argument("--lanes", type=int, choices=[1, 2], default=1)
-    soak.add_argument("--faults", choices=["spaced", "hurried", "none"], default="spaced",
-                      help="a fault waits until every box is back in, or only until the status is healthy; "
-                           "with none, a slow leak has time to show")
+    soak.add_argument("--faults", choices=faults.SOAKS, default="spaced",
+                      help="a spaced fault waits until every box is back in, and a hurried one only until the status "
+                           "is healthy; the other two kinds give a slow leak time to show")
     for command in (soak, load):
         command.add_argument("--seconds", type=float, default=300)
     return parser.parse_args()
@@ -128,10 +128,8 @@ def main() -> bool:
     print(f"seed {options.seed}, in {folder}", flush=True)
     if options.command == "load":
         only_load(options, folder)
-    elif options.command == "soak" and options.faults == "none":
-        play(lambda stage: time.sleep(options.seconds), options, folder)
     elif options.command == "soak":
-        play(lambda stage: faults.at_random(stage, options.seconds, options.faults == "hurried"), options, folder)
+        play(lambda stage: faults.at_random(stage, options.seconds, options.faults), options, folder)
     else:
         play(SCENARIOS[options.scenario], options, folder)
     passed = report(folder)

@@ -168,15 +168,15 @@ def few_seats(stage: Stage) -> None:
 
 
 def lone_learner(stage: Stage) -> None:
-    """Three of etcd's seats die at each moment of a fourth's replacement, so that it must be founded afresh."""
-    for step in range(12):
-        learner, *victims = stage.chance.sample(stage.boxes, 4)
+    """At each moment of a seat's replacement, all die but it and the leader, so that etcd must be founded afresh."""
+    for step in range(20):
+        leader = stage.named(stage.ask("/v1/status")["etcd"]["leader"])
+        learner, *victims = stage.chance.sample([box for box in stage.boxes if box is not leader], len(stage.boxes) - 1)
         with stage.excused():
             faults.kill_seat(stage, learner)
-            time.sleep(0.04 * step)
+            time.sleep(0.015 * step)
             with dead(stage, *victims, silently=False):
                 faults.harm_disk(stage, victims[0], disks.empty)
-        time.sleep(2)
 
 
 def sick_boxes(stage: Stage) -> None:
