@@ -209,6 +209,11 @@ def lossy_joiner(stage: Stage) -> None:
         harm_joiner(stage, partial(faults.lose_packets, percent=percent), faults.kill_for_long)
 
 
+def lossy_link(stage: Stage) -> None:
+    """The link between two boxes loses a fifth to four fifths of its packets, while all the others are sound."""
+    in_turn(stage, *(partial(faults.lossy_pair, stage, percent, seconds=15) for percent in (20, 30, 40, 50, 60, 80)))
+
+
 def slow_joiner(stage: Stage) -> None:
     """A box that has just returned has a disk that is slow or stuck, while another dies."""
     Pressure(stage).add_ballast()
@@ -378,5 +383,6 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, few_seats, lone_learner, sick_boxes, lossy_joiner, slow_joiner, long_sickness, slow_disks,
-    rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle, large_state, rebuild]}
+    flapping, probation, few_seats, lone_learner, sick_boxes, lossy_joiner, lossy_link, slow_joiner, long_sickness,
+    slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle, large_state,
+    rebuild]}
