@@ -17,11 +17,16 @@ namespace {
 
 std::shared_ptr<SSL_CTX> trust(const std::string& authority) {
     const std::unique_ptr<BIO, decltype(&BIO_free)> pem(BIO_new_mem_buf(authority.c_str(), -1), BIO_free);
-    const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-        PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr), X509_free);
-    if (!certificate) throw ClientError("an https endpoint needs the cluster's certificate authority, in PEM, as `ca`");
     std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
-    X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), certificate.get());
+    // There are two while a cluster changes its keys.
+    std::size_t certificates = 0;
+    for (; X509* const certificate = PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr); ++certificates) {
+        X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), certificate);
+        X509_free(certificate);
+    }
+    ERR_clear_error();  // The end of the text counts as one.
+    if (certificates == 0)
+        throw ClientError("an https endpoint needs the cluster's certificate authority, in PEM, as `ca`");
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
     // A dead box's clients all reconnect at once, and P-384 costs each side 15 times as much. A box can still insist.

@@ -58,6 +58,13 @@ TEST(Socket, CarriesMoreOverTlsThanTheKernelBuffers) {
     EXPECT_TRUE(echo(line, keys, keys.ca) == line);
 }
 
+TEST(Socket, TrustsEachOfSeveralAuthorities) {
+    const Keys first = keys_for("127.0.0.1");
+    const Keys second = keys_for("127.0.0.1");
+    EXPECT_EQ(echo("hello\n", first, first.ca + second.ca), "hello\n");
+    EXPECT_EQ(echo("hello\n", second, first.ca + second.ca), "hello\n");
+}
+
 TEST(Socket, TellsNothingToABoxOfAnotherCluster) {
     EXPECT_THAT(echo("secret\n", keys_for("127.0.0.1"), keys_for("127.0.0.1").ca), HasSubstr("not trusted"));
 }
