@@ -135,6 +135,8 @@ struct BatchLine {
 
     // The input's views last until the next line is read.
     request::Input read(std::string_view text, const Token& token, Catalog& catalog) {
+        if (text.starts_with('['))
+            throw Refusal("a batch is JSON Lines: one object on each line, and no array around them");
         RawJson body;
         std::uint64_t seq = 0;
         read_json_fields(

@@ -53,6 +53,10 @@ TEST_F(Http, ACompressedBodyIsRefusedByName) {
                 IsProblem(415, "Content-Encoding"));
 }
 
+TEST_F(Http, ABatchInAnArrayIsToldWhatFormItNeeds) {
+    EXPECT_THAT(call("POST", "/v1/inputs", "[" + line("a", 1) + "]").body, HasSubstr("JSON Lines"));
+}
+
 TEST_F(Http, ChunksFromAnHttp10ClientEndItsConnection) {
     const std::string request = "POST /v1/inputs HTTP/1.0\r\nConnection: keep-alive\r\n" + authorization();
     EXPECT_THAT(answer_to(request + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"), HasSubstr("Connection: close"));
