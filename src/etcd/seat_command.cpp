@@ -85,8 +85,9 @@ os::Command prepare_seat(const BoxConfig& config, const SeatStart& start, const 
         "--log-level=error",
     };
     std::ranges::move(tls_arguments(config.keys, folder), std::back_inserter(arguments));
-    // Nothing is inherited: etcd would obey ETCD_* and proxy settings. More threads only cost wake-ups.
-    return {.program = "etcd", .arguments = std::move(arguments), .environment = {{"GOMAXPROCS=1"}}};
+    // Nothing is inherited: etcd would obey ETCD_* and proxy settings. More threads only cost wake-ups. The heap is
+    // mostly kept entries and idle queues, which are quick to mark, and by default Go would let it double.
+    return {.program = "etcd", .arguments = std::move(arguments), .environment = {{"GOMAXPROCS=1", "GOGC=25"}}};
 }
 
 }  // namespace tandem::etcd
