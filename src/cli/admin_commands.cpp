@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
-#include <future>
 #include <iostream>
+#include <set>
 #include <thread>
 
 #include "cli/terminal.hpp"
@@ -85,25 +85,30 @@ void forget_box(const Session& session, const BoxAddress& box) {
 }
 
 // The operator's machine may reach a box that the cluster does not.
-bool answers(const ClusterFile& cluster, const BoxAddress& box) {
-    constexpr Duration patience = 2s;
-    try {
-        rest::Connection(cluster, endpoint_of(box), patience).call({.target = "/v1/tokens"}, patience);
-        return true;
-    } catch (const rest::Unreachable&) {
-        return false;
-    }
-}
-
 void require_silence(const ClusterFile& cluster, const std::vector<BoxAddress>& boxes) {
-    std::vector<std::future<bool>> answered;
-    answered.reserve(boxes.size());
-    for (const BoxAddress& box : boxes) answered.push_back(std::async(std::launch::async, answers, cluster, box));
+    std::vector<std::string> endpoints;
+    std::ranges::transform(boxes, std::back_inserter(endpoints), endpoint_of);
+    const auto answers = statuses_at(cluster, endpoints, 2s);
     for (std::size_t place = 0; place < boxes.size(); ++place) {
-        if (!answered[place].get()) continue;
+        if (!answers[place]) continue;
         throw std::runtime_error(
             fmt::format("{} is running, so it is not gone. Reconnect it to the others, or stop it", boxes[place].name));
     }
+}
+
+// A minority that is cut off stops by itself. A majority cannot tell this from the death of the others.
+void warn_of_majority(const json::value& status, const std::vector<std::string>& gone) {
+    const json::array& boxes = list_at(status, "boxes");
+    const auto is_member = [](const json::value& box) { return text_at(box, "state") != "removed"; };
+    const auto members = static_cast<std::size_t>(std::ranges::count_if(boxes, is_member));
+    const std::size_t named = std::set(gone.begin(), gone.end()).size();
+    if (2 * named <= members) return;
+    fmt::print(
+        stderr,
+        "These are {} of the {} boxes: a majority. If they are only cut off, they are serving now, and will go on\n"
+        "as a second cluster. Nothing here can see or stop that, and all that they acknowledge will be lost.\n"
+        "Switch them off first.\n\n",
+        named, members);
 }
 
 void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
@@ -111,7 +116,6 @@ void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
                "{}Shards that wait for a disk, or whose log has a hole, will go on from the best copy that is left.\n"
                "If the lost disks held the only up-to-date copy of a shard, acknowledged inputs are lost, and output\n"
                "that readers have seen may be contradicted. A shard with no copy left starts empty.\n"
-               "Be sure that the boxes are off: if most are only cut off, what they acknowledge from now on is lost.\n"
                "This cannot be undone. If a box can still be started with its disk, do that instead.\n",
                gone.empty() ? "" : printable(fmt::format("{} will be removed for good. ", fmt::join(gone, ", "))));
     if (confirmed) return;
@@ -207,6 +211,7 @@ void recover(Session& session, const std::vector<std::string>& gone, bool confir
     std::vector<BoxAddress> boxes;
     boxes.reserve(gone.size());
     for (const std::string& name : gone) boxes.push_back(address_of(box_named(status, name)));
+    warn_of_majority(status, gone);
     confirm_recovery(gone, confirmed);
     require_silence(session.client().cluster(), boxes);
     const rest::Response response =

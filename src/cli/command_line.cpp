@@ -138,6 +138,7 @@ private:
 
         CLI::App& host = command(app_, "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once", [this] {
             BoxConfig config = load_box_config(path_);
+            config.folder = std::filesystem::absolute(path_).parent_path();
             if (!cpus_.empty()) config.cpus = cpus_;
             return run_host(config, std::filesystem::absolute(data_));
         });

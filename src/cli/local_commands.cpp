@@ -11,6 +11,8 @@
 
 #include "cli/supervisor.hpp"
 #include "cli/terminal.hpp"
+#include "config/founding_mark.hpp"
+#include "control/map_journal.hpp"
 #include "os/child.hpp"
 #include "os/error.hpp"
 #include "replay/replay.hpp"
@@ -58,6 +60,16 @@ int report_start(const ClusterFolder& folder, const UpOptions& options, bool hea
                     "tandem status --cluster {}",
                     folder.path().string(), folder.cluster_file().string()));
     return EXIT_FAILURE;
+}
+
+// The hosts would wait, and say why only in their logs.
+void require_some_data(const LocalCluster& cluster) {
+    const auto has_data = [&](BoxId box) { return !read_journaled_map(cluster.data(box)).empty(); };
+    BoxConfig config = cluster.config(cluster.boxes().front());
+    config.folder = cluster.folder().path();
+    const auto mark = FoundingMark(config).find();
+    if (!mark || std::ranges::any_of(cluster.boxes(), has_data)) return;
+    throw std::runtime_error("no box has any data. " + advice_for_lost_disks(mark));
 }
 
 bool has_every_box(const json::value& status, const std::vector<BoxConfig>& configs) {
@@ -171,8 +183,10 @@ int up(const ClusterFolder& folder, const UpOptions& options) {
     }
     if (!folder.holds_cluster()) {
         check_module(options.spec.module);
-    } else if (!options.json) {
-        say("Resuming the cluster in {}, with the boxes, ports and code that it had.", folder.path().string());
+    } else {
+        require_some_data(LocalCluster({.folder = folder.path()}));
+        if (!options.json)
+            say("Resuming the cluster in {}, with the boxes, ports and code that it had.", folder.path().string());
     }
     os::Fd parent = options.detach ? fork_and_wait_for_start() : os::Fd();
     Supervisor supervisor(folder, options.spec);

@@ -1,6 +1,6 @@
 #include "cli/session.hpp"
 
-#include <set>
+#include <future>
 
 #include "cli/terminal.hpp"
 
@@ -20,7 +20,34 @@ ClusterFile cluster_of(const SessionOptions& options) {
     return cluster;
 }
 
+std::optional<rest::Response> try_status(const ClusterFile& cluster, const std::string& endpoint, Duration patience) {
+    try {
+        return rest::Connection(cluster, endpoint, patience).call({.target = "/v1/status"}, patience);
+    } catch (const rest::Unreachable&) {
+        return std::nullopt;
+    }
+}
+
+enum class Worth : std::uint8_t { none, cut_off, in_touch };
+
+Worth worth_of(const std::optional<rest::Response>& status) {
+    if (!status || !status->ok()) return Worth::none;
+    return field(status->json(), "in_touch") == true ? Worth::in_touch : Worth::cut_off;
+}
+
 }  // namespace
+
+std::vector<std::optional<rest::Response>> statuses_at(const ClusterFile& cluster,
+                                                       std::span<const std::string> endpoints, Duration patience) {
+    std::vector<std::future<std::optional<rest::Response>>> asked;
+    for (const std::string& endpoint : endpoints) {
+        asked.push_back(std::async(std::launch::async, try_status, std::cref(cluster), endpoint, patience));
+    }
+    std::vector<std::optional<rest::Response>> answers;
+    answers.reserve(asked.size());
+    for (auto& answer : asked) answers.push_back(answer.get());
+    return answers;
+}
 
 Session::Session(SessionOptions options) : options_(std::move(options)), client_(cluster_of(options_), timeout()) {}
 
@@ -34,15 +61,21 @@ rest::Response Session::ask(const rest::Request& request, Duration expected) {
     return response;
 }
 
+// All at once, because in turn a cluster's worth of silent boxes would use up the timeout.
 rest::Response Session::ask_status() {
-    const Instant deadline = steady_now() + timeout();
-    std::set<std::string> asked;
-    for (;; client_.move_on()) {
-        rest::Response response = ask({.target = "/v1/status"}, std::chrono::seconds(1));
-        const json::value status = response.json();
-        const bool is_repeat = !asked.insert(text_at(status, "answered_by")).second;
-        if (field(status, "in_touch") == true || is_repeat || steady_now() > deadline) return response;
+    ClusterFile cluster = client_.cluster();
+    const Duration patience = std::min<Duration>(std::chrono::seconds(1), timeout());
+    std::vector<std::optional<rest::Response>> answers{try_status(cluster, cluster.endpoints.front(), patience)};
+    if (worth_of(answers.front()) != Worth::in_touch) {
+        std::ranges::move(statuses_at(cluster, std::span(cluster.endpoints).subspan(1), patience),
+                          std::back_inserter(answers));
     }
+    const auto best = std::ranges::max_element(answers, {}, worth_of);
+    // The client waits for slow boxes, and knows how to say what is wrong.
+    if (worth_of(*best) == Worth::none) return ask({.target = "/v1/status"}, patience);
+    std::ranges::rotate(cluster.endpoints, cluster.endpoints.begin() + (best - answers.begin()));
+    client_ = rest::Client(std::move(cluster), timeout());
+    return best->value();  // NOLINT(bugprone-unchecked-optional-access): it has some worth.
 }
 
 rest::Response Session::change(const rest::Request& request) {

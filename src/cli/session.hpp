@@ -3,6 +3,8 @@
 
 #include <boost/json/value.hpp>
 #include <filesystem>
+#include <optional>
+#include <span>
 
 #include "rest/client.hpp"
 
@@ -40,6 +42,10 @@ private:
     SessionOptions options_;
     rest::Client client_;
 };
+
+// Asks every endpoint at once. An answer is missing if it did not come in time.
+std::vector<std::optional<rest::Response>> statuses_at(const ClusterFile& cluster,
+                                                       std::span<const std::string> endpoints, Duration patience);
 
 // Fields of an answer. One that is absent or null reads as empty, or as zero.
 const boost::json::value& field(const boost::json::value& object, std::string_view name);

@@ -47,7 +47,8 @@ struct BoxConfig {
     Keys keys;
     // The journal of each lane is trimmed once it is larger than this and larger than that lane's snapshots.
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;
-    std::vector<int> cpus;  // If not empty, the box runs on these processors only.
+    std::vector<int> cpus;         // If not empty, the box runs on these processors only.
+    std::filesystem::path folder;  // Where a running host's file lies. Not itself a setting.
     friend bool operator==(const BoxConfig&, const BoxConfig&) = default;
 };
 

@@ -2,29 +2,51 @@
 
 #include <fmt/core.h>
 
+#include "base/box_ids.hpp"
+
 namespace tandem {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration recovery_limit = 10s;
+// Two links must open in turn, each perhaps after a dial that was lost. A minority also stops serving within this time.
+constexpr Duration search_time = 2s;
+constexpr Duration recovery_limit = 12s;
 constexpr Duration reminder_gap = 200ms;
 
 ChangeResult refused(std::string why) {
     return {.kind = ChangeResult::Kind::refused, .detail = std::move(why)};
 }
 
+ChangeResult unknown(std::string_view why) {
+    return {.kind = ChangeResult::Kind::unknown, .detail = fmt::format("{}: see `tandem status`", why)};
+}
+
 }  // namespace
 
 void ChangeDesk::submit(const change::Any& change, Done done, Instant now) {
     const auto* recover = std::get_if<change::Recover>(&change);
-    if (recover != nullptr) return begin_recovery(*recover, std::move(done), now);
+    if (recover != nullptr && !recover->gone.empty()) return begin_recovery(*recover, std::move(done), now);
+    if (recover != nullptr && !(seats_.has_quorum(now) && agent_.in_touch(now))) {
+        return done(refused("the cluster has no quorum: name the boxes that are gone"));
+    }
     requested_[agent_.request(change, now)] = std::move(done);
 }
 
 // Answered in `tick`, because the agent may end a request before it has returned the request's id.
 void ChangeDesk::on_change_done(std::uint64_t id, const std::optional<std::string>& refusal) {
     ended_.emplace_back(id, refusal);
+}
+
+void ChangeDesk::tick(Instant now) {
+    if (recovery_ && advance(*recovery_, now)) recovery_.reset();
+    for (const auto& [id, refusal] : std::exchange(ended_, {})) {
+        const auto request = requested_.extract(id);
+        if (request.empty()) continue;
+        ChangeResult result = refusal ? refused(*refusal) : ChangeResult{.map = agent_.newest()};
+        if (result.detail.starts_with("unknown")) result.kind = ChangeResult::Kind::unknown;
+        request.mapped()(std::move(result));
+    }
 }
 
 void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Instant now) {
@@ -34,46 +56,53 @@ void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Insta
     for (const std::string& name : recover.gone) {
         const std::optional<BoxId> box = find_box(known, name);
         if (!box) return done(refused(fmt::format("there is no box named {}", name)));
-        if (agent_.hears_of(*box, now)) return done(refused(fmt::format("{} is running, so it is not gone", name)));
         gone.push_back(*box);
     }
-    if (seats_.has_quorum(now) && agent_.in_touch(now)) {
-        requested_[agent_.request(recover, now)] = std::move(done);
-        return;
-    }
-    if (gone.empty()) return done(refused("the cluster has no quorum: name the boxes that are gone"));
-    recovery_ = {.gone = std::move(gone), .done = std::move(done), .deadline = now + recovery_limit};
+    search_.begin(gone);
+    recovery_ = {.change = recover, .gone = std::move(gone), .done = std::move(done), .began = now};
 }
 
-void ChangeDesk::tick(Instant now) {
+bool ChangeDesk::advance(Recovery& recovery, Instant now) {
     const MapPtr& map = agent_.newest();
-    for (const auto& [id, refusal] : std::exchange(ended_, {})) {
-        const auto request = requested_.extract(id);
-        if (request.empty()) continue;
-        ChangeResult result = refusal ? refused(*refusal) : ChangeResult{.map = map};
-        if (result.detail.starts_with("unknown")) result.kind = ChangeResult::Kind::unknown;
-        request.mapped()(std::move(result));
-    }
-    if (!recovery_) return;
     const auto is_removed = [&](BoxId box) {
-        return box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
+        return map && box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
     };
-    if (map && std::ranges::all_of(recovery_->gone, is_removed)) {
-        recovery_->done({.map = map});
-        recovery_.reset();
-    } else if (std::ranges::any_of(recovery_->gone, [&](BoxId box) { return agent_.hears_of(box, now); })) {
-        seats_.name_gone({}, now);
-        recovery_->done({.kind = ChangeResult::Kind::unknown,
-                         .detail = "a box that was named as gone has just answered: see `tandem status`"});
-        recovery_.reset();
-    } else if (now >= recovery_->deadline) {
-        recovery_->done({.kind = ChangeResult::Kind::unknown,
-                         .detail = "recovery needs an answer from every box that is not named: see `tandem status`"});
-        recovery_.reset();
-    } else if (now >= next_reminder_) {
-        next_reminder_ = now + reminder_gap;
-        seats_.name_gone(recovery_->gone, now);
+    if (std::ranges::all_of(recovery.gone, is_removed)) {
+        recovery.done({.map = map});
+    } else if (const auto sign = sign_of_life(recovery.gone, now)) {
+        if (recovery.founding) seats_.name_gone({}, now);
+        recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));
+    } else if (now >= recovery.began + recovery_limit) {
+        recovery.done(unknown("recovery needs an answer from every box that is not named, and a map on one of them"));
+    } else if (now >= recovery.began + search_time && !recovery.founding && seats_.has_quorum(now) &&
+               agent_.in_touch(now)) {
+        requested_[agent_.request(recovery.change, now)] = std::move(recovery.done);
+    } else {
+        recovery.founding = now >= recovery.began + search_time;
+        if (now >= next_reminder_) remind(recovery, now);
+        return false;
     }
+    return true;
+}
+
+void ChangeDesk::remind(const Recovery& recovery, Instant now) {
+    next_reminder_ = now + reminder_gap;
+    for (const BoxId box : box_ids(seats_.boxes().size())) {
+        const bool is_named = std::ranges::count(recovery.gone, box) > 0;
+        if (!is_named && seats_.boxes()[box].state != BoxState::removed) search_.ask(box);
+    }
+    if (recovery.founding) seats_.name_gone(recovery.gone, now);
+}
+
+std::optional<std::string> ChangeDesk::sign_of_life(const std::vector<BoxId>& boxes, Instant now) const {
+    const std::vector<Box>& known = seats_.boxes();
+    for (const BoxId box : boxes) {
+        if (agent_.hears_of(box, now)) return fmt::format("{} is running, so it is not gone", known.at(box).name);
+    }
+    const auto& sighting = search_.sighting();
+    if (!sighting) return std::nullopt;
+    return fmt::format("{} answers {}, so it is not gone", known.at(sighting->box).name,
+                       sighting->witness < known.size() ? known[sighting->witness].name : "another box");
 }
 
 }  // namespace tandem

@@ -1,10 +1,12 @@
 // Sees an operator's changes through to their answers. A change goes to the coordinator, except for a Recover that no
-// coordinator could make: that one goes into the map from which a fresh etcd is founded.
+// coordinator could make: that one goes into the map from which a fresh etcd is founded. No Recover is made before
+// every box within reach has tried the named boxes, and none has had an answer.
 #pragma once
 
 #include <map>
 
 #include "cluster/agent.hpp"
+#include "control/box_search.hpp"
 #include "control/control.hpp"
 #include "etcd/seats.hpp"
 
@@ -14,7 +16,7 @@ class ChangeDesk {
 public:
     using Done = std::function<void(ChangeResult)>;
 
-    ChangeDesk(Agent& agent, etcd::Seats& seats) : agent_(agent), seats_(seats) {}
+    ChangeDesk(Agent& agent, etcd::Seats& seats, BoxSearch& search) : agent_(agent), seats_(seats), search_(search) {}
 
     void submit(const change::Any& change, Done done, Instant now);
     void on_change_done(std::uint64_t id, const std::optional<std::string>& refusal);
@@ -22,15 +24,23 @@ public:
 
 private:
     struct Recovery {
+        change::Recover change;
         std::vector<BoxId> gone;
         Done done;
-        Instant deadline;
+        Instant began;
+        bool founding = false;  // The search is over, and the founder has the names.
     };
 
     void begin_recovery(const change::Recover& recover, Done done, Instant now);
+    // True once the recovery has been answered or handed to the coordinator.
+    bool advance(Recovery& recovery, Instant now);
+    void remind(const Recovery& recovery, Instant now);
+    // Says which of these boxes is running, if one is known to be.
+    [[nodiscard]] std::optional<std::string> sign_of_life(const std::vector<BoxId>& boxes, Instant now) const;
 
     Agent& agent_;
     etcd::Seats& seats_;
+    BoxSearch& search_;
     std::map<std::uint64_t, Done> requested_;
     std::vector<std::pair<std::uint64_t, std::optional<std::string>>> ended_;
     std::optional<Recovery> recovery_;

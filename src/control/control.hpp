@@ -77,7 +77,7 @@ public:
     // Checks the module and puts it on the disk of every live box. It does not change the map: BeginDeploy does.
     void upload_module(std::string bytes, std::function<void(UploadResult)> done);
 
-    // Ends within about ten seconds. A Recover works even when etcd has no quorum.
+    // Ends within about twelve seconds. A Recover works even when etcd has no quorum.
     void change(change::Any change, std::function<void(ChangeResult)> done);
 
     // A JSON object, described in docs/status.md. Ends within a third of a second, whatever state the cluster is in.

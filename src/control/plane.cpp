@@ -23,10 +23,11 @@ std::uint64_t draw_incarnation() {
     return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
 }
 
-// A box that has a map gets its modules by the map, so the configuration's file may be long gone.
-MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, ModuleStore& modules) {
+// A cluster that has run gets its modules by the map, so the configuration's file may be long gone.
+MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, bool marked, ModuleStore& modules) {
     std::string module;
-    if (journal.found().empty() && !config.module.empty() && config.self < config.founders) {
+    const bool is_wanted = marked ? std::filesystem::exists(config.module) : !config.module.empty();
+    if (journal.found().empty() && is_wanted && config.self < config.founders) {
         module = modules.add(read_module_file(config.module))->name;
     }
     std::vector<Box> founders;
@@ -44,8 +45,10 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       listener_(listener),
       incarnation_(draw_incarnation()),
       journal_(data, config),
+      mark_(config),
+      found_mark_(mark_.find()),
       modules_(data / "modules", "/proc/self/exe"),
-      first_map_(prepare_first_map(config, journal_, modules_)),
+      first_map_(prepare_first_map(config, journal_, found_mark_.has_value(), modules_)),
       links_(loop_, listener, net::Service::control),
       agent_({.self = config.self, .incarnation = incarnation_, .known_boxes = config.boxes.size()}, *this,
              steady_now()),
@@ -53,14 +56,16 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
              {.self = config.self,
               .incarnation = incarnation_,
               .first_map = *first_map_,
-              .had_map = journal_.damaged() || !journal_.found().empty() || config.boxes.size() > config.founders},
+              .had_map = found_mark_ || journal_.damaged() || !journal_.found().empty() ||
+                         config.boxes.size() > config.founders},
              agent_,
              {.send =
                   [this](BoxId to, ByteView frame) {
                       links_.send(to, control_frame::ForSeats{origin(), frame});
                   },
               .post = [this](std::function<void()> work) { post(std::move(work)); }}),
-      desk_(agent_, store_.seats()),
+      search_(config.self, [this](BoxId to, const control_frame::Search& search) { links_.send(to, search); }),
+      desk_(agent_, store_.seats(), search_),
       departure_(config.self),
       errands_(config, incarnation_, listener, modules_, [this] { post([] {}); }),
       reports_(config.lanes),
@@ -72,6 +77,9 @@ void Control::Plane::start(std::function<void(MapPtr)> on_map) {
         on_map_ = on_map;
         if (journal_.damaged() || (!journal_.found().empty() && !agent_.on_map(journal_.found(), steady_now()))) {
             spdlog::warn("this box's copy of the map is damaged; it will take one from the other boxes");
+        } else if (found_mark_ && journal_.found().empty()) {
+            spdlog::warn("this box's disk is empty, so it waits for a box that has data. {}",
+                         advice_for_lost_disks(found_mark_));
         }
         links_.watch([this] { turn(); });
     });
@@ -129,8 +137,20 @@ void Control::Plane::journal(Blob bytes) {
         journal_.write(*bytes);
         if (const Duration took = steady_now() - began; took > slow_sync)
             spdlog::info("syncing the map took {} ms", took / 1ms);
+        if (!std::exchange(marked_, true)) leave_mark();
         post([this] { agent_.on_journaled(steady_now()); });
     });
+}
+
+// After the first map, or a crash between the two would bar the first start. Before acting on it, so that nothing is
+// acknowledged by a cluster that could still begin again.
+void Control::Plane::leave_mark() {
+    try {
+        mark_.leave();
+    } catch (const std::system_error& error) {
+        spdlog::warn("{}. Create that file yourself, or the cluster will start empty if every box loses its disk",
+                     error.what());
+    }
 }
 
 void Control::Plane::adopt(MapPtr map) {
@@ -163,7 +183,8 @@ void Control::Plane::on_packet(Endpoint from, ByteView packet) {
                                  },
                                  [&](const control_frame::Leaving& leaving) {
                                      departure_.on_neighbour_leaving(from.box, leaving.incarnation);
-                                 }});
+                                 },
+                                 [&](const control_frame::Search& search) { search_.on_frame(from.box, search); }});
 }
 
 wire::Fixed64 Control::Plane::origin() const {
@@ -275,7 +296,8 @@ ClusterView Control::Plane::view() {
                      .now = now(),
                      .map = agent_.newest() ? agent_.newest() : first_map_,
                      .founded = agent_.newest() != nullptr,
-                     .has_run_before = store_.seats().has_run_before(),
+                     .has_run_before = store_.seats().has_run_before(moment),
+                     .mark = found_mark_,
                      .in_touch = agent_.in_touch(moment) && !began_again_,
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "config/founding_mark.hpp"
 #include "control/change_desk.hpp"
 #include "control/departure.hpp"
 #include "control/errands.hpp"
@@ -14,25 +15,6 @@
 #include "etcd/map_store.hpp"
 
 namespace tandem {
-
-namespace control_frame {
-
-// `origin` is that of the sender's map, or zero if it has none.
-struct ForAgent {
-    wire::Fixed64 origin{};
-    ByteView frame;
-};
-struct ForSeats {
-    wire::Fixed64 origin{};
-    ByteView frame;
-};
-struct Leaving {
-    std::uint64_t incarnation = 0;
-};
-
-using Any = std::variant<ForAgent, ForSeats, Leaving>;
-
-}  // namespace control_frame
 
 // The public methods are those of Control.
 class Control::Plane : private AgentShell, private net::LinkHandler {
@@ -72,6 +54,7 @@ private:
     [[nodiscard]] wire::Fixed64 origin() const;
     // False if the sender's map descends from another first founding than ours.
     bool is_kin(BoxId sender, wire::Fixed64 its_origin);
+    void leave_mark();
     void turn();
     void take_lane_reports(Instant now);
     void notice_newest_map();
@@ -85,11 +68,15 @@ private:
     net::Listener& listener_;
     std::uint64_t incarnation_;
     MapJournal journal_;
+    FoundingMark mark_;
+    std::optional<std::filesystem::path> found_mark_;  // At the start.
+    bool marked_ = false;                              // For the disk's thread.
     ModuleStore modules_;
     MapPtr first_map_;
     PumpedLinks<control_frame::Any> links_;
     Agent agent_;
     etcd::MapStore store_;
+    BoxSearch search_;
     ChangeDesk desk_;
     Departure departure_;
     Errands errands_;

@@ -6,6 +6,7 @@
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
+#include "config/founding_mark.hpp"
 
 namespace tandem {
 namespace {
@@ -165,10 +166,7 @@ private:
     [[nodiscard]] std::string advice_without_quorum() const {
         const char* trouble =
             view_.founded ? "etcd has no quorum, so no box can fail over or return" : "This box has no map yet";
-        if (!view_.founded && view_.has_run_before) {
-            return "This box has no map, and a cluster that has run before never starts empty. Start every box whose "
-                   "disk is intact. If none is, make a new cluster with `tandem init`.";
-        }
+        if (!view_.founded && view_.has_run_before) return "This box has no map. " + advice_for_lost_disks(view_.mark);
         if (unheard_.empty()) return fmt::format("{}. Every box answers, so this should pass in seconds.", trouble);
         return fmt::format("{}. Start or reconnect {}. If they are gone for good, run `tandem recover`.", trouble,
                            fmt::join(names(unheard_), ", "));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -28,7 +29,8 @@ struct ClusterView {
     WallTime now;
     MapPtr map;  // Before there is one, the map that the cluster will start with.
     bool founded = false;
-    bool has_run_before = false;  // So if no box has a map, none will be made.
+    bool has_run_before = false;                // So if no box has a map, none will be made.
+    std::optional<std::filesystem::path> mark;  // The file that says so, if this box has it.
     bool in_touch = false;
     std::vector<bool> heard;  // By BoxId.
     std::optional<BoxId> coordinator;

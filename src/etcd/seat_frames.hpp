@@ -62,7 +62,7 @@ struct Standing {
     std::uint64_t incarnation = 0;
     Ballot promised;
     MapAge map;
-    bool had_map = false;  // The cluster is not new: this box had a map, even a damaged one, or knows of an added box.
+    bool had_map = false;  // The cluster is not new: this box has had a map, or knows of an added box.
     MemberId member = 0;   // The seat that it started last.
     SeatState seat = SeatState::none;
     bool led = false;  // Its seat has known a leader within the last second.

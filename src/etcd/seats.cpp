@@ -20,6 +20,7 @@ constexpr Duration founding_patience = 20s;
 constexpr Duration listening_time = 750ms;  // Long enough for a running box to dial again.
 constexpr Duration hello_gap = 200ms;
 constexpr Duration alarm_length = 1s;
+constexpr Duration hearsay_length = 3s;  // Longer than a round of hellos.
 constexpr Duration idle_gap = 250ms;
 
 }  // namespace
@@ -109,6 +110,7 @@ void Seats::on_announce(BoxId from, const Roster& roster, Instant now) {
 
 void Seats::on_hello(BoxId from, const Standing& other, Instant now) {
     offer_map(from, other.map);
+    if (other.had_map) told_of_past_until_ = now + hearsay_length;
     if (!roster_.seats.empty()) shell_.send(from, frame::News{roster_});
     if (other.map > age_of(newest())) shell_.send(from, frame::Hello{standing(now)});
     const bool leaderless = other.seat != SeatState::none && !other.led;

@@ -37,7 +37,7 @@ public:
 
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
-    [[nodiscard]] bool has_run_before() const { return config_.had_map; }
+    [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
     // Zero unless this box has a seat that is alive.
     [[nodiscard]] MemberId live_member() const { return is_alive(seat_.state) ? seat_.member : 0; }
@@ -88,6 +88,7 @@ private:
     std::set<BoxId> gone_;
     Instant gone_until_;
     Instant alarmed_until_;
+    Instant told_of_past_until_;  // Never passed on, so that it ends with the box that said so.
     Instant next_hello_;
     std::size_t hellos_ = 0;
 };

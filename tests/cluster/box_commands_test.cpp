@@ -137,10 +137,19 @@ TEST_F(Boxes, RecoverGoesOnWithoutAMissingBoxOnceTheRiskIsAccepted) {
 
     EXPECT_THAT(cluster.tandem({"recover", "b4"}),
                 AllOf(fails_with("acknowledged inputs are lost"), fails_with("--yes")));
+    EXPECT_THAT(cluster.tandem({"recover", "b3", "b4"}), Not(fails_with("a majority")));
+    EXPECT_THAT(cluster.tandem({"recover", "b2", "b3", "b4"}), fails_with("3 of the 5 boxes: a majority"));
     EXPECT_NE(box(4).at("state"), "removed");
     ASSERT_THAT(cluster.tandem({"recover", "b4", "--yes"}), prints("Recovering"));
     cluster.wait_healthy();
     EXPECT_EQ(cluster.state("tally/a").at("total"), 7);
+}
+
+TEST(SilentMajority, StatusStillComesFromTheBoxesThatAreLeft) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 7});
+    for (const BoxId id : {0, 1, 2, 4, 5}) cluster.freeze(id);
+    const Outcome status = cluster.tandem({"status", "--json", "--timeout", "3"});
+    EXPECT_EQ(status.json().at("answered_by"), "b3") << status;
 }
 
 }  // namespace

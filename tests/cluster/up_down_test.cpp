@@ -71,6 +71,13 @@ TEST_F(Up, DownLeavesNothingAndUpResumes) {
     EXPECT_THAT(tandem({"send", "tally/a", "Add", R"({"amount":2})"}), prints("{total: 7}"));
 }
 
+TEST_F(Up, RefusesToResumeWithNoDataAndSaysHowToBeginAgain) {
+    ASSERT_THAT(up_detached(), prints());
+    ASSERT_THAT(run_tandem({"down", "--dir", folder.path()}), prints());
+    for (int box = 0; box < 5; ++box) std::filesystem::remove_all(folder / fmt::format("b{}.data", box));
+    EXPECT_THAT(up_detached(), AllOf(fails_with("no box has any data"), fails_with(".founded")));
+}
+
 TEST_F(Up, AnInterruptStopsEveryProcessEvenOfAFrozenBox) {
     Program program(up());
     ASSERT_TRUE(is_up(program));

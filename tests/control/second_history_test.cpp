@@ -29,6 +29,39 @@ unsigned read_at(const TestCluster& cluster, BoxId box) {
     return cluster.call(box, {.target = "/v1/processes/tally/a"}).status;
 }
 
+std::filesystem::path mark_of(const TestCluster& cluster) {
+    return cluster.folder().path() / fmt::format("{:016x}.founded", cluster.config(0).cluster_id);
+}
+
+TEST(EveryDiskLost, TheBoxesWaitUntilOneReturnsOrTheOperatorDeletesTheMark) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3});
+    cluster.send("tally/a", "Add", R"({"amount":7})");
+    cluster.stop_all();
+    const TempFolder shelf;
+    for (const BoxId box : cluster.boxes()) std::filesystem::rename(cluster.data(box), shelf / cluster.name(box));
+    cluster.start_all();
+    ASSERT_TRUE(comes_to_say(cluster, 0, "delete " + mark_of(cluster).string()));
+    std::this_thread::sleep_for(2s);  // A new cluster would have formed by now.
+    for (const BoxId box : cluster.boxes()) {
+        EXPECT_EQ(status_at(cluster, box).at("map_version"), 0);
+        EXPECT_EQ(read_at(cluster, box), 503);
+    }
+
+    for (const BoxId box : cluster.boxes()) cluster.wipe(box);
+    std::filesystem::rename(shelf / "b2", cluster.data(2));
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 7);
+
+    cluster.stop_all();
+    for (const BoxId box : cluster.boxes()) cluster.wipe(box);
+    std::filesystem::remove(mark_of(cluster));
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_EQ(read_at(cluster, 0), 404);
+    EXPECT_TRUE(std::filesystem::exists(mark_of(cluster)));
+}
+
 // Three founders and an added box. A token shows whether the map is the earlier one.
 class LostFounders : public testing::Test {
 protected:
@@ -48,6 +81,7 @@ protected:
     void wipe_founders() {
         for (BoxId box = 0; box < added; ++box) cluster.freeze(box);
         for (BoxId box = 0; box < added; ++box) cluster.wipe(box);
+        std::filesystem::remove(mark_of(cluster));  // The whole machines are lost.
     }
     void start_founders() {
         for (BoxId box = 0; box < added; ++box) cluster.start(box);
