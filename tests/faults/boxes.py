@@ -102,6 +102,13 @@ class Box:
         yield
         self.signal_all(signal.SIGCONT)
 
+    def is_still(self) -> bool:
+        """A thread that is told to stop first finishes its system call, which may rename or remove a file."""
+        with suppress(OSError):
+            return all(stat.read_text().rpartition(")")[2].split()[0] in "TZ"
+                       for process in self.processes() for stat in process.glob("task/*/stat"))
+        return False
+
     def processes(self) -> list[Path]:
         """The folders in /proc of the host and its children."""
         host = self._host

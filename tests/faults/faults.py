@@ -264,8 +264,9 @@ def cut_pair(stage: Stage, one_way: bool | None = None) -> None:
         time.sleep(LONG_ENOUGH)
 
 
-def lossy_pair(stage: Stage, percent: int | None = None, seconds: float = LONG_ENOUGH) -> None:
-    one, other = stage.chance.sample(stage.boxes, 2)
+def lossy_pair(stage: Stage, one: Box | None = None, percent: int | None = None, seconds: float = LONG_ENOUGH) -> None:
+    one = one or stage.chance.choice(stage.boxes)
+    other = stage.boxes[stage.chance.choice(stage.others(one))]
     percent = percent or stage.chance.choice([10, 20, 50])
     stage.note(f"lose {percent}% of the packets between {one.name} and {other.name}")
     with stage.network.dropping(both_ways([one.index], [other.index]), loss(percent)):

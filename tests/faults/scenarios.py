@@ -190,7 +190,7 @@ def sick_boxes(stage: Stage) -> None:
         stage.expect(after[index]["since_ms"] == before[index]["since_ms"], f"b{index} was healthy, and was taken down")
 
 
-def harm_joiner(stage: Stage, sickness: faults.BoxFault, harm: faults.BoxFault) -> None:
+def harm_joiner(stage: Stage, sickness: faults.BoxFault, harm: faults.BoxFault = lambda stage, box: None) -> None:
     """A box that has just returned, and so has room for copies, falls sick as another is harmed."""
     joiner, victim = stage.chance.sample(stage.boxes, 2)
     with dead(stage, joiner, silently=False):
@@ -210,8 +210,10 @@ def lossy_joiner(stage: Stage) -> None:
 
 
 def lossy_link(stage: Stage) -> None:
-    """The link between two boxes loses a fifth to four fifths of its packets, while all the others are sound."""
-    in_turn(stage, *(partial(faults.lossy_pair, stage, percent, seconds=15) for percent in (20, 30, 40, 50, 60, 80)))
+    """One link alone loses a fifth to four fifths of its packets, with a box that has just returned at one end."""
+    Pressure(stage).add_ballast()
+    for percent in (20, 30, 40, 50, 60, 80):
+        harm_joiner(stage, lambda stage, joiner: faults.lossy_pair(stage, joiner, percent, seconds=12))
 
 
 def slow_joiner(stage: Stage) -> None:

@@ -41,6 +41,7 @@ class Stage:
         self.settle()
         for box in self.boxes:
             with box.frozen():
+                self.until(f"{box.name} to stand still", box.is_still)
                 disks.keep_backup(box.data)
         self.settle()
 
