@@ -16,6 +16,7 @@ namespace {
 
 // Up to this many boxes get a new map straight from its proposer. Beyond that it spreads between neighbours.
 constexpr std::size_t direct_pushes = 32;
+constexpr std::size_t padding_bytes = 1500;
 constexpr std::chrono::seconds longest_journal_stall{3};
 constexpr std::chrono::seconds wait_for_clocks{2};
 constexpr std::chrono::hours latest_credible_clock{24 * 365 * 1000};
@@ -97,6 +98,12 @@ private:
     [[nodiscard]] bool must_probe() const { return is_down_for(BoxFault::unreachable); }
     [[nodiscard]] bool must_try_disk() const { return is_down_for(BoxFault::stuck_disk); }
 
+    // With the wrong MTU only small packets pass, and a stalled link does not show at which end the fault is. Large
+    // heartbeats make that box fall silent, and keep it out.
+    [[nodiscard]] bool pads_heartbeats() const {
+        return reporter_.has_stalls() || is_down_for(BoxFault::silent) || is_down_for(BoxFault::unreachable);
+    }
+
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
     [[nodiscard]] bool knows_the_time(Instant now) const {
         return clock_.has_median() || roster_.boxes().size() < copies_per_shard || now - started_ > wait_for_clocks;
@@ -135,13 +142,15 @@ private:
 
     void send_heartbeat(BoxId to, agent_frame::News news, bool wants_answer, Instant now) {
         if (to == config_.self) return;
+        const bool is_padded = pads_heartbeats() && is_neighbour(to);
         if (asking_for_ages_.erase(to) > 0) news.ages = roster_.ages(now);
         post_.send(to, agent_frame::Heartbeat{.sent = now,
                                               .echo = detector_.echo_for(to, now),
                                               .wants_answer = wants_answer,
                                               .wall = WallTime(now.time_since_epoch() + wall_offset_),
                                               .map_version = maps_.version(),
-                                              .news = std::move(news)});
+                                              .news = std::move(news),
+                                              .padding = std::string(is_padded ? padding_bytes : 0, ' ')});
     }
 
     void report(Instant now) {

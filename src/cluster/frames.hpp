@@ -37,6 +37,7 @@ struct Heartbeat {
     WallTime wall;
     std::uint64_t map_version = 0;
     News news;
+    std::string padding;
 };
 
 // From every box to the council: the first few boxes in line to be coordinator.

@@ -20,16 +20,18 @@ void Reporter::excuse(Duration own_stall, Instant now) {
     for (auto& [id, lane] : lanes_) lane.received = std::min(now, lane.received + own_stall);
 }
 
+bool Reporter::has_stalls() const {
+    return std::ranges::any_of(lanes_, [](const auto& lane) { return !lane.second.report.stalls.empty(); });
+}
+
 Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& council) const {
     const ClusterTuning& tuning = config_.tuning;
     const bool news = seen.accused != last_.accused || seen.in_touch != last_.in_touch ||
                       seen.recorded != last_.recorded || council != council_;
     if (news) return {};
     if (new_petitions_) return tuning.swap_gap / 4;
-    const bool stalled =
-        std::ranges::any_of(lanes_, [](const auto& lane) { return !lane.second.report.stalls.empty(); });
     const Duration limit = tuning.stall / 4;
-    return stalled || shows_trouble(seen, limit) || shows_trouble(last_, limit) ? tuning.heartbeat : tuning.report;
+    return has_stalls() || shows_trouble(seen, limit) || shows_trouble(last_, limit) ? tuning.heartbeat : tuning.report;
 }
 
 void Reporter::add_lanes(agent_frame::Report& report) const {

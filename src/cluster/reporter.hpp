@@ -18,6 +18,7 @@ public:
 
     // `seen` has all that does not come from the lanes. Returns when the next report is due.
     Instant tick(agent_frame::Report seen, const std::vector<BoxId>& council, Instant now);
+    [[nodiscard]] bool has_stalls() const;
 
 private:
     struct Lane {
