@@ -48,7 +48,7 @@ bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
     if (report.incarnation != last.incarnation || now - witness.received > reports_missed * tuning_.report) {
         witness.well_since = far_ahead;
     }
-    const bool news = report.accused != last.accused || report.petitions != last.petitions ||
+    const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       is_stuck(report, tuning_) != is_stuck(last, tuning_);
     for (const Stall& stall : report.stalls) stalled_pairs_[std::minmax(from, stall.box)] = now;
@@ -61,6 +61,7 @@ bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
 void Jury::on_new_map(const Map* before, const Map& map, Instant now) {
     if (before == nullptr || before->boxes != map.boxes) boxes_changed_at_ = now;
     for (const BoxId box : box_ids(map.boxes.size())) {
+        witness_of(box).is_down = map.boxes[box].state == BoxState::down;
         const bool known = before != nullptr && box < before->boxes.size();
         // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
@@ -92,9 +93,10 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         if (standing.fault != BoxFault::none || witness.silent_at == now) witness.at_fault = now;
         // A report from before the fault may be the last words of a host that has since been replaced.
         standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch && report->ready &&
-                        !is_stuck(*report, tuning_);
+                        !is_stuck(*report, tuning_) && !(witness.is_down && patience_.is_slow_sync(report->disk_stall));
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
-        standing.well_for = now - witness.well_since;
+        // Only up to its last word, or a box that has died since would end its probation.
+        standing.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
     }
     return standings;
 }
@@ -155,7 +157,9 @@ std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings,
                                          Instant now) const {
     std::vector<Trouble> troubles;
     const auto add = [&](Trouble trouble, Instant explained) {
-        trouble.length = std::min(trouble.length, now - std::max(explained, calm_since_));
+        // A disk that is still stuck well after this box's pause was not waiting for that.
+        const bool outlasts_pause = trouble.fault == BoxFault::stuck_disk && now - calm_since_ >= tuning_.stall;
+        if (!outlasts_pause) trouble.length = std::min(trouble.length, now - std::max(explained, calm_since_));
         trouble.awaits_the_living = now - witnesses_[trouble.awaited].received < trouble.length;
         if (trouble.length > tuning_.stall / 4) troubles.push_back(trouble);
     };
@@ -217,7 +221,8 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     for (const Trouble& trouble : troubles) {
         standings[trouble.waiting].strained = standings[trouble.awaited].strained = true;
         if (trouble.awaits_the_living) among_living.push_back(trouble);
-        if (trouble.is_own() && trouble.length >= own_limit(tuning_)) stuck.push_back(trouble);
+        if (trouble.is_own() && (trouble.length >= own_limit(tuning_) || patience_.is_failing_disk(trouble, now)))
+            stuck.push_back(trouble);
     }
     patience_.observe(std::move(among_living), now);
 

@@ -16,7 +16,7 @@ struct Standing {
     BoxFault fault = BoxFault::none;              // Why it should stop serving.
     std::string evidence;                         // Of slowness, for the log.
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
-    Duration well_for{};                          // How long that has been so.
+    Duration well_for{};                          // How long that had been so at its last report.
     bool strained = false;                        // It waits, is waited for or lags, if only briefly.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until the jury takes another.
 };
@@ -47,6 +47,7 @@ private:
         Instant silent_since = far_ahead;
         Instant silent_at = long_ago;
         Instant returned = long_ago;
+        bool is_down = false;
     };
     struct Slow {
         BoxId box = 0;

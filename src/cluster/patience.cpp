@@ -40,7 +40,7 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     if (std::cmp_greater_equal(others_fallen, faulty_at_once) || is_unborn_) return false;
     if (trouble.length < outlier_factor * common_stall()) return false;
 
-    if (trouble.fault == BoxFault::stuck_disk && disks_.has_no_excuse(trouble.awaited, now)) return trouble.length >= usual;
+    if (disks_.condemns(trouble, now)) return true;
 
     const Instant began = now - trouble.length;
     // It counts from a lane's last report, which may be from a little before the copying that holds the lane up.
@@ -49,6 +49,10 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     const Duration stopped_for = now - std::max(began, worked);
     if (copied || overloaded_at_ > began - tuning_.busy_stall) return stopped_for >= tuning_.busy_stall;
     return stopped_for >= usual || trouble.length >= tuning_.busy_stall;
+}
+
+bool Patience::is_slow_sync(Duration length) const {
+    return length >= std::max(tuning_.slow_sync(), outlier_factor * common_stall());
 }
 
 Duration Patience::with_silence() const {

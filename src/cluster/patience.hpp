@@ -31,6 +31,11 @@ public:
 
     // `usual` is the limit with no sign of overwork. `worked` is when a late lane at either end was last seen running.
     [[nodiscard]] bool has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const;
+    [[nodiscard]] bool is_failing_disk(const Trouble& trouble, Instant now) const {
+        return disks_.condemns(trouble, now);
+    }
+    // Beside what sound boxes suffer.
+    [[nodiscard]] bool is_slow_sync(Duration length) const;
     // For how long a box's observers must go on calling it silent. Zero unless sound boxes are slow.
     [[nodiscard]] Duration with_silence() const;
     // The third worst trouble of late.

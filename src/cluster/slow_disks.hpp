@@ -18,16 +18,17 @@ public:
     void observe(const std::vector<Trouble>& troubles, Instant now) {
         std::erase_if(spells_, [&](const auto& spell) { return now - spell.second.last_seen > tuning_.stall; });
         for (const Trouble& trouble : troubles) {
-            if (trouble.fault != BoxFault::stuck_disk || trouble.length < tuning_.stall / 2) continue;
+            if (!is_slow_sync(trouble)) continue;
             spells_.try_emplace(trouble.awaited, Spell{now - trouble.length}).first->second.last_seen = now;
         }
     }
 
-    [[nodiscard]] bool has_no_excuse(BoxId box, Instant now) const {
-        const auto failed = failed_at_.find(box);
-        const auto spell = spells_.find(box);
-        return (failed != failed_at_.end() && now - failed->second < tuning_.forgiveness) ||
-               (spell != spells_.end() && now - spell->second.since >= tuning_.busy_stall);
+    // Whether the trouble is a slow sync on such a disk.
+    [[nodiscard]] bool condemns(const Trouble& trouble, Instant now) const {
+        const auto failed = failed_at_.find(trouble.awaited);
+        const auto spell = spells_.find(trouble.awaited);
+        return is_slow_sync(trouble) && ((failed != failed_at_.end() && now - failed->second < tuning_.forgiveness) ||
+                                         (spell != spells_.end() && now - spell->second.since >= tuning_.busy_stall));
     }
 
 private:
@@ -35,6 +36,10 @@ private:
         Instant since;
         Instant last_seen;
     };
+
+    [[nodiscard]] bool is_slow_sync(const Trouble& trouble) const {
+        return trouble.fault == BoxFault::stuck_disk && trouble.length >= tuning_.slow_sync();
+    }
 
     ClusterTuning tuning_;
     std::map<BoxId, Instant> failed_at_;
