@@ -2,6 +2,7 @@
 // A report replaces the one before, so a petition is repeated until the map answers it, and losing one is harmless.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -35,9 +36,16 @@ struct Stall {
 
 struct LaneReport {
     std::vector<Petition> petitions;
-    std::vector<Stall> stalls;  // Only those over 100 ms.
+    std::vector<Stall> stalls;  // Those over 100 ms, and the sources of slow copies.
     Duration disk_stall{};      // The age of the oldest journal write that is not yet synced.
     Duration node_lag{};        // For how long the slowest node has owed work.
+
+    // Keeps the longest for each box.
+    void note_stall(BoxId box, Duration length) {
+        auto known = std::ranges::find(stalls, box, &Stall::box);
+        if (known == stalls.end()) known = stalls.insert(known, {box});
+        known->length = std::max(known->length, length);
+    }
 };
 
 // For status and metrics, about once a second.

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <deque>
+#include <map>
+#include <vector>
 
 #include "replication/tuning.hpp"
 
@@ -16,18 +18,16 @@ public:
     // A copy that ends counts for more than its bytes, since even an empty one takes a round trip and a sync.
     // Nothing is saved up for later.
     void pay(std::size_t bytes, bool ends_a_copy, Instant now) {
-        const Duration worth = time_for(bytes) + (ends_a_copy ? Duration{25'000} : Duration{});
-        paid_until_ = std::max(paid_until_, std::min(paid_until_ + worth, now));
+        const Duration worth = time_for(bytes) + (ends_a_copy ? Duration{15'000} : Duration{});
+        paid_until_ = std::min(paid_until_ + worth, now);
     }
-    // Forgives the past, and the time that `bytes` may take from now.
-    void excuse(Instant now, std::size_t bytes = 0) { paid_until_ = std::max(paid_until_, now + time_for(bytes)); }
+    void excuse(Instant now) { paid_until_ = now; }
     [[nodiscard]] Duration since(Instant start, Instant now) const { return now - std::max(start, paid_until_); }
-
-private:
     [[nodiscard]] Duration time_for(std::size_t bytes) const {
         return Duration{1000 * static_cast<std::int64_t>(bytes) / bytes_per_ms_};
     }
 
+private:
     std::int64_t bytes_per_ms_;
     Instant paid_until_;
 };
@@ -36,10 +36,30 @@ class CopyPace {
 public:
     explicit CopyPace(const Tuning& tuning) : tuning_(tuning) {}
 
-    void set_downloads(std::size_t count, Instant now) {
-        if (std::exchange(downloads_, count) == 0) fetching.excuse(now);
+    // One source for each download under way.
+    void set_downloads(const std::vector<BoxId>& sources, Instant now) {
+        downloads_ = sources.size();
+        std::erase_if(sources_, [&](const auto& known) { return std::ranges::count(sources, known.first) == 0; });
+        for (const BoxId source : sources) {
+            if (const auto [added, is_new] = sources_.try_emplace(source, slowest_link); is_new)
+                added->second.excuse(now);
+        }
     }
     [[nodiscard]] bool has_downloads() const { return downloads_ != 0; }
+
+    // The sources share this box's link, so each is held to its part of the rate.
+    void on_chunk(BoxId source, std::size_t bytes, bool is_last, Instant now) {
+        const auto known = sources_.find(source);
+        if (known != sources_.end()) known->second.pay(bytes * sources_.size(), is_last, now);
+    }
+    void excuse(BoxId source, Instant now) {
+        if (const auto known = sources_.find(source); known != sources_.end()) known->second.excuse(now);
+    }
+    // Time before `start` does not count.
+    [[nodiscard]] bool crawls(BoxId source, Instant start, Instant now) const {
+        const auto known = sources_.find(source);
+        return known != sources_.end() && known->second.since(start, now) > tuning_.slow_copy_patience;
+    }
 
     // Small chunks keep each turn short, so downloads ask for more only as far as the round trip calls for it.
     [[nodiscard]] std::uint64_t bytes_on_order() const {
@@ -53,11 +73,29 @@ public:
     // It rises slowly, or a busy moment would make chunks larger, and the lane busier.
     void note_round_trip(Duration took) { round_trip_ = std::min(took, round_trip_ + (took - round_trip_) / 4); }
 
-    Arrears fetching{2'000};
-    Arrears saving{20'000};
+    // The store finishes saves in the order in which they began.
+    void on_save_began(std::size_t bytes, Instant now) {
+        if (saves_.empty()) disk_.excuse(now);
+        saves_.push_back(bytes);
+    }
+    void on_saved(Instant now) {
+        disk_.pay(saves_.front(), true, now);
+        saves_.pop_front();
+    }
+    void excuse_disk(Instant now) { disk_.excuse(now); }
+    [[nodiscard]] bool disk_crawls(Instant start, Instant now) const {
+        return !saves_.empty() &&
+               disk_.since(start, now) > tuning_.slow_copy_patience + disk_.time_for(std::ranges::max(saves_));
+    }
 
 private:
+    static constexpr std::int64_t slowest_link = 10'000;  // Bytes a millisecond, like the next.
+    static constexpr std::int64_t slowest_disk = 50'000;
+
     const Tuning& tuning_;
+    std::map<BoxId, Arrears> sources_;
+    Arrears disk_{slowest_disk};
+    std::deque<std::size_t> saves_;
     std::size_t downloads_ = 0;
     Duration round_trip_{};
 };

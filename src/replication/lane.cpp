@@ -142,19 +142,26 @@ NodeId Lane::choose_node(ShardId shard) {
     return seating_.choose(*lane_.map, lane_.self.box, shard, loads);
 }
 
-// Shards that are down to one complete copy go first.
+// Shards that are down to one complete copy go first. Then those of the least used source, so that a slow one does not
+// take every turn.
 void Lane::start_fetches() {
     std::vector<Membership*> waiting;
-    std::size_t downloads = 0;
+    std::vector<BoxId> sources;
     for (Membership* membership : memberships_) {
-        if (membership->is_fetching()) ++downloads;
+        if (membership->is_fetching()) sources.push_back(membership->plan().primary());
         if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
     }
-    std::ranges::stable_sort(waiting, {}, [](const Membership* each) { return each->plan().complete_count(); });
-    const std::size_t most = lane_.tuning.copies_at_once;
-    waiting.resize(std::min(waiting.size(), most - std::min(most, downloads)));
-    lane_.copy_pace.set_downloads(downloads + waiting.size(), lane_.now);
-    for (Membership* membership : waiting) membership->start_fetching();
+    std::vector<Membership*> starting;
+    while (!waiting.empty() && sources.size() < lane_.tuning.copies_at_once) {
+        const auto next = std::ranges::min_element(waiting, {}, [&](const Membership* each) {
+            return std::pair(each->plan().complete_count(), std::ranges::count(sources, each->plan().primary()));
+        });
+        sources.push_back((*next)->plan().primary());
+        starting.push_back(*next);
+        waiting.erase(next);
+    }
+    lane_.copy_pace.set_downloads(sources, lane_.now);
+    for (Membership* membership : starting) membership->start_fetching();
 }
 
 void Lane::on_packet(Endpoint from, ByteView packet) {
@@ -215,7 +222,7 @@ void Lane::handle(Endpoint from, const Frame& frame) {
         if (Membership* membership = find(frame.shard)) membership->on(from.box, frame);
         fetches_may_start_ = true;
     } else if constexpr (std::is_same_v<Frame, peer::Preparing>) {
-        lane_.copy_pace.fetching.excuse(lane_.now);
+        lane_.copy_pace.excuse(from.box, lane_.now);
     } else {
         uploads_.on(from.box, frame);
     }
@@ -278,6 +285,7 @@ void Lane::on_synced(WriteNumber through) {
 
 void Lane::on_snapshot_saved(ShardId shard, Position position) {
     ++lane_.figures.snapshots_saved;
+    lane_.copy_pace.on_saved(lane_.now);
     if (Membership* membership = find(shard)) membership->replica.on_snapshot_saved(position);
 }
 

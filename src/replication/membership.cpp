@@ -91,14 +91,12 @@ Duration Membership::node_lag() const {
     return std::max(replica.lag(), primary ? primary->lead_lag() : Duration{});
 }
 
-// A copy that awaits its turn behind crawling ones is held up as much as they are.
+// A copy that awaits its turn with a crawling source would fare no better.
 bool Membership::holds_up_repair(Instant awake_since) const {
     if (!backup || replica.installed() || followed_.complete_count() >= copies_per_shard) return false;
-    const CopyPace& pace = lane_.copy_pace;
-    const bool fetched = replica.state() != Replica::State::empty;
-    if (!fetched && !pace.has_downloads()) return false;
-    const Arrears& arrears = fetched ? pace.saving : pace.fetching;
-    return arrears.since(std::max(joined_at_, awake_since), lane_.now) > lane_.tuning.slow_copy_patience;
+    const Instant start = std::max(joined_at_, awake_since);
+    if (replica.state() == Replica::State::empty) return lane_.copy_pace.crawls(followed_.primary(), start, lane_.now);
+    return lane_.copy_pace.disk_crawls(start, lane_.now);
 }
 
 void Membership::add_to(LaneReport& report, Instant awake_since) const {
@@ -108,7 +106,11 @@ void Membership::add_to(LaneReport& report, Instant awake_since) const {
     if (replica.state() == Replica::State::damaged) return petition(Petition::Kind::rejoin);
     if (primary) return primary->add_to(report, awake_since);
     if (recovery_ && recovery_->found_a_hole()) return petition(Petition::Kind::lost);
-    if (holds_up_repair(awake_since)) return petition(Petition::Kind::slow_copy);
+    if (holds_up_repair(awake_since)) {
+        // Of no length, so it condemns neither box. It helps the jury to find the faulty end of other stalls.
+        report.note_stall(followed_.primary(), Duration{});
+        return petition(Petition::Kind::slow_copy);
+    }
     if (!replica.installed()) return;
     if (recovery_ && replica.log().durable() == replica.log().last()) petition(Petition::Kind::recovered);
     // Every commit of this epoch has waited for this joiner's disk, so with the snapshot it lacks nothing.

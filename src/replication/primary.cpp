@@ -260,13 +260,7 @@ void Primary::add_to(LaneReport& report, Instant awake_since) const {
     for (const Replicator::Follower& follower : replicator_->followers()) {
         constexpr Duration worth_reporting{100'000};
         const Duration length = replicator_->stall_of(follower, awake_since);
-        if (length < worth_reporting) continue;
-        const auto known = std::ranges::find(report.stalls, follower.box, &Stall::box);
-        if (known == report.stalls.end()) {
-            report.stalls.push_back({follower.box, length});
-        } else {
-            known->length = std::max(known->length, length);
-        }
+        if (length >= worth_reporting) report.note_stall(follower.box, length);
     }
 }
 

@@ -163,13 +163,11 @@ void Replica::install(const ShardSnapshot& snapshot) {
 }
 
 void Replica::save(const ShardSnapshot& snapshot) {
-    saving_bytes_ = snapshot.state->view().size();
-    lane_.copy_pace.saving.excuse(lane_.now, saving_bytes_);
+    lane_.copy_pace.on_save_began(snapshot.state->view().size(), lane_.now);
     lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
 }
 
 void Replica::on_snapshot_saved(Position position) {
-    lane_.copy_pace.saving.pay(saving_bytes_, true, lane_.now);
     if (installing_ == position) {
         installing_.reset();
         lane_.new_petition = true;

@@ -110,7 +110,6 @@ private:
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
     std::optional<Position> installing_;
-    std::size_t saving_bytes_ = 0;
     std::uint64_t read_ticket_ = 0;
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
     LogIndex excused_through_{};

@@ -26,7 +26,9 @@ void Replicator::ship(Follower& follower) {
         through = through + 1;
     }
     // After a blackout every shard has a full window to send. What waits now goes with the next sweep.
-    if (through == follower.sent || lane_.ports.is_congested({follower.box, lane_.self.lane})) return;
+    if (through == follower.sent) return;
+    if (lane_.ports.is_congested({follower.box, lane_.self.lane}))
+        return TANDEM_RARE("entries wait for a congested link");
     if (follower.held == follower.sent) follower.waiting_since = lane_.now;
     lane_.send(follower.box,
                peer::Append{replica_.shard(), epoch_, log.committed(), log.between(follower.sent, through)});

@@ -51,7 +51,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     if (received_ != 0) lane_.copy_pace.note_round_trip(took);  // The first chunk also waits for a snapshot.
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     lane_.figures.bytes_copied += chunk.bytes.size();
-    lane_.copy_pace.fetching.pay(chunk.bytes.size(), received_ == chunk.total, lane_.now);
+    lane_.copy_pace.on_chunk(source_, chunk.bytes.size(), received_ == chunk.total, lane_.now);
     if (received_ < chunk.total) {
         fetch_next(took);
         return std::nullopt;
@@ -117,7 +117,7 @@ void Uploads::sweep(const std::function<bool(ShardId)>& has_taken_snapshot) {
     for (auto& [key, upload] : uploads_) {
         if (upload.content.state || lane_.now - upload.excused_at < lane_.tuning.slow_copy_patience / 4) continue;
         upload.excused_at = lane_.now;
-        if (upload.read_ticket != 0) lane_.copy_pace.saving.excuse(lane_.now);  // Saves queue behind the read.
+        if (upload.read_ticket != 0) lane_.copy_pace.excuse_disk(lane_.now);  // Saves queue behind the read.
         if (!has_taken_snapshot(key.first)) lane_.send(key.second, peer::Preparing{}, Traffic::bulk);
     }
 }

@@ -107,7 +107,7 @@ private:
     NodeThread* start_node();
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
-    bool is_congested(Endpoint /*peer*/) override { return false; }
+    bool is_congested(Endpoint peer) override { return site_.network.is_congested(self_, peer); }
     Buffer& node_outbox(NodeId node) override { return node_outboxes_[node]; }
     Buffer& gateway_outbox() override { return gateway_outbox_; }
     Spill& spill() override { return spill_; }

@@ -59,6 +59,11 @@ void Network::carry(Packet packet) {
     receiver_.deliver(std::move(packet), last);
 }
 
+bool Network::is_congested(Endpoint from, Endpoint to) const {
+    const auto last = last_arrival_.find(link_of({from, to, Service::log}));
+    return last != last_arrival_.end() && last->second - world_.now() > options_.congested_beyond;
+}
+
 void Network::heal(BoxId from, BoxId to) {
     auto cut = cuts_.extract({from, to});
     if (cut.empty() || cut.mapped().empty()) return;

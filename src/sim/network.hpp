@@ -52,6 +52,8 @@ public:
     void set_weather(BoxId box, Weather weather) { weather_[box] = weather; }
     [[nodiscard]] bool connected(BoxId one, BoxId other) const { return passes(one, other) && passes(other, one); }
     [[nodiscard]] bool passes(BoxId from, BoxId to) const { return !cuts_.contains({from, to}); }
+    // Whether more waits on that link than it should be given.
+    [[nodiscard]] bool is_congested(Endpoint from, Endpoint to) const;
 
     // Payload only, by sender.
     [[nodiscard]] std::uint64_t control_bytes(BoxId box) { return control_bytes_[box]; }

@@ -33,6 +33,7 @@ struct Options {
     Duration swap_delay{15'000};
 
     std::size_t link_bytes_per_second = std::size_t{100} << 20U;
+    Duration congested_beyond{160'000};  // A link that needs this long for what it holds.
     std::size_t entries_per_snapshot = 50;
     Tuning lane_tuning;
     ClusterTuning cluster_tuning;

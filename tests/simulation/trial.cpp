@@ -19,6 +19,7 @@ void vary_shape(Options& options, Random& random) {
     options.sync_delay = random.one_of<Duration>({1ms, 8ms, 30ms});
     options.swap_delay = random.one_of<Duration>({4ms, 15ms, 50ms});
     options.entries_per_snapshot = random.one_of({3, 20, 200});
+    if (random.chance(0.2)) options.congested_beyond = options.network_delay / 2;
     if (options.seed % 4 == 0) options.handler_clock = hasty_clock;
 }
 
