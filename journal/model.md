@@ -26,12 +26,11 @@ No broken promise. Times include compiling, four runs at once on a busy EPYC mac
 
 | Boxes | Changes | Inputs | Bad disks | Also | States | Time, s | In the tests |
 |---|---|---|---|---|---|---|---|
-| 3 | 2 | 1 | 0 | | 2,306,877 | 11 | yes |
 | 3 | 2 | 0 | 2 | A snapshot | 1,304,171 | 7 | yes |
 | 4 | 2 | 0 | 2 | | 7,104,810 | 37 | yes |
 | 3 | 3 | 0 | 0 | | 3,294,821 | 15 | yes |
 | 4 | 1 | 1 | 2 | A snapshot, moves | 4,981,232 | 23 | yes |
-| 3 | 2 | 1 | 2 | | 9,112,101 | 30 | no: 1.5 GB |
+| 3 | 2 | 1 | 2 | After [shipping less](recovery-from-disks.md#shipping-less) | 9,412,101 | 47 | yes |
 | 3 | 3 | 0 | 2 | | 16,578,752 | 67 | no: 2.3 GB |
 
 Runs without inputs still commit the entry that opens each epoch. The end of a recovery does not count as a change.
@@ -54,6 +53,7 @@ Each redefines one rule in `model/planted_bugs.pml`, and a test passes only if S
 | Older entries commit without one of the new epoch | A blackout would pick an abandoned branch |
 | Keepers leave before three are complete | A blackout would meet a hole or lose something |
 | Recovery skips a disk | Recovery meets a hole |
+| Recovery ships none of its log | A later blackout would meet a hole. It takes an input and two bad disks |
 
 Deduplication state left out of a snapshot, and a timer or seed not logged, cannot be expressed: entries have no content.
 

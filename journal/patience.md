@@ -39,6 +39,19 @@ most and then the count starts again. While half the boxes are stuck, no time co
 **Silence** gets the same treatment twice. An observer waits for three times the lateness that it, or its third worst
 link, has shown again and again, up to 1 s. The jury adds what sound boxes suffer beyond 300 ms, up to 2 s.
 
+## Slow disks
+
+Patience was granted to each stall by itself, and that left three holes. Adding a slow disk to the simulator's faults showed the first
+in 8 of 15,096 seeds, with waits of up to 9.7 s. Real processes showed the others.
+
+| Hole | Cure |
+|---|---|
+| Syncs of 1 s dragged out the copying that excused them, for as long as the fault lasted | Slow syncs in a row share one excuse of 2 s |
+| Syncs of 0.35 s never reached the limit, and every hop through that box took up to 0.7 s | Syncs of 0.3 s count too, once they have gone on for 2 s and sound boxes wait under a third as long |
+| A disk of 0.7 s a sync was let back in four times in 40 s | A box that is down for its disk keeps writing the map, and stays out while that is slow |
+
+The price is that a lone box whose disk really is saturated by copies for 2 s is taken out.
+
 ## Measured
 
 One machine of 32 cores, one run each.
@@ -73,5 +86,8 @@ doubling, and the longest wait was then 0.45 s.
 - **That a box which is out looks well only if it is.** On a real machine, a disk capped at 10 operations a second was taken
   out in 0.46 s and let back 3 s later, since with no shards it wrote nothing. Copying then excused its syncs of up to 1 s for
   17 s, and waits reached 11.4 s. A disk that has lately failed now gets no such excuse, and each return takes twice as long.
+- **That after a pause of its own, the coordinator should distrust every stall.** One that paused once a second never let a stuck disk's stall
+  grow. Over 16 seeds of that story the disk was found in up to 5.6 s, and now in 3.4. We first blamed the factor of three, and changed it to no effect.
+- **That probation could end by the clock.** A box that had died 75 ms before was let in and given shards. It now ends only with a report.
 - **2.5 s for the middle row.** A second fault in a repair, and then a slow link for the copy, came to 5.04 s in the simulator.
 - **That strained boxes should take no moves.** A returning box may be what relieves them, so they only rest longer.

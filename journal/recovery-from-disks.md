@@ -17,7 +17,7 @@ disks, ignoring abandoned branches and reloading a crashed node are then the sam
 Each keeper sends all that it has of the shard. Asking for inventories first would move about a third of the bytes, but
 needs a second protocol for an event that should happen once in years.
 
-The recovered entries are treated as uncommitted, so they reach two more disks before anything that they cause leaves.
+Nothing that a recovered entry causes may leave until three disks hold that entry.
 
 ## The first blackout at full size
 
@@ -31,3 +31,17 @@ so they were sent again together, for ever. The simulator has no largest packet,
 A link now sends a large outbox before it takes more, so some of any burst gets through, and a primary ships nothing while 16 MiB
 wait for that peer. Our first guess was another fault, found by reading and fixed too: between lanes whose turns take over
 200 ms, every chunk of a copy timed out and the next was asked for smaller. A download's patience now follows its last chunk.
+
+## Shipping less
+
+That cure left recovery at 119 s and up to 9.4 GiB a host. Every shard's journal since its snapshot was held in memory on three boxes,
+shipped to two and written again, although the joiners then got a snapshot that covered it all.
+
+| Option | Verdict |
+|---|---|
+| Count the whole recovered log as committed | Spin refutes it (`RECOVERY_SHIPS_NOTHING`): an entry that one disk alone held is let out, and two more losses leave a hole |
+| Hold all outputs until three copies are complete | Reasoned. It must outlive a change of primary, so it needs a flag in the map |
+| **Count as committed what two other disks could also rebuild** | Chosen. Keepers keep their files until three copies are complete, so this is as safe as any repair. Only the last few entries are shipped |
+
+The commit point moves only as the box takes the lead. Sooner, a snapshot could be saved of entries that no entry of the new epoch
+stands behind, and would trim what a rival branch needs. [docs/performance.md](../docs/performance.md) has today's figures.
