@@ -85,7 +85,7 @@ public:
             const BoxState state = map_.boxes[box].state;
             if (state != BoxState::removed && !is_heard(box)) unheard_.push_back(box);
             if (map_.boxes[box].serves() && !is_as_mapped(box)) doubted_.push_back(box);
-            if (state == BoxState::up && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
+            if (can_be_seated(box) && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
         }
         for (const etcd::Seat& seat : view.roster.seats) {
             seats_filled_ += is_filled(seat) ? 1 : 0;
@@ -131,6 +131,12 @@ private:
         const auto answer = figures_.find(box);
         if (answer == figures_.end()) return is_heard(box);
         return answer->second.incarnation == map_.boxes[box].incarnation && answer->second.map_version != 0;
+    }
+    // One that is down but answers can hold a seat while it waits to be readmitted, unless its fault may prevent that.
+    [[nodiscard]] bool can_be_seated(BoxId id) const {
+        const Box& box = map_.boxes[id];
+        if (box.state != BoxState::down) return box.state == BoxState::up;
+        return figures_.contains(id) && box.fault != BoxFault::stuck_disk && box.fault != BoxFault::unreachable;
     }
     [[nodiscard]] bool is_filled(const etcd::Seat& seat) const {
         if (seat.learner || seat.box >= map_.boxes.size()) return false;

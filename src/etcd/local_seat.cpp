@@ -19,6 +19,7 @@ constexpr Duration watch_limit = 500ms;
 constexpr Duration step_limit = 1s;
 constexpr Duration rest_after_failure = 1s;
 constexpr unsigned misses_until_hung = 3;
+constexpr unsigned failed_starts_until_rest = 4;
 
 }  // namespace
 
@@ -81,11 +82,13 @@ void LocalSeat::end() {
     std::filesystem::remove_all(folder_, ignored);
 }
 
-// A seat that never served is reported late, so that one that cannot start is not started again and again at once.
+// Seats that keep ending before they serve count as hung for a while, so that the next is not started at once.
 void LocalSeat::give_up(std::string_view why) {
     spdlog::warn("etcd: {}", why);
     end();
-    run_after(timer_, status_.state == SeatState::starting ? rest_after_failure : 0s, [this] { publish({}); });
+    if (status_.state != SeatState::starting || ++failed_starts_ < failed_starts_until_rest) return publish({});
+    publish({.state = SeatState::hung});
+    run_after(timer_, rest_after_failure, [this] { publish({}); });
 }
 
 void LocalSeat::watch() {
@@ -99,6 +102,7 @@ void LocalSeat::on_watched(const Reply& reply) {
     if (reply && first_map_) return store_first_map();
     if (reply) {
         misses_ = 0;
+        failed_starts_ = 0;
         publish(read_status(*reply));
     } else if (status_.state == SeatState::starting ? steady_now() > launched_ + starting_limit
                                                     : ++misses_ >= misses_until_hung) {

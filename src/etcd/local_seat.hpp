@@ -55,6 +55,7 @@ private:
     Blob first_map_;  // Until it is stored.
     SeatStatus status_;
     unsigned misses_ = 0;
+    unsigned failed_starts_ = 0;  // In a row.
     Instant launched_;
 };
 

@@ -43,7 +43,7 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
 }
 
 void Seats::on_seat_status(const SeatStatus& status, Instant now) {
-    if (seat_.leader != 0) led_until_ = now + leader_patience;
+    if (knows_leader(now)) led_until_ = now + leader_patience;
     const MemberId started = seat_.member;
     seat_ = status;
     if (seat_.member == 0) seat_.member = started;
@@ -240,6 +240,12 @@ std::vector<BoxId> Seats::electorate() const {
     return electors;
 }
 
+// A learner never campaigns, so it names its last leader for ever. Only a leader, which steps down by itself, or a
+// steward that is still heard, shows that there is one.
+bool Seats::knows_leader(Instant now) const {
+    return seat_.leader != 0 && (seat_.leader == seat_.member || now < steward_heard_until_);
+}
+
 Standing Seats::standing(Instant now) const {
     return {.incarnation = config_.incarnation,
             .promised = promised_,
@@ -247,7 +253,7 @@ Standing Seats::standing(Instant now) const {
             .had_map = config_.had_map,
             .member = seat_.member,
             .seat = seat_.state,
-            .led = is_seated() && (seat_.leader != 0 || now < led_until_)};
+            .led = is_seated() && (knows_leader(now) || now < led_until_)};
 }
 
 }  // namespace tandem::etcd

@@ -63,6 +63,7 @@ private:
     [[nodiscard]] const MapPtr& newest() const;
     [[nodiscard]] Founding latest_founding() const;
     [[nodiscard]] std::vector<BoxId> electorate() const;
+    [[nodiscard]] bool knows_leader(Instant now) const;
     [[nodiscard]] Standing standing(Instant now) const;
 
     SeatsConfig config_;

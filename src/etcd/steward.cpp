@@ -19,7 +19,8 @@ constexpr unsigned rounds_of_silence = 3;
 // A seat that is removed is lost for good, whereas one that only stalls, as on a busy disk, will vote again.
 constexpr unsigned rounds_to_recover = 40;
 constexpr unsigned rounds_to_catch_up = 40;
-constexpr unsigned rounds_of_rest = 8;
+constexpr unsigned rounds_to_catch_up_if_down = 8;  // It may still be ill, and holds up the next learner.
+constexpr unsigned most_rounds_of_rest = 8;
 constexpr std::size_t fewest_voters_by_choice = 3;
 constexpr BoxId no_box = std::numeric_limits<BoxId>::max();
 
@@ -50,6 +51,9 @@ void Steward::on_members(const std::optional<std::vector<ListedMember>>& members
     std::vector<Seat> seats = seats_of(*members);
     if (seats == roster_.seats) return;
     roster_.seats = std::move(seats);
+    for (const Seat& seat : roster_.seats) {
+        if (!seat.learner && seat.box != no_box) peers_[seat.box].failures = 0;
+    }
     ++roster_.serial;
     next_step_ = now;
     announce(true);
@@ -120,13 +124,18 @@ std::optional<Step> Steward::fill_or_retire() const {
 void Steward::take(const Step& step) {
     const Seat& seat = step.seat;
     if (step.kind == Step::Kind::add_learner) {
+        // etcd names a member by its address and the second, and refuses a name that it has removed, so this may
+        // repeat.
+        if (seat != invitation_ || round_ != invited_in_round_)
+            shell_.note(fmt::format("etcd: inviting {} to a seat", seat.address.name));
         invitation_ = seat;
         invited_in_round_ = round_;
-        shell_.note(fmt::format("etcd: inviting {} to a seat", seat.address.name));
     } else if (step.kind == Step::Kind::remove) {
         if (seat.learner) {
             TANDEM_RARE("etcd learner given up");
-            peers_[seat.box].rests_until = round_ + rounds_of_rest;
+            // The first is replaced at once: it may just have been killed, and the cluster is a seat short.
+            Peer& host = peers_[seat.box];
+            host.rests_until = round_ + std::min(2 * host.failures++, most_rounds_of_rest);
         }
         shell_.note(fmt::format("etcd: removing the seat of {}", seat.address.name));
     }
@@ -159,7 +168,8 @@ bool Steward::works(const Seat& seat) const {
 bool Steward::is_dead(const Seat& seat) const {
     const Peer& host = peer(seat.box);
     if (seat.box == no_box || host.unanswered > (is_down(seat.box) ? 1 : rounds_of_silence)) return true;
-    if (seat.learner && round_ > invited_in_round_ + rounds_to_catch_up) return true;
+    const unsigned catching_up = is_down(seat.box) ? rounds_to_catch_up_if_down : rounds_to_catch_up;
+    if (seat.learner && round_ > invited_in_round_ + catching_up) return true;
     if (!host.standing) return false;
     const Standing& standing = *host.standing;
     if (standing.member != seat.member) return standing.incarnation != seat.invited;
@@ -191,18 +201,26 @@ bool Steward::can_spare(const Seat& seat) const {
     return 2 * working > voters;
 }
 
+bool Steward::may_invite(BoxId box) const {
+    const Peer& host = peer(box);
+    if (is_seated(box) || !host.standing || host.unanswered > 1) return false;
+    if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) return false;
+    if (is_down(box)) return roster_.seats.size() < most_seats;
+    // An answer from before a restart would get an invitation that nobody can use.
+    return is_wanted(box) && host.standing->incarnation == shell_.newest()->boxes[box].incarnation;
+}
+
 std::optional<Seat> Steward::candidate() const {
+    const auto rank = [&](BoxId box) { return std::pair(peer(box).failures, is_down(box)); };
+    std::optional<Seat> best;
     for (const auto& [box, host] : peers_) {
-        if (!is_wanted(box) || is_seated(box) || !host.standing || host.unanswered > 1) continue;
-        if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) continue;
-        // An answer from before a restart would get an invitation that nobody can use.
-        if (host.standing->incarnation != shell_.newest()->boxes[box].incarnation) continue;
-        return Seat{.box = box,
-                    .address = address_of(shell_.newest()->boxes[box]),
-                    .learner = true,
-                    .invited = host.standing->incarnation};
+        if (!host.standing || !may_invite(box) || (best && rank(best->box) <= rank(box))) continue;
+        best = {.box = box,
+                .address = address_of(shell_.newest()->boxes[box]),
+                .learner = true,
+                .invited = host.standing->incarnation};
     }
-    return std::nullopt;
+    return best;
 }
 
 }  // namespace tandem::etcd

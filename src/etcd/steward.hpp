@@ -1,4 +1,5 @@
-// Runs beside etcd's leader, for one term, and keeps five seats on five live boxes, one change at a time.
+// Runs beside etcd's leader, for one term, and keeps five seats on five live boxes, one change at a time. A box
+// that is down gets one too if it answers and no other is free, since it may wait long to be readmitted.
 // It never takes a step after which the seats that answer it would be short of a quorum.
 #pragma once
 
@@ -29,6 +30,7 @@ private:
         std::optional<Standing> standing;
         unsigned unanswered = 0;
         unsigned hung_for = 0;
+        unsigned failures = 0;          // Its learners that were given up, since it last had a voter.
         std::uint64_t rests_until = 0;  // The round until which it is not invited again.
     };
 
@@ -45,6 +47,7 @@ private:
     [[nodiscard]] bool is_down(BoxId box) const;
     [[nodiscard]] bool is_seated(BoxId box) const;
     [[nodiscard]] bool can_spare(const Seat& seat) const;
+    [[nodiscard]] bool may_invite(BoxId box) const;
     [[nodiscard]] std::optional<Seat> candidate() const;
 
     SeatShell& shell_;

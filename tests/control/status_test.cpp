@@ -48,6 +48,16 @@ TEST_F(StatusTest, ASeatThatIsListedButDeadDoesNotCount) {
     EXPECT_EQ(status().at("can_lose"), 1);
 }
 
+TEST_F(StatusTest, ABoxThatIsDownButAnswersShouldHaveASeat) {
+    map->boxes[4].state = BoxState::down;
+    view.roster.seats.pop_back();
+    EXPECT_EQ(status().at("etcd").at("wanted"), 5);
+    EXPECT_EQ(status().at("healthy"), false);
+    figures.erase(4);
+    EXPECT_EQ(status().at("etcd").at("wanted"), 4);
+    EXPECT_EQ(status().at("healthy"), true);
+}
+
 TEST_F(StatusTest, WithoutAQuorumItNamesTheMissingBoxesAndTheWayOut) {
     view.quorum = false;
     view.heard[4] = false;

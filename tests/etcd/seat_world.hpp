@@ -55,6 +55,7 @@ public:
         void take(const MapPtr& map) {
             if (map->founding >= fence_ && map->version > age_of(newest()).version) world_.disks_[self_] = map;
         }
+        [[nodiscard]] MemberId last_leader() const { return status_.leader; }
         void turn() {
             const SeatStatus status = world_.status_of(self_);
             if (status != status_) seats.on_seat_status(status_ = status, world_.now_);
@@ -127,6 +128,8 @@ public:
     static constexpr BoxId dead_seat = 999;
     std::set<BoxId> cut_off;  // These reach each other, and no other box.
     std::set<BoxId> draining;
+    std::set<BoxId> on_probation;  // These stay down, though they answer.
+    bool promotes = true;
     std::size_t loss_percent = 0;
 
 private:
@@ -187,7 +190,10 @@ private:
         const Host& host = *hosts_[box];
         if (host.member == 0) return {};
         const ModelEtcd& etcd = etcds_[host.founding];
-        return {SeatState::serving, host.member, reaches_leader(box, etcd) ? etcd.leader : 0, etcd.term};
+        // A learner does not campaign, so it never forgets its leader.
+        const auto listed = std::ranges::find(etcd.members, host.member, &ListedMember::member);
+        const MemberId remembered = listed != etcd.members.end() && listed->learner ? host.last_leader() : 0;
+        return {SeatState::serving, host.member, reaches_leader(box, etcd) ? etcd.leader : remembered, etcd.term};
     }
 
     std::optional<std::vector<ListedMember>> apply(BoxId box, const Step& step) {
@@ -199,7 +205,7 @@ private:
         } else if (target != etcd.members.end() && step.kind == Step::Kind::remove) {
             etcd.members.erase(target);
         } else if (target != etcd.members.end() && step.kind == Step::Kind::promote) {
-            target->learner = !etcd.running.contains(target->member);
+            target->learner = !promotes || !etcd.running.contains(target->member);
         } else if (step.kind == Step::Kind::hand_over) {
             etcd.leader = step.seat.member;
             ++etcd.term;
@@ -233,7 +239,7 @@ private:
             BoxState& state = map.boxes[id].state;
             if (state == BoxState::removed) continue;
             const BoxState serving = draining.contains(id) ? BoxState::draining : BoxState::up;
-            state = hosts_[id] && linked(box, id) ? serving : BoxState::down;
+            state = hosts_[id] && linked(box, id) && !on_probation.contains(id) ? serving : BoxState::down;
             if (state == serving) map.boxes[id].incarnation = hosts_[id]->incarnation;
         }
         etcd.stored = std::make_shared<const Map>(std::move(map));

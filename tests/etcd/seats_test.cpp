@@ -45,6 +45,50 @@ TEST(Seats, ARestartedBoxGetsANewSeat) {
     EXPECT_NE(world.host(2).member, before);
 }
 
+TEST(Seats, ABoxThatWaitsToBeReadmittedHoldsASeatUntilOneThatIsUpCanTakeIt) {
+    SeatWorld world(6);
+    world.run_for(3s);
+    world.on_probation = {3};
+    world.kill(3);
+    world.kill(5);
+    world.run_for(3s);
+    ASSERT_THAT(world.voters(), ElementsAre(0, 1, 2, 4));
+    world.start(3);
+    world.run_for(1s);
+    EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 3, 4));
+
+    world.start(5);
+    world.run_for(3s);
+    EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 4, 5));
+}
+
+TEST(Seats, ALearnerThatEndsIsReplacedAtOnce) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    world.promotes = false;
+    world.host(2).stop_seat();
+    world.run_for(300ms);
+    ASSERT_NE(world.host(2).member, 0);
+    world.host(2).stop_seat();
+    world.promotes = true;
+    world.run_for(300ms);
+    EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST(Seats, ALearnerThatOutlivesTheQuorumDoesNotPreventAFounding) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    world.promotes = false;
+    world.host(4).stop_seat();
+    world.run_for(1s);
+    for (const BoxId box : {0, 1, 2}) world.kill(box);
+    for (const BoxId box : {0, 1, 2}) world.start(box);
+    world.promotes = true;
+    world.run_for(5s);
+    EXPECT_THAT(world.voters(), SizeIs(5));
+    EXPECT_EQ(world.latest_founding(), 2);
+}
+
 TEST(Seats, ADrainingLeaderHandsOverAndGivesUpItsSeat) {
     SeatWorld world(6);
     world.run_for(3s);
