@@ -227,9 +227,9 @@ def one_fault(stage: Stage) -> None:
     stage.chance.choice(ONE_BOX)(stage, stage.chance.choice(stage.boxes))
 
 
-def two_faults(stage: Stage) -> None:
+def two_faults(stage: Stage, kinds: list[BoxFault] = ONE_BOX) -> None:
     """The second comes with the first, or during its repair."""
-    first, second = (partial(stage.chance.choice(ONE_BOX), stage, box) for box in stage.chance.sample(stage.boxes, 2))
+    first, second = (partial(stage.chance.choice(kinds), stage, box) for box in stage.chance.sample(stage.boxes, 2))
     together(first, partial(after, stage.chance.choice([0, 0.1, 0.25, 0.4, 1]), second))
 
 

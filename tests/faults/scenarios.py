@@ -234,6 +234,15 @@ def long_sickness(stage: Stage) -> None:
         stage.settle()
 
 
+def two_sick(stage: Stage) -> None:
+    """Twenty pairs of the faults that are hardest to see, which a soak draws only now and then."""
+    kinds: list[faults.BoxFault] = [
+        faults.lose_packets, faults.lose_packets, faults.lose_large_packets, faults.drag_disk, faults.drag_disk,
+        faults.starve, faults.starve_node, faults.flap, faults.kill_for_long]
+    Pressure(stage).add_ballast()
+    in_turn(stage, *[partial(faults.two_faults, stage, kinds)] * 20)
+
+
 def slow_disks(stage: Stage) -> None:
     """Two of a process's disks stick. Then one is slow for 40 s, and is not let back in over and over."""
     Pressure(stage).add_ballast()
@@ -386,5 +395,5 @@ def rebuild(stage: Stage) -> None:
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
     flapping, probation, few_seats, lone_learner, sick_boxes, lossy_joiner, lossy_link, slow_joiner, long_sickness,
-    slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle, large_state,
-    rebuild]}
+    two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle,
+    large_state, rebuild]}
