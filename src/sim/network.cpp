@@ -61,7 +61,9 @@ void Network::carry(Packet packet) {
 
 bool Network::is_congested(Endpoint from, Endpoint to) const {
     const auto last = last_arrival_.find(link_of({from, to, Service::log}));
-    return last != last_arrival_.end() && last->second - world_.now() > options_.congested_beyond;
+    if (last == last_arrival_.end()) return false;
+    // What is merely on its way over a long link is no backlog.
+    return last->second - world_.now() - weather_between(from.box, to.box).delay > options_.congested_beyond;
 }
 
 void Network::heal(BoxId from, BoxId to) {
