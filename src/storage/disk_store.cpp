@@ -55,12 +55,13 @@ public:
     void save_snapshot(ShardId shard, Position position, BinPtr state) {
         if (reads_.tickets.contains(shard)) dispatch_reads();
         const std::uint64_t bytes = state->view().size();
-        keeper_.post([=, this, state = std::move(state), stamp = retention_.begin_save(shard)] {
-            snapshots_.save(shard, position, state->view());
-            completions_.post([=, this](StoreListener& listener) {
-                retention_.end_save(shard, stamp, position, bytes);
-                listener.on_snapshot_saved(shard, position);
-            });
+        const auto report = [=, this, stamp = retention_.begin_save(shard)](StoreListener& listener) {
+            retention_.end_save(shard, stamp, position, bytes);
+            listener.on_snapshot_saved(shard, position);
+        };
+        keeper_.post([=, this, state = std::move(state)] {
+            snapshots_.begin_save(shard, position, state->view(), [this, report] { completions_.post(report); });
+            keeper_.post([this] { snapshots_.finish_saves(); });  // Behind the saves that are waiting already.
         });
     }
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/hash.hpp"
 #include "storage/block.hpp"
@@ -14,7 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t most_spares = 4;
-constexpr const char* draft_name = "snapshot-draft";
+// These bound how long the first of several saves waits for the others.
+constexpr std::size_t most_unfinished = 16;
+constexpr std::uint64_t most_unfinished_bytes = std::uint64_t{32} << 20U;
 
 std::optional<SnapshotSummary> read_summary(const os::File& file, const Folder& folder, ShardId shard, Serial serial) {
     Pages page;
@@ -63,7 +66,8 @@ std::vector<SnapshotSummary> SnapshotFiles::summarise() const {
     return summaries;
 }
 
-Holdings SnapshotFiles::load(ShardId shard) const {
+Holdings SnapshotFiles::load(ShardId shard) {
+    finish_saves();
     const auto found = current_.find(shard);
     if (found == current_.end()) return {};
     if (auto holdings = load_snapshot(folder_, shard, found->second)) return std::move(*holdings);
@@ -72,13 +76,13 @@ Holdings SnapshotFiles::load(ShardId shard) const {
     return {};
 }
 
-void SnapshotFiles::save(ShardId shard, Position position, ByteView state) {
+void SnapshotFiles::begin_save(ShardId shard, Position position, ByteView state, std::function<void()> on_saved) {
     const Serial serial = ++highest_;
     begin_block(piece_);
     piece_.append(wire::encode(SnapshotSummary{shard, position, state.size(), wire::Fixed64{hash64(state)}}));
     seal_block(piece_, {folder_.cluster, serial, 0});
 
-    const os::File file = direct({take_spare(page_bytes + state.size()), O_WRONLY | O_CREAT});
+    os::File file = direct({take_spare(page_bytes + state.size()), O_WRONLY | O_CREAT});
     std::uint64_t offset = 0;
     do {
         const ByteView part = state.substr(0, transfer_bytes - piece_.size());
@@ -89,16 +93,35 @@ void SnapshotFiles::save(ShardId shard, Position position, ByteView state) {
         offset += piece_.size();
         piece_.resize(0);
     } while (!state.empty());
-    file.sync();
-    fs::rename(file.path(), folder_.snapshot(shard, serial));
+
+    unfinished_.push_back({shard, serial, std::move(file), std::move(on_saved)});
+    unfinished_bytes_ += offset;
+    if (unfinished_.size() >= most_unfinished || unfinished_bytes_ >= most_unfinished_bytes) finish_saves();
+}
+
+void SnapshotFiles::finish_saves() {
+    if (unfinished_.empty()) return;
+    const std::vector<Unfinished> saves = std::exchange(unfinished_, {});
+    unfinished_bytes_ = 0;
+    std::vector<std::future<void>> syncs;
+    for (const Unfinished& save : saves) {
+        const auto thread = syncs.empty() ? std::launch::deferred : std::launch::async;
+        syncs.push_back(std::async(thread, &os::File::sync, &save.file));
+    }
+    for (auto& sync : syncs) sync.get();
+    for (const Unfinished& save : saves) fs::rename(save.file.path(), folder_.snapshot(save.shard, save.serial));
     os::sync_folder(folder_.path);
 
-    if (const auto [old, first] = current_.try_emplace(shard, serial); !first) {
-        add_spare(shard, std::exchange(old->second, serial));
+    for (const Unfinished& save : saves) {
+        if (const auto [old, first] = current_.try_emplace(save.shard, save.serial); !first) {
+            add_spare(save.shard, std::exchange(old->second, save.serial));
+        }
+        save.on_saved();
     }
 }
 
 void SnapshotFiles::drop(ShardId shard) {
+    finish_saves();
     const auto dropped = current_.extract(shard);
     if (dropped.empty()) return;
     // Its spares go too, or one of them would count as its snapshot after a restart.
@@ -121,7 +144,7 @@ fs::path SnapshotFiles::take_spare(std::uint64_t bytes) {
         if (spare->bytes > 2 * whole_pages(bytes)) continue;
         if (best == spares_.end() || spare->bytes > best->bytes) best = spare;
     }
-    if (best == spares_.end()) return folder_.path / draft_name;
+    if (best == spares_.end()) return folder_.path / fmt::format("snapshot-draft-{}", unfinished_.size());
     fs::path path = std::move(best->path);
     spares_.erase(best);
     return path;

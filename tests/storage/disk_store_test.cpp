@@ -60,6 +60,19 @@ TEST_F(DiskStoreTest, SavesReadsAndDropsTakeEffectInTheOrderOfTheirCalls) {
     EXPECT_THAT(folder().list().snapshots, IsEmpty());
 }
 
+TEST_F(DiskStoreTest, OfManySavesAtOnceEachShardKeepsItsLast) {
+    const auto state = [](ShardId shard, std::uint64_t round) { return events_of(shard, round, 5000 * round); };
+    for (std::uint64_t round = 1; round <= 3; ++round) {
+        for (ShardId shard = 0; shard < 25; ++shard) {
+            save(shard, 9, "replaced at once");
+            save(shard, round, state(shard, round));
+        }
+        settle();
+        reopen();
+        for (ShardId shard = 0; shard < 25; ++shard) EXPECT_TRUE(read(shard).snapshot == state(shard, round)) << shard;
+    }
+}
+
 TEST_F(DiskStoreTest, ADropCutsExactlyBetweenTwoAppends) {
     write_round();
     reopen();
