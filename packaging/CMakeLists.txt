@@ -10,7 +10,7 @@ set(CPACK_PACKAGE_DESCRIPTION "The program, the headers and libraries to write p
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, libjemalloc2, passwd")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd")
 # To build and test a project. A box that only runs modules needs none of them.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, cmake, make, libgtest-dev, libfmt-dev, libxxhash-dev, libspdlog-dev, \
 libssl-dev, libtomlplusplus-dev, libboost1.81-dev, libboost-json1.81-dev, libboost-url1.81-dev, liblz4-dev, libzstd-dev, \

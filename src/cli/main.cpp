@@ -15,7 +15,6 @@ int main(int argc, char** argv) {
         const std::string_view command = argc > 1 ? argv[1] : "";
         if (command == "node") return tandem::run_node(argc - 1, argv + 1);
         if (command == "host" || command == "bench") tandem::restart_with_huge_pages(argv);
-        if (command == "host") tandem::restart_with_jemalloc(argv);
         if (command == "bench") return tandem::bench::run(argc - 1, argv + 1);
         return tandem::cli::run_command_line(argc, argv);
     } catch (const std::exception& error) {

@@ -221,7 +221,11 @@ void LaneThread::tend_memory() {
     if (now_ >= release_memory_at_) {
         release_memory_at_ = Instant::max();
         bulk_links_.shrink_buffers();
+        heap_reserve_.release_the_rest();
     }
+    if (now_ < top_up_at_ || !pace_.keeps_the_beat()) return;
+    top_up_at_ = now_ + 1s;
+    heap_reserve_.top_up();
 }
 
 void LaneThread::report() {

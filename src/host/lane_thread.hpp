@@ -6,6 +6,7 @@
 
 #include "control/control.hpp"
 #include "gateway/gateway.hpp"
+#include "host/heap_reserve.hpp"
 #include "host/nodes.hpp"
 #include "host/pace.hpp"
 #include "host/scheduling.hpp"
@@ -88,12 +89,14 @@ private:
     Poller poller_;
     Instant now_;
     bool orders_wait_ = false;
+    HeapReserve heap_reserve_;
     Pace pace_;
     std::chrono::nanoseconds cpu_time_{};
     std::vector<Endpoint> partners_;
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;
     Instant figures_at_;
+    Instant top_up_at_;
     Instant release_memory_at_ = Instant::max();
     Duration longest_turn_{};
     std::jthread thread_;

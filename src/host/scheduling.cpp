@@ -41,21 +41,6 @@ void restart_with_huge_pages(char** argv) {
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
-// NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread yet.
-void restart_with_jemalloc([[maybe_unused]] char** argv) {
-#ifndef __SANITIZE_ADDRESS__
-    constexpr std::string_view library = "libjemalloc.so.2";
-    if (const char* preloaded = std::getenv("LD_PRELOAD")) {
-        if (preloaded == library) ::unsetenv("LD_PRELOAD");
-        return;
-    }
-    ::setenv("LD_PRELOAD", library.data(), 1);
-    ::setenv("MALLOC_CONF", "background_thread:true,thp:always,dirty_decay_ms:5000,muzzy_decay_ms:0", 0);
-    ::execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
-#endif
-}
-// NOLINTEND(concurrency-mt-unsafe)
-
 void ask_for_prompt_turns() {
     // Lowering the nodes would need no privilege, but any other busy program on the machine would then starve them.
     if (::getpriority(PRIO_PROCESS, 0) == 0) ::setpriority(PRIO_PROCESS, 0, -12);

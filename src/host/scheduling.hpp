@@ -12,9 +12,6 @@ namespace tandem {
 // program starts, so this starts it again, unless the operator has set GLIBC_TUNABLES. Nodes inherit the setting.
 void restart_with_huge_pages(char** argv);
 
-// jemalloc gives idle memory back by itself. Only the host takes it: its nodes and etcd do not inherit the setting.
-void restart_with_jemalloc(char** argv);
-
 // For this thread and those that it starts: when they wake, they go ahead of busy nodes. With the right
 // to raise its priority, a host also keeps most of a core that it shares with one.
 void ask_for_prompt_turns();
