@@ -50,6 +50,12 @@ public:
     }
     void truncate(std::size_t size) { end_ = begin_ + size; }
     void clear() { begin_ = end_ = storage_; }
+    // For a buffer that is used for ever, and might otherwise stay as large as its largest burst.
+    void clear_after_burst() {
+        constexpr std::size_t most_kept = std::size_t{4} << 20U;
+        if (capacity() > most_kept) Buffer().swap(*this);
+        clear();
+    }
 
     void swap(Buffer& other) noexcept {
         std::swap(storage_, other.storage_);

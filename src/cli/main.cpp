@@ -6,7 +6,7 @@
 #include "bench/bench.hpp"
 #include "cli/command_line.hpp"
 #include "cli/terminal.hpp"
-#include "host/scheduling.hpp"
+#include "host/heap.hpp"
 #include "node/node.hpp"
 
 int main(int argc, char** argv) {

@@ -10,6 +10,7 @@
 #include <list>
 
 #include "control/control.hpp"
+#include "host/heap.hpp"
 #include "host/lane_thread.hpp"
 #include "host/scheduling.hpp"
 #include "net/listener.hpp"
@@ -20,6 +21,7 @@ namespace tandem {
 namespace {
 
 constexpr std::chrono::seconds longest_drain{60};
+constexpr timespec trimmer_interval{2, 0};
 constexpr rlim_t usual_descriptors = 16384;
 
 // A lane's shelf is a vast sparse file, of which a node maps 256 GiB at a time. Under a limit the kernel would kill the
@@ -65,8 +67,9 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
         for (LaneThread& lane : lanes) lane.post(map);
     });
 
+    HeapTrimmer trimmer(config.lanes);
     int signal = 0;
-    ::sigwait(&stop_signals, &signal);
+    while ((signal = ::sigtimedwait(&stop_signals, nullptr, &trimmer_interval)) < 0) trimmer.look();
     if (signal == SIGTERM) {
         spdlog::info("draining before the stop; a second signal stops at once");
         control.drain(longest_drain, [] { ::kill(::getpid(), SIGINT); });

@@ -137,7 +137,7 @@ void LaneThread::flush_links() {
 
 void LaneThread::flush_gateway() {
     if (!to_gateway_.empty()) gateway_.deliver(to_gateway_.view());
-    to_gateway_.clear();
+    to_gateway_.clear_after_burst();
 }
 
 void LaneThread::flush_nodes() {
@@ -191,7 +191,7 @@ void LaneThread::take_input(Source source) {
             doorbell_.silence();
             gateway_.take_requests(from_gateway_);
             lane_.on_gateway_frames(from_gateway_.view());
-            return from_gateway_.clear();
+            return from_gateway_.clear_after_burst();
     }
 }
 

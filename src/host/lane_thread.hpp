@@ -6,7 +6,7 @@
 
 #include "control/control.hpp"
 #include "gateway/gateway.hpp"
-#include "host/heap_reserve.hpp"
+#include "host/heap.hpp"
 #include "host/nodes.hpp"
 #include "host/pace.hpp"
 #include "host/scheduling.hpp"

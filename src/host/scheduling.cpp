@@ -7,8 +7,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstdlib>
-#include <filesystem>
 #include <utility>
 
 namespace tandem {
@@ -27,19 +25,6 @@ void schedule(pid_t thread, std::uint32_t policy, int nice, std::uint64_t slice_
 }
 
 }  // namespace
-
-// NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread yet.
-void restart_with_huge_pages(char** argv) {
-    if (std::getenv("GLIBC_TUNABLES") != nullptr) return;
-    // Without the padding the heap grows in steps too small for a huge page. Nothing uses rseq, which costs each
-    // wake-up.
-    ::setenv("GLIBC_TUNABLES",
-             "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.mmap_threshold=33554432:glibc.pthread."
-             "rseq=0",
-             1);
-    ::execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
-}
-// NOLINTEND(concurrency-mt-unsafe)
 
 void ask_for_prompt_turns() {
     // Lowering the nodes would need no privilege, but any other busy program on the machine would then starve them.

@@ -1,4 +1,4 @@
-// What a host asks of the kernel and the C library for speed. Nothing here affects an answer, so a refusal is ignored.
+// What a host asks of the scheduler for speed. Nothing here affects an answer, so a refusal is ignored.
 #pragma once
 
 #include <sys/types.h>
@@ -7,10 +7,6 @@
 #include <vector>
 
 namespace tandem {
-
-// A woken node finds every cache cold, the page table's included. glibc takes huge pages only if told so before the
-// program starts, so this starts it again, unless the operator has set GLIBC_TUNABLES. Nodes inherit the setting.
-void restart_with_huge_pages(char** argv);
 
 // For this thread and those that it starts: when they wake, they go ahead of busy nodes. With the right
 // to raise its priority, a host also keeps most of a core that it shares with one.

@@ -8,7 +8,7 @@ HostPipe::HostPipe() : fd_(create_shared_file("tandem-pipe", sizeof(PipeMemory))
 
 void HostPipe::flush() {
     if (outbox_.empty()) return;
-    outbox_shrinker_.consume(outbox_, memory_->to_node.write(outbox_.view()));
+    outbox_shrinker_.consume(outbox_, writer_.write(memory_->to_node, outbox_.view()));
     memory_->wake_node(PipeMemory::awaits_orders);
 }
 

@@ -37,6 +37,7 @@ public:
 private:
     os::Fd fd_;
     MappedPipe memory_;
+    QueueWriter writer_;
     Buffer outbox_;
     Shrinker outbox_shrinker_;
     Buffer unfinished_;

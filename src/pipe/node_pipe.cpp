@@ -19,7 +19,7 @@ void NodePipe::flush() {
 
 void NodePipe::send(ByteView bytes) {
     while (!bytes.empty()) {
-        bytes.remove_prefix(memory_->from_node.write(bytes));
+        bytes.remove_prefix(writer_.write(memory_->from_node, bytes));
         if (memory_->host_asleep && memory_->host_asleep.exchange(false)) ::eventfd_write(lane_doorbell_fd, 1);
         if (bytes.empty()) return;
         memory_->node = PipeMemory::awaits_room;

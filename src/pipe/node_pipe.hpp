@@ -28,6 +28,7 @@ public:
 
 private:
     MappedPipe memory_ = map_pipe(pipe_memory_fd);
+    QueueWriter writer_;
     Buffer inbox_;
     Buffer outbox_;
     Shrinker inbox_shrinker_;

@@ -3,12 +3,16 @@
 // to the same few cache lines while a burst still fits in one go.
 #pragma once
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 
 #include "base/buffer.hpp"
+#include "base/page.hpp"
 
 namespace tandem {
 
@@ -44,6 +48,8 @@ public:
     }
 
 private:
+    friend class QueueWriter;
+
     static constexpr std::size_t capacity = std::size_t{8} << 20U;
 
     // Clamped, because a node's user code can scribble here and must not take the host down with it.
@@ -52,6 +58,28 @@ private:
 
     alignas(64) std::atomic<std::uint64_t> marks_;
     std::array<char, capacity> bytes_;
+};
+
+// Writes to a queue, and gives back the memory that a burst touched once many writes in a row have not needed it.
+class QueueWriter {
+public:
+    // Always on the same queue. Returns how many of the bytes found room. Safe in a signal handler.
+    std::size_t write(SharedQueue& queue, ByteView bytes) {
+        // Only while the queue is empty does the reader look at none of it.
+        if (writes_until_release_ != 0 && queue.empty() && --writes_until_release_ == 0) {
+            const std::uintptr_t start = whole_pages(std::bit_cast<std::uintptr_t>(&queue.bytes_[kept_bytes]));
+            ::madvise(std::bit_cast<void*>(start), SharedQueue::capacity - kept_bytes - page_bytes, MADV_REMOVE);
+        }
+        const std::size_t count = queue.write(bytes);
+        if (SharedQueue::write_mark(queue.marks_.load()) > kept_bytes) writes_until_release_ = patience;
+        return count;
+    }
+
+    static constexpr std::size_t kept_bytes = std::size_t{256} << 10U;
+    static constexpr unsigned patience = 256;
+
+private:
+    unsigned writes_until_release_ = 0;
 };
 
 }  // namespace tandem

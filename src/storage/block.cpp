@@ -38,6 +38,7 @@ void seal(Pages& block, std::uint32_t magic, BlockPlace place, WriteNumber write
 }  // namespace
 
 void begin_block(Pages& block) {
+    block.clear();
     block.resize(sizeof(BlockHeader));
 }
 

@@ -29,7 +29,6 @@ std::size_t Journal::flush() {
         std::swap(gathering_, in_flight_);
         seal_block(in_flight_, place, next_write());
     }
-    if (gathering_.size() > 4 * transfer_bytes) gathering_ = Pages();
     begin_block(gathering_);
     write_promised_ = false;
     offset_ += in_flight_.size();
@@ -49,8 +48,7 @@ std::size_t Journal::flush() {
 
 std::optional<Journal::Written> Journal::reap() {
     if (!writer_.reap()) return std::nullopt;
-    if (in_flight_.size() > 4 * transfer_bytes) in_flight_ = Pages();
-    in_flight_.resize(0);
+    in_flight_.clear();
     started_at_ = Instant::max();
     return started_;
 }

@@ -30,6 +30,11 @@ public:
         resize(size_ + bytes.size());
         bytes.copy(data() + size_ - bytes.size(), bytes.size());
     }
+    // Becomes empty, and gives back its memory if a burst has made that large.
+    void clear() {
+        if (capacity_ > 8 * transfer_bytes) *this = Pages();
+        size_ = 0;
+    }
     // Adds zeros up to the next page boundary.
     void pad();
     // Becomes that part of the file, or as much of it as exists.

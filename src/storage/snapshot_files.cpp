@@ -91,7 +91,7 @@ void SnapshotFiles::begin_save(ShardId shard, Position position, ByteView state,
         piece_.pad();
         file.write_at(offset, piece_.view());
         offset += piece_.size();
-        piece_.resize(0);
+        piece_.clear();
     } while (!state.empty());
 
     unfinished_.push_back({shard, serial, std::move(file), std::move(on_saved)});

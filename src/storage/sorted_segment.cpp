@@ -23,7 +23,7 @@ SortedSegment::SortedSegment(const Folder& folder, const ByShard<Found>& entries
         unwritten.append(packed.view());
         if (unwritten.size() < transfer_bytes && runs_.size() < entries.size()) continue;
         file_.write_at(end - unwritten.size(), unwritten.view());
-        unwritten.resize(0);
+        unwritten.clear();
     }
 }
 

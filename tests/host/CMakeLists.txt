@@ -1,1 +1,1 @@
-tandem_test(host tandem_pipe tandem_support)
+tandem_test(host tandem_host tandem_support)

@@ -1,9 +1,12 @@
 #include "pipe/shared_queue.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <random>
 #include <thread>
+
+#include "pipe/host_pipe.hpp"
 
 namespace tandem {
 namespace {
@@ -23,6 +26,39 @@ TEST(SharedQueue, CarriesEveryByteInOrderThroughFullAndEmpty) {
     std::string received;
     while (received.size() < sent.size()) queue->read([&](ByteView bytes) { received += bytes; });
     EXPECT_TRUE(received == sent);
+}
+
+TEST(SharedQueue, TheMemoryOfABurstIsGivenBackButNeverWhileItIsUnread) {
+    HostPipe pipe;
+    const MappedPipe node = map_pipe(pipe.memory_fd());
+    const auto bytes_held = [&] {
+        struct stat status {};
+        ::fstat(pipe.memory_fd(), &status);
+        return static_cast<std::size_t>(status.st_blocks) * 512;
+    };
+    const auto send = [&](ByteView bytes) {
+        pipe.outbox().append(bytes);
+        pipe.flush();
+    };
+    const auto receive = [&] {
+        std::string received;
+        node->to_node.read([&](ByteView bytes) { received = bytes; });
+        return received;
+    };
+    const std::string burst(6'000'000, 'x');
+    constexpr unsigned many = 2 * QueueWriter::patience;
+
+    send(burst);
+    for (unsigned count = 0; count < many; ++count) send("y");
+    EXPECT_TRUE(receive() == burst + std::string(many, 'y'));
+    EXPECT_GT(bytes_held(), burst.size());
+    for (unsigned count = 0; count < many; ++count) {
+        send("z");
+        ASSERT_EQ(receive(), "z");
+    }
+    EXPECT_LT(bytes_held(), burst.size() / 2);
+    send(burst);
+    EXPECT_TRUE(receive() == burst);
 }
 
 }  // namespace

@@ -1,0 +1,47 @@
+// How a host uses glibc's heap: in huge pages, with a little kept ready for a failover, and no more than that kept for
+// long. Nothing here affects an answer, so a refusal is ignored.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "os/worker.hpp"
+
+namespace tandem {
+
+// A woken node finds every cache cold, the page table's included. glibc takes huge pages only if told so before the
+// program starts, so this starts it again, unless the operator has set GLIBC_TUNABLES. Nodes inherit the setting.
+void restart_with_huge_pages(char** argv);
+
+// Keeps some touched memory free in a thread's heap. A failover makes a lane's buffers grow by megabytes just when it
+// must be quick, and a virtual machine takes about 3 ms for each megabyte that it touches for the first time.
+class HeapReserve {
+public:
+    // On the thread whose heap it is, now and then.
+    void top_up();
+    // After such a burst: gives the system back what all threads have freed. The next `top_up` restores the reserve.
+    void release_the_rest();
+
+private:
+    os::Worker toucher_{"heap-reserve"};
+};
+
+// Gives the system back what a backlog has left free, which glibc would keep for good. It waits until much has been
+// free for a while, because a trim holds up the lanes and splits huge pages.
+class HeapTrimmer {
+public:
+    explicit HeapTrimmer(std::size_t reserves);
+
+    // Every few seconds, on any one thread.
+    void look();
+
+private:
+    static constexpr std::int64_t unknown = std::numeric_limits<std::int64_t>::max() / 2;
+
+    const std::int64_t allowance_;
+    std::int64_t least_resident_ = unknown;
+    std::int64_t least_idle_ = 0;  // Since the last trim. Resident and not in use.
+    unsigned idle_looks_ = 0;
+};
+
+}  // namespace tandem
