@@ -28,6 +28,10 @@ public:
     // Never answer::Busy. Views in the answer last until this returns.
     virtual void on_answer(std::uint64_t tag, const answer::Any& answer) = 0;
     virtual void on_failure(std::uint64_t tag, Failure failure) = 0;
+    // For a state that came in parts, which a caller may keep without copying it.
+    virtual void on_large_state(std::uint64_t tag, const std::shared_ptr<const answer::State>& state) {
+        on_answer(tag, *state);
+    }
 };
 
 struct CallLimits {

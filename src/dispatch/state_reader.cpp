@@ -34,7 +34,8 @@ private:
         bytes_ += part.part.state;
         if (bytes_.size() < part.total) return ask(tag);
         whole_.state = bytes_;
-        caller_->on_answer(tag, whole_);
+        // The state may be let go on another thread, so it must not keep the caller.
+        std::exchange(caller_, nullptr)->on_large_state(tag, {shared_from_this(), &whole_});
     }
 
     Calls& calls_;

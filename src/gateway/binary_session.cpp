@@ -54,7 +54,7 @@ public:
 
     void before_write() override {
         if (frames_.empty()) return;
-        if (connection().unsent_bytes() > limits::most_unsent_bytes) leave(Fault::busy, "answers are not being read");
+        leave_if_unread();
         put_batch(connection().output(), frames_.view());
         if (frames_.size() > limits::message_bytes) frames_ = Buffer();
         frames_.clear();
@@ -92,6 +92,22 @@ public:
         fail(id, failure == Failure::busy ? Fault::busy : Fault::unknown, {});
     }
 
+    // Copied on this thread it could hold up the heartbeats, and the client would leave to ask elsewhere, for ever.
+    void on_large_state(std::uint64_t id, const std::shared_ptr<const answer::State>& state) override {
+        const Schema* schema = services_.catalog.find(state->module);
+        if (schema == nullptr) return on_failure(id, Failure::busy);
+        const to_client::State frame{id, describe(*schema), state->state};
+        services_.offload([&services = services_, weak = weak_from_this(), state, frame] {
+            Buffer frames;
+            wire::put_frame<to_client::Any>(frames, frame);
+            const auto batch = std::make_shared<Buffer>();
+            put_batch(*batch, frames.view());
+            services.post([weak, batch] {
+                if (const auto session = weak.lock()) session->send_batch(*batch);
+            });
+        });
+    }
+
 private:
     class Subscription final : public FeedReader {
     public:
@@ -122,6 +138,9 @@ private:
         }
         void on_failure(std::uint64_t id, Failure failure) override {
             if (const auto session = session_.lock()) session->on_failure(id, failure);
+        }
+        void on_large_state(std::uint64_t id, const std::shared_ptr<const answer::State>& state) override {
+            if (const auto session = session_.lock()) session->on_large_state(id, state);
         }
 
     private:
@@ -243,6 +262,19 @@ private:
         if (!attached() || leaving_) return;
         if (frames_.empty()) connection().output();
         wire::put_frame<to_client::Any>(frames_, frame);
+    }
+
+    void leave_if_unread() {
+        if (connection().unsent_bytes() > limits::most_unsent_bytes) leave(Fault::busy, "answers are not being read");
+    }
+
+    void send_batch(Buffer& batch) {
+        if (!attached() || leaving_) return;
+        leave_if_unread();
+        before_write();  // The description of its type must go first.
+        if (leaving_) return;
+        Buffer& output = connection().output();
+        output.empty() ? output.swap(batch) : output.append(batch.view());
     }
 
     void fail(CallId id, Fault fault, ByteView detail) { send(to_client::Failed{id, fault, detail}); }
