@@ -19,6 +19,12 @@ it, and parts are asked for by the copy's checksum, so a failover can only resta
 state again for each part would need no copy, but would never end for a busy process. While 64 MiB were read twice, the longest
 wait was 20 ms in one run. A larger limit would hold up the gateway, which copies the whole in one turn.
 
+That test later took 16 to 18 s under sanitizers, and at a load of 30 or more often failed. There were two causes, and the node
+was neither. The HTTP client read 512 bytes at a time, which is what Beast does with an empty buffer. And the gateway's two copies
+of the state held up its heartbeats for longer than a binary client waits, so that moved to another gateway and asked again, for
+30 s. A helper thread now builds that batch. With only the first cured, three runs of three failed; with both, in runs between
+those, they took 6.4, 8.6 and 11.9 s at a load of 65 to 150. An HTTP answer is still copied on the gateway's own thread.
+
 A wrong guess about the flood: that the node shared its time unfairly, because it counts steps and not their cost. Making slow
 shards rest for an eighth of the time changed nothing (9.2 s against 9.0 s), and was dropped. Pacing has a price: in the same
 flood the slow process was sent 32,000 to 48,000 messages, against 83,000 to 89,000 without it.

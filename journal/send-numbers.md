@@ -46,10 +46,35 @@ hold, so an old journal yields its old numbers and draws. The new numbers start 
 
 - The faulty process's own messages, and what they caused within its shard, follow the replay. A parked event's sends had
   left, and leave again if it is resumed.
-- Timers and letters within a shard have a budget for each entry. If that was used up, a difference can move a neighbour's
-  event to another entry, and its messages can then be lost or repeated.
-- So can those of an entry that sent over 1 MiB to one shard, if the receiver had taken only some of its parcels, and those
-  just after an entry that sent over 16 MiB to one.
+- A neighbour's message can be lost or repeated if the faulty process reaches a bound that they share, in one run and not in
+  the other. `tests/runtime/shared_bounds_test.cpp` shows a loss and a repeat for each:
+
+| Bound | What the difference does |
+|---|---|
+| 1,024 timers in a Tick | Moves a neighbour's event to another entry, whose parcel has another number |
+| 1,024 letters within the shard in a Tick, and 16 for each other event | The same |
+| 1 MiB in a parcel | Moves a neighbour's letter to another parcel, when the receiver has taken only some |
+| 16 numbers for an entry, so 16 MiB to one shard | Shifts the numbers of the next few entries |
+
+- Timer ids come from one counter for the shard, so a neighbour's `TimerId` can differ on replay. It matters only if sent.
+
+### Why these stay open
+
+A bound on what one entry does, if it is worked out from the shard's state, depends on what every handler did, so one handler
+can move the place where it cuts. There are two ways out: no shared bound, or a cut that is in the log. All is reasoned.
+
+| Option | Verdict |
+|---|---|
+| A budget for each process | Sound, but an entry's work is then unbounded. 100,000 timers that are due together at 100 µs each would hold the shard for 10 s, and a process that sends to two new ones in its group would double the work in every round. Correct programs would lose the 5 s promise for the sake of faulty ones |
+| One parcel, whatever its size | One event may send 128 MiB, and a link's packet and a journal's entry hold less. Larger parcels move the bound and do not remove it |
+| The receiver gathers an entry's parcels and runs them together | Not sound. The parts may come from two runs, and the sender has dropped those that were confirmed. Confirming only whole entries changes the channel's protocol and removes its window |
+| Parcels sorted by sender, numbered by (sender, nth letter) | Sound for parcels, but the numbers need some 40 bits more for each entry |
+| Log the cut after the entry has run, as for a park | A backup has run the entry by then, so each full Tick would cost a reload |
+| Log the cut beforehand: the primary's node proposes which processes' timers, letters and large sends an entry may take | Sound and bounded. But it replaces the scheduling of timers, mail and pacing, adds a commit to every wait for a budget, and needs a third format beside the two that must still replay. It is the one to build if a real module meets this |
+
+What limits the harm: the handler must be faulty in the first place, the shard must be at one of these bounds, and the copy
+that ran the entry must be lost before the digests, logged every 100 ms, have had the others replaced. A replay of the same
+journal after a restart is the other way in, and there the digests raise an alert.
 
 Before parcels, a new primary also tried twice more any failed entry that it had inherited, in case its predecessor had run it.
 For an endless loop that is two more seconds, and with the failover a bystander once waited 5.2 s. Those tries are gone.

@@ -158,6 +158,12 @@ bool Rig::deliver_one() {
     return false;
 }
 
+void Rig::leak_one_parcel() {
+    const std::set<ShardId> were_stopped = std::exchange(stopped, {});
+    deliver_one();
+    stopped = were_stopped;
+}
+
 void Rig::settle() {
     while (deliver_one()) {
     }

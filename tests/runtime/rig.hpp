@@ -92,6 +92,8 @@ public:
     // The backup's snapshot replaces the backup, and is where any replay begins.
     void reload_backup(ShardId id);
     void fail_over();
+    // Lets one parcel through, though its receiver is stopped.
+    void leak_one_parcel();
     // Both copies are loaded again and replay the log, as after a power cut.
     void restart(ShardId id);
     std::string snapshot_of(ShardId shard, bool primary);

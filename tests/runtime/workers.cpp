@@ -83,6 +83,11 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             if (whim() < 0) throw std::runtime_error("on a whim");
             for (std::int64_t i = 0; i < whim(); ++i) context.send(action.text, Report{draw(context), ""});
             break;
+        case Verb::send_whim:
+            return perform(worker, context, {Verb::send_each, whim(), action.text}, rest);
+        case Verb::after_whim:
+            for (std::int64_t i = 0; i < whim(); ++i) context.after(std::chrono::milliseconds(action.number), rest);
+            return false;
         case Verb::send_random:
             worker.total = draw(context);
             context.send(action.text, Report{worker.total, ""});

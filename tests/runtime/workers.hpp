@@ -28,6 +28,8 @@ enum class Verb : std::uint8_t {
     toil,              // Takes `number` microseconds by the handler clock.
     grow,              // The state, by `number` bytes.
     follow_whim,       // Throws if whim() is negative. Otherwise it draws and sends to `text` that many times.
+    send_whim,         // The rest of the script, to `text`, whim() times.
+    after_whim,        // The rest of the script, in `number` milliseconds, whim() times.
     send_random,       // A report of a random number, to `text`.
 };
 
