@@ -1,1 +1,2 @@
 tandem_test(test_kit tandem_test_kit)
+include(manual.cmake)

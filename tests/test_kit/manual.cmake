@@ -1,0 +1,37 @@
+# Takes the examples out of docs/writing-processes.md, so that they are built and run exactly as they are shown.
+set(manual ${PROJECT_SOURCE_DIR}/docs/writing-processes.md)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${manual})
+file(READ ${manual} manual)
+
+# Sets `result` to the C++ block that holds `words`.
+function(example_with words result)
+    if(NOT manual MATCHES "```cpp\n([^`]*${words}[^`]*)```")
+        message(FATAL_ERROR "docs/writing-processes.md has no example with '${words}'")
+    endif()
+    set(${result} "${CMAKE_MATCH_1}" PARENT_SCOPE)
+endfunction()
+
+example_with("struct Silence" meters)
+example_with("keep_output_for" keeping)
+example_with("struct MeterV1" upgraded)
+example_with("TEST" test)
+
+# The later examples leave out what the first has shown.
+string(REGEX REPLACE "TANDEM_MODULE.*" "" types "${meters}")
+string(REGEX REPLACE "struct Meter .*" "" messages "${meters}")
+string(REPLACE "// ..." "void on(tandem::Context&, const auto&) {}" upgraded "${upgraded}")
+
+set(examples ${CMAKE_CURRENT_BINARY_DIR}/manual)
+file(GENERATE OUTPUT ${examples}/meters.cpp CONTENT "${meters}")
+file(GENERATE OUTPUT ${examples}/keeping.cpp CONTENT "${types}TANDEM_MODULE(types) { ${keeping} }")
+file(GENERATE OUTPUT ${examples}/upgraded.cpp CONTENT "${messages}${upgraded}")
+file(GENERATE OUTPUT ${examples}/meters_test.cpp
+     CONTENT "#include <gtest/gtest.h>\n#include <tandem/test_kit.hpp>\n${types}${test}")
+
+tandem_add_static_module(tested_meters ${examples}/meters.cpp)
+target_sources(test_kit_test PRIVATE ${examples}/meters_test.cpp)
+target_link_libraries(test_kit_test PRIVATE tested_meters)
+foreach(example meters keeping upgraded)
+    tandem_add_module(manual_${example} ${examples}/${example}.cpp)
+    add_dependencies(test_kit_test manual_${example})
+endforeach()
