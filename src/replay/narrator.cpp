@@ -6,7 +6,7 @@
 #include <array>
 
 #include "replay/changes.hpp"
-#include "runtime/handler.hpp"
+#include "runtime/versions.hpp"
 #include "schema/json.hpp"
 
 [[gnu::noinline]] void tandem_replay_event(std::uint64_t number) {

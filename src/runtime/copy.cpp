@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "runtime/census.hpp"
 #include "runtime/execution.hpp"
-#include "runtime/listing.hpp"
 #include "runtime/prefetcher.hpp"
 #include "runtime/snapshot.hpp"
 

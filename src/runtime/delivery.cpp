@@ -1,15 +1,13 @@
 #include "runtime/delivery.hpp"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-
 #include "base/rare.hpp"
 #include "runtime/audit.hpp"
+#include "runtime/census.hpp"
 #include "runtime/deploy.hpp"
 #include "runtime/handler.hpp"
 #include "runtime/pressure.hpp"
-#include "schema/evolution.hpp"
+#include "runtime/step.hpp"
+#include "runtime/versions.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -263,24 +261,6 @@ void end_process(Turn& turn, Process& process) {
     process.instance.reset();
     turn.killed = true;
     forget_instance(turn, process);
-}
-
-schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message) {
-    TANDEM_RARE("message of another version");
-    const Program* const from = program_knowing(turn.shard, turn.workspace.programs, schema::fingerprint_in(message));
-    if (from == nullptr) {
-        return fmt::format("no module that has run here has a message with the fingerprint {:08x}",
-                           schema::fingerprint_in(message));
-    }
-    Buffer& converted = turn.workspace.converted;
-    converted.clear();
-    return schema::transcode_message(from->schema(), message, type.program->schema(), *type.description, converted);
-}
-
-std::uint16_t tally_of(ShardState& shard, std::string_view type) {
-    auto found = std::ranges::find(shard.tallies, type, &Tally::type);
-    if (found == shard.tallies.end()) found = shard.tallies.insert(found, Tally{.type = std::string(type)});
-    return static_cast<std::uint16_t>(found - shard.tallies.begin());
 }
 
 }  // namespace tandem::runtime

@@ -22,10 +22,4 @@ void charge_leftovers(Turn& turn);
 // As exit() does. Mail is kept, and starts a new process.
 void end_process(Turn& turn, Process& process);
 
-// Puts the message, which `type` does not accept as it is, into the workspace in the version that `type` does accept.
-[[nodiscard]] schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message);
-
-// The type's place in the shard's tallies, which is made if need be.
-std::uint16_t tally_of(ShardState& shard, std::string_view type);
-
 }  // namespace tandem::runtime

@@ -6,6 +6,7 @@
 
 #include "base/rare.hpp"
 #include "runtime/pressure.hpp"
+#include "runtime/step.hpp"
 #include "schema/evolution.hpp"
 
 namespace tandem::runtime {

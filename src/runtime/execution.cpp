@@ -5,11 +5,12 @@
 #include "protocol/parcel.hpp"
 #include "runtime/audit.hpp"
 #include "runtime/delivery.hpp"
-#include "runtime/handler.hpp"
 #include "runtime/idleness.hpp"
 #include "runtime/prefetcher.hpp"
 #include "runtime/pressure.hpp"
 #include "runtime/serving.hpp"
+#include "runtime/slices.hpp"
+#include "runtime/versions.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -102,13 +103,6 @@ void sweep(ShardState& shard) {
         const ProcessType* const type = shard.type_of(process->name);
         process->output->log.trim(shard.now, type == nullptr ? Retention{} : type->retention);
     }
-}
-
-// A Tick comes once for each turn of the node at most, so on a slow node a paced process would fall ever further back.
-void begin_overdue_slices(Turn& turn) {
-    ShardState& shard = turn.shard;
-    if (shard.awaiting_tick.empty()) shard.next_slices = std::max(shard.next_slices, shard.now);
-    if (shard.now - shard.next_slices >= limits::slice_period) begin_slices(turn);
 }
 
 // The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.

@@ -2,7 +2,7 @@
 // entry itself.
 #pragma once
 
-#include "runtime/turn.hpp"
+#include "runtime/step.hpp"
 
 namespace tandem::runtime {
 

@@ -4,10 +4,11 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <ranges>
 #include <tandem/encoding.hpp>
 
 #include "runtime/pressure.hpp"
+#include "runtime/step.hpp"
+#include "runtime/versions.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -228,23 +229,6 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
 
 std::string exited_message(std::string_view process) {
     return encode_message(Exited{std::string(process)});
-}
-
-const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint) {
-    for (const ModuleHash hash : shard.ran | std::views::reverse) {
-        const Program& program = programs.get(hash);
-        if (program.schema().find_message(fingerprint) != nullptr) return &program;
-    }
-    if (shard.prepared != nullptr && shard.prepared->schema().find_message(fingerprint) != nullptr) {
-        return shard.prepared;
-    }
-    return nullptr;
-}
-
-std::string name_of_message(const ShardState& shard, Programs& programs, std::uint32_t fingerprint) {
-    const Program* const program = program_knowing(shard, programs, fingerprint);
-    if (program == nullptr) return fmt::format("a message of the unknown type {:08x}", fingerprint);
-    return program->schema().find_message(fingerprint)->name;
 }
 
 }  // namespace tandem::runtime

@@ -20,9 +20,4 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
 // A tandem::Exited for that process.
 std::string exited_message(std::string_view process);
 
-// The name of the message's type in any module that the shard has run or prepared.
-std::string name_of_message(const ShardState& shard, Programs& programs, std::uint32_t fingerprint);
-// The module that knows this version of a message, or null.
-const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint);
-
 }  // namespace tandem::runtime

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/delivery.hpp"
+#include "runtime/versions.hpp"
 
 namespace tandem::runtime {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/handler.hpp"
+#include "runtime/versions.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -64,17 +64,6 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
         });
     }
     return page;
-}
-
-std::vector<Tally> take_census(const ShardState& shard) {
-    std::vector<Tally> tallies(shard.tallies.begin(), shard.tallies.end());
-    for (const std::string& name : shard.parked) {
-        const std::string type = name.substr(0, name.find('/'));
-        auto found = std::ranges::find(tallies, type, &Tally::type);
-        if (found == tallies.end()) found = tallies.insert(found, Tally{.type = type});
-        ++found->parked;
-    }
-    return tallies;
 }
 
 }  // namespace tandem::runtime

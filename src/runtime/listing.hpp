@@ -9,6 +9,5 @@ enum class Detail : std::uint8_t { brief, full };
 
 ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail);
 answer::Processes list_processes(const Turn& turn, const request::List& list);
-std::vector<Tally> take_census(const ShardState& shard);
 
 }  // namespace tandem::runtime

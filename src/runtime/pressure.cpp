@@ -151,27 +151,6 @@ void on_pressure(Turn& turn, const letter::Pressure& letter) {
     turn.shard.processes.tidy(process);
 }
 
-void set_pace(Turn& turn, const Pace& pace) {
-    Process* const process = turn.shard.processes.find(pace.process);
-    if (process == nullptr || !process->instance) return;
-    Ties& ties = ensure(process->ties);
-    ties.slice = pace.slice;
-    ties.slice_used = 0;
-    reconsider(turn, *process);
-    turn.shard.processes.tidy(*process);
-}
-
-void begin_slices(Turn& turn) {
-    if (turn.shard.now < turn.shard.next_slices) return;
-    turn.shard.next_slices = turn.shard.now + limits::slice_period;
-    for (const std::string& name : std::exchange(turn.shard.awaiting_tick, {})) {
-        Process* const process = turn.shard.processes.find(name);
-        if (process == nullptr || !process->ties || !process->ties->awaits_tick()) continue;
-        process->ties->slice_used = 0;
-        reconsider(turn, *process);
-    }
-}
-
 void apply_debts(Turn& turn, const DebtChanges& changes) {
     for (const auto& [name, change] : changes) {
         Process& process = turn.shard.processes.find_or_add(name);

@@ -28,9 +28,6 @@ bool feeds_congestion(const Turn& turn, const Process& process, std::string_view
 void press_feeder(Turn& turn, Process& process, std::string_view sender);
 
 void on_pressure(Turn& turn, const letter::Pressure& letter);
-void set_pace(Turn& turn, const Pace& pace);
-// At a Tick, gives a new slice to each process that waits for one, unless the last began too recently.
-void begin_slices(Turn& turn);
 void apply_debts(Turn& turn, const DebtChanges& changes);
 
 }  // namespace tandem::runtime

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "runtime/delivery.hpp"
+#include "runtime/census.hpp"
 #include "runtime/idleness.hpp"
 
 namespace tandem::runtime {
@@ -54,6 +54,21 @@ struct Life {
     std::uint32_t audited_size = 0;
     std::uint8_t audit_shift = 0;
 };
+
+// Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a
+// fixed width, so that it can be filled in afterwards.
+template <class Write>
+void put_in_place(Buffer& out, Write&& write) {
+    constexpr std::size_t width = 6;
+    const std::size_t start = out.size();
+    out.reserve(width);
+    out.grow(width);
+    write();
+    std::size_t length = out.size() - start - width;
+    for (std::size_t place = 0; place < width; ++place, length >>= 7U) {
+        out.data()[start + place] = static_cast<char>((length & 0x7FU) | (place + 1 < width ? 0x80U : 0U));
+    }
+}
 
 std::vector<ByteView> views_of(const Names& names) {
     return {names.begin(), names.end()};

@@ -14,19 +14,4 @@ void save_snapshot(ShardState& shard, Buffer& out);
 // snapshot is damaged, is of another format or needs a module that cannot be loaded.
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace);
 
-// Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a
-// fixed width, so that it can be filled in afterwards.
-template <class Write>
-void put_in_place(Buffer& out, Write&& write) {
-    constexpr std::size_t width = 6;
-    const std::size_t start = out.size();
-    out.reserve(width);
-    out.grow(width);
-    write();
-    std::size_t length = out.size() - start - width;
-    for (std::size_t place = 0; place < width; ++place, length >>= 7U) {
-        out.data()[start + place] = static_cast<char>((length & 0x7FU) | (place + 1 < width ? 0x80U : 0U));
-    }
-}
-
 }  // namespace tandem::runtime
