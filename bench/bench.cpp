@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 
 #include "bench/conductor.hpp"
+#include "bench/figure_format.hpp"
 #include "bench/interfaces.hpp"
 #include "bench/stage.hpp"
 
@@ -59,20 +60,6 @@ void print_verdict(const json::object& figures) {
         "  back to three copies of everything after:  {:.0f} ms\n",
         figure("inputs"), figure("records"), figure("consoles"), figure("p50_ms"), figure("longest_wait_ms"),
         figure("repair_ms"));
-}
-
-// Boost.JSON would write 12.5 as 1.25E1.
-std::string to_text(const json::value& value) {
-    if (value.is_double()) return fmt::format("{}", value.get_double());
-    if (!value.is_structured()) return json::serialize(value);
-    std::string text;
-    const auto add = [&](const std::string& part) { text += (text.empty() ? "" : ",") + part; };
-    if (value.is_array()) {
-        for (const json::value& item : value.get_array()) add(to_text(item));
-        return "[" + text + "]";
-    }
-    for (const auto& field : value.get_object()) add(json::serialize(field.key()) + ":" + to_text(field.value()));
-    return "{" + text + "}";
 }
 
 }  // namespace

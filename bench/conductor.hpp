@@ -1,4 +1,4 @@
-// The course of one run: warm up, measure, strike, wait for the repair, stop.
+// The course of one run: warm up, measure, strike at the right times, stop.
 #pragma once
 
 #include "bench/results.hpp"

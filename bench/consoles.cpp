@@ -7,14 +7,11 @@
 
 namespace tandem::bench {
 
-using namespace std::chrono_literals;
-
 Consoles::Consoles(const Access& access, OnEvent on_event)
     : on_event_(std::move(on_event)),
       token_(access.token),
-      epoll_(os::checked(::epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll")) {
-    for (client::Target& target : client::targets_of(access)) boxes_.emplace_back().target = std::move(target);
-}
+      heartbeats_(access, [this](std::size_t box, std::string_view why) { evict_all(box, why); }),
+      epoll_(os::checked(::epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll")) {}
 
 void Consoles::add(std::string_view process) {
     homeless_.push_back(&consoles_.emplace_back(Console{.number = consoles_.size(), .process = std::string(process)}));
@@ -29,8 +26,7 @@ void Consoles::poll(Instant now) {
     if (consoles_.empty()) return;
     if (now >= next_check_) {
         next_check_ = now + check_interval;
-        for (Box& box : boxes_) listen(box, now);
-        leave_silent_boxes(now);
+        heartbeats_.check(now);
         bring_one_home();
     }
     if (!homeless_.empty()) rehouse();
@@ -42,66 +38,16 @@ void Consoles::poll(Instant now) {
     }
 }
 
-Duration Consoles::Box::silence(Instant now) const {
-    return std::min(heartbeat ? heartbeat->silence() : Duration::max(), now - streamed);
-}
-
-void Consoles::listen(Box& box, Instant now) {
-    if (!box.heartbeat && now < box.next_attempt) return;
-    if (!box.heartbeat) box.heartbeat.emplace(box.target, from_client::Hello{token_}, ClientOptions{}.silence, now);
-    client::Connection& heartbeat = *box.heartbeat;
-    const bool heard = heartbeat.receive(now, [](const auto&) {});
-    heartbeat.send();
-    box.patience.note_silence(heartbeat.take_broken_silence(), now);
-    if (heard && heartbeat.is_welcomed() && now >= box.shunned_until) box.is_alive = true;
-    if (heartbeat.failure().empty()) return;
-    leave(box, heartbeat.failure());
-    box.next_attempt = now + 250ms;
-    box.heartbeat.reset();
-}
-
-void Consoles::leave_silent_boxes(Instant now) {
-    std::vector<Duration> patiences{Duration{}};
-    std::size_t alive = 0;
-    std::size_t on_time = 0;
-    for (const Box& box : boxes_) {
-        patiences.push_back(box.patience.at(now));
-        alive += box.is_alive ? 1 : 0;
-        on_time += box.is_alive && box.silence(now) < 2 * client_heartbeat_interval ? 1 : 0;
-    }
-    if (2 * on_time < alive) return;
-    // What only one box has shown may be its own slowness. What two have shown is taken for the link's.
-    std::ranges::nth_element(patiences, patiences.begin() + 1, std::greater());
-    for (Box& box : boxes_) {
-        if (!box.is_alive || box.silence(now) < std::max(patiences[1], box.patience.at(now))) continue;
-        leave(box, "it fell silent");
-        box.shunned_until = now + 2s;  // Until its consoles have other boxes, since it may be only half dead.
-    }
-}
-
-void Consoles::leave(Box& box, std::string_view why) {
-    trouble_ = fmt::format("{}: {}", box.target.url, why);
-    if (!std::exchange(box.is_alive, false)) return;
-    for (Console& console : consoles_) {
-        if (console.socket && &boxes_[console.box] == &box) evict(console, why);
-    }
-}
-
 // A few at a time, so that the thread keeps its schedule and no box's queue of new connections overflows.
 void Consoles::rehouse() {
-    const int most_at_once = boxes_.front().target.tls ? 4 : 32;
-    // Otherwise all would crowd onto the box that happened to answer first.
-    const auto may_answer_soon = [](const Box& box) {
-        return box.next_attempt == Instant{} && box.heartbeat && !box.heartbeat->is_welcomed() &&
-               box.heartbeat->silence() < ClientOptions{}.silence;
-    };
-    if (std::ranges::any_of(boxes_, may_answer_soon) || std::ranges::none_of(boxes_, &Box::is_alive)) return;
+    const int most_at_once = heartbeats_.target(0).tls ? 4 : 32;
+    if (!heartbeats_.has_choice()) return;
     for (int count = 0; count < most_at_once && !homeless_.empty(); ++count) {
         Console& console = *homeless_.front();
         homeless_.pop_front();
         // A dead box's backups are few, and have enough to do without taking in all its consoles.
         const std::optional<std::size_t> home = console.is_displaced ? std::nullopt : home_of(console);
-        connect(console, home ? *home : next_live_box());
+        connect(console, home ? *home : heartbeats_.next_live_box());
     }
 }
 
@@ -118,19 +64,12 @@ void Consoles::bring_one_home() {
 std::optional<std::size_t> Consoles::home_of(const Console& console) const {
     if (!placement_) return std::nullopt;
     const Placement::Holders& holders = placement_->holders_of(console.process);
-    if (holders.empty() || holders.front() >= boxes_.size() || !boxes_[holders.front()].is_alive) return std::nullopt;
+    if (holders.empty() || !heartbeats_.is_alive(holders.front())) return std::nullopt;
     return holders.front();
 }
 
-std::size_t Consoles::next_live_box() {
-    do {
-        next_box_ = (next_box_ + 1) % boxes_.size();
-    } while (!boxes_[next_box_].is_alive);
-    return next_box_;
-}
-
 void Consoles::connect(Console& console, std::size_t box) {
-    const client::Target& target = boxes_[box].target;
+    const client::Target& target = heartbeats_.target(box);
     client::Socket& socket = console.socket.emplace(target);
     console.box = box;
     if (!socket.failure().empty()) return evict(console, socket.failure());
@@ -144,7 +83,7 @@ void Consoles::connect(Console& console, std::size_t box) {
 
 void Consoles::serve(Console& console, client::Socket& socket, Instant now) {
     arrived_.clear();
-    if (socket.receive(arrived_)) boxes_[console.box].streamed = now;
+    if (socket.receive(arrived_)) heartbeats_.note_bytes(console.box, now);
     console.unread += arrived_.view();
     if (!console.since) {
         socket.send();
@@ -183,8 +122,14 @@ void Consoles::disconnect(Console& console) {
     console.unread.clear();
 }
 
+void Consoles::evict_all(std::size_t box, std::string_view why) {
+    for (Console& console : consoles_) {
+        if (console.socket && console.box == box) evict(console, why);
+    }
+}
+
 void Consoles::evict(Console& console, std::string_view why) {
-    trouble_ = fmt::format("{}: {}", boxes_[console.box].target.url, why);
+    heartbeats_.note_trouble(console.box, why);
     if (console.since) ++moves_;
     console.is_displaced = true;
     disconnect(console);

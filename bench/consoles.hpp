@@ -1,19 +1,13 @@
 // Thousands of Server-Sent Events streams on one thread. Each resumes after its last record when it has to move.
 //
-// A keepalive on every stream, frequent enough to notice a death in 200 ms, would cost more than the records do. So
-// the consoles share one heartbeat from each box, as the screens of one control room could. A box is left only
-// while most others are on time, since moving thousands of streams is the worst thing to do to a full link.
-//
 // Given the placement, each console reads from the box of its process's primary, which saves its records a hop.
 #pragma once
 
 #include <deque>
 #include <functional>
-#include <random>
 
+#include "bench/heartbeats.hpp"
 #include "bench/placement.hpp"
-#include "client/connection.hpp"
-#include "client/patience.hpp"
 #include "rest/output_reader.hpp"
 
 namespace tandem::bench {
@@ -38,7 +32,7 @@ public:
     // How often a console has lost its box, and when such a one last had another.
     [[nodiscard]] std::uint64_t moves() const { return moves_; }
     [[nodiscard]] Instant last_move() const { return last_move_; }
-    [[nodiscard]] const std::string& trouble() const { return trouble_; }
+    [[nodiscard]] const std::string& trouble() const { return heartbeats_.trouble(); }
 
 private:
     struct Console {
@@ -53,34 +47,19 @@ private:
         std::string unread;
     };
 
-    struct Box {
-        client::Target target;
-        std::optional<client::Connection> heartbeat;
-        client::Patience patience{ClientOptions{}.silence};
-        Instant streamed;  // When one of its consoles last got any bytes.
-        bool is_alive = false;
-        Instant next_attempt;
-        Instant shunned_until;
-
-        [[nodiscard]] Duration silence(Instant now) const;
-    };
-
-    void listen(Box& box, Instant now);
-    void leave_silent_boxes(Instant now);
-    void leave(Box& box, std::string_view why);
     void rehouse();
     void bring_one_home();
     [[nodiscard]] std::optional<std::size_t> home_of(const Console& console) const;
-    std::size_t next_live_box();
     void connect(Console& console, std::size_t box);
     void disconnect(Console& console);
     void serve(Console& console, client::Socket& socket, Instant now);
     bool take_header(Console& console);
+    void evict_all(std::size_t box, std::string_view why);
     void evict(Console& console, std::string_view why);
 
     OnEvent on_event_;
     std::string token_;
-    std::deque<Box> boxes_;
+    Heartbeats heartbeats_;
     std::deque<Console> consoles_;
     std::deque<Console*> homeless_;
     std::shared_ptr<const Placement> placement_;
@@ -88,11 +67,9 @@ private:
     os::Fd epoll_;
     Buffer arrived_;
     Instant next_check_;
-    std::size_t next_box_ = std::random_device{}();
     std::size_t attached_ = 0;
     std::uint64_t moves_ = 0;
     Instant last_move_;
-    std::string trouble_;
 };
 
 }  // namespace tandem::bench

@@ -40,4 +40,17 @@ std::string show(const json::value& value) {
     return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string to_text(const json::value& value) {
+    if (value.is_double()) return fmt::format("{}", value.get_double());
+    if (!value.is_structured()) return json::serialize(value);
+    std::string text;
+    const auto add = [&](const std::string& part) { text += (text.empty() ? "" : ",") + part; };
+    if (value.is_array()) {
+        for (const json::value& item : value.get_array()) add(to_text(item));
+        return "[" + text + "]";
+    }
+    for (const auto& field : value.get_object()) add(json::serialize(field.key()) + ":" + to_text(field.value()));
+    return "{" + text + "}";
+}
+
 }  // namespace tandem::bench

@@ -16,5 +16,7 @@ std::int64_t mebibytes(std::uint64_t bytes);
 
 // On one line, for a person.
 std::string show(const boost::json::value& value);
+// As JSON. Boost.JSON would write 12.5 as 1.25E1.
+std::string to_text(const boost::json::value& value);
 
 }  // namespace tandem::bench

@@ -22,6 +22,14 @@ Placement fetch_placement(rest::Client& http) {
     return placement;
 }
 
+boost::json::value fetch_status(rest::Client& http) {
+    return http.ask({.target = "/v1/status"}, 500ms);
+}
+
+std::uint64_t copies_on(const boost::json::value& box) {
+    return box.at("primaries").to_number<std::uint64_t>() + box.at("backups").to_number<std::uint64_t>();
+}
+
 MapWatch::MapWatch(ClusterFile cluster)
     : cluster_(std::move(cluster)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 

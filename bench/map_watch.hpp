@@ -20,6 +20,9 @@ struct Failover {
 };
 
 Placement fetch_placement(rest::Client& http);
+boost::json::value fetch_status(rest::Client& http);
+// `box` is one of the status's boxes.
+std::uint64_t copies_on(const boost::json::value& box);
 
 class MapWatch {
 public:
