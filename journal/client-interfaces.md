@@ -59,9 +59,28 @@ itself and doubled it in a backlog. In its one run at 5 million a second, client
 it also had faster lanes. What is left is mostly the kernel: 50,000 stream writes a second, whose delivery on loopback is
 charged to the sender. Cumulative acknowledgements would save only a few bytes of an existing packet (reasoned).
 
-On the grouped relay, at 4.9 million inputs a second, gateways take 2.9 of 14.1 cores, and half of that is in
-`Calls::enqueue` and `Calls::on_answer`. Untried: prefetching a call's neighbours in its shard's list, and holding the
-caller without an atomic count for each input.
+### The prefetches were not there
+
+On the grouped relay, half of the gateways' time was in `Calls::enqueue` and `Calls::on_answer`, stalled on a call's second cache
+line. GCC had dropped the table's prefetches, [as it had the runtime's](event-path.md), so the first row above owed nothing to
+them. `--load relay --grouped --nodes 4 --seconds 4`, alternately, in gateway time for each input:
+
+| Change | Before, ns | After | Verdict |
+|---|---|---|---|
+| One reference to a caller for all its calls, with no atomic count, and a call in three cache lines, not four | 916, 927, 915 | 920, 899, 932 | Dropped |
+| Prefetches that survive (`base/prefetch.hpp`) | 924, 1,043, 1,053 | 706, 795, 793 | Kept |
+| Both | The same | 743, 736, 797 | No better |
+
+The machine slowed from 11 to 5 or 6 million messages a second after the first of the last nine runs, for every build, so they
+show no gain in throughput. Against the nodes' time in the same runs, gateways went from 0.42 to 0.31.
+
+**Wrong guess:** the profile's hottest instructions were an atomic and a copy of the caller's pointer. They were only the first to
+wait for the miss. A count of prefetch instructions misled too: all seven in the file belonged to xxHash and Boost.
+
+### Single inputs from 64 callers
+
+Each caller waits for its answer, so their rate is 64 divided by the wait: 23,700 a second at 2.7 ms. At 16 µs an input, that is
+0.4 of a core over five gateways. The wait is the commit's, so nothing in the gateway would raise it (reasoned).
 
 ## Lossy networks and handshakes
 

@@ -9,6 +9,8 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace tandem {
 
 using CallSlot = std::uint32_t;
@@ -39,7 +41,7 @@ public:
         while (place_of(next_) != no_slot) ++next_;
         const CallSlot slot = place_of(next_) = free_.back();
         free_.pop_back();
-        prefetch(free_[free_.size() - fetched_ahead]);
+        fetch(free_[free_.size() - fetched_ahead]);
         (*this)[slot].number = next_++;
         return slot;
     }
@@ -51,20 +53,16 @@ public:
 
     // Starts to fetch the call from memory, if there is one.
     void expect(std::uint64_t number) {
-        if (const CallSlot slot = place_of(number); slot != no_slot) prefetch(slot);
+        if (const CallSlot slot = place_of(number); slot != no_slot) fetch(slot);
     }
 
 private:
     static constexpr CallSlot page_size = 256;
     static constexpr std::size_t fetched_ahead = 3;
-    static constexpr std::size_t cache_line = 64;
 
     CallSlot& place_of(std::uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
 
-    void prefetch(CallSlot slot) {
-        const auto* const bytes = reinterpret_cast<const char*>(&(*this)[slot]);
-        for (std::size_t offset = 0; offset < sizeof(Call); offset += cache_line) __builtin_prefetch(bytes + offset, 1);
-    }
+    void fetch(CallSlot slot) { prefetch_bytes(&(*this)[slot], sizeof(Call)); }
 
     void add_page() {
         pages_.push_back(std::make_unique<std::array<Call, page_size>>());

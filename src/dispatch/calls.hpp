@@ -66,7 +66,7 @@ public:
     void tell(ShardId shard, const request::Any& request);
 
     // Hints that save waiting for memory: an input to the process, or an answer with the id, is about to come.
-    void expect_input(ByteView process) const { __builtin_prefetch(&shards_[shard_of(process)], 1); }
+    void expect_input(ByteView process) const { prefetch_bytes(&shards_[shard_of(process)]); }
     void expect_answer(RequestId id);
 
     // False if no call has that id.
