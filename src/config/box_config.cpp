@@ -181,7 +181,8 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
     // Before the keys are checked, since a later format will have keys that this one does not know.
     if (const toml::node* format = table.get("format");
         format != nullptr && format->value_exact<std::int64_t>() != config_format) {
-        refuse(format->source(), fmt::format("this version of Tandem reads only format = {}", config_format));
+        refuse(format->source(), fmt::format("this version of Tandem reads only format = {}{}", config_format,
+                                             format->is_string() ? ", without quotes" : ""));
     }
     const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "cluster", "secrets"});
     BoxConfig config;

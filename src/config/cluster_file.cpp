@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/json.hpp>
 #include <stdexcept>
 
@@ -30,8 +31,14 @@ std::vector<std::string> endpoints_of(const json::value& value) {
 
 ClusterFile parse_cluster_file(std::string_view text) {
     json::error_code error;
-    const json::value document = json::parse(text, error);
-    if (error) throw std::runtime_error("not valid JSON: " + error.message());
+    json::parser parser;
+    const std::string_view parsed = text.substr(0, parser.write(text, error));
+    if (error) {
+        throw std::runtime_error(
+            fmt::format("not valid JSON at line {}: {}. JSON has no comments, and no comma before ] or }}",
+                        1 + std::ranges::count(parsed, '\n'), error.message()));
+    }
+    const json::value document = parser.release();
     if (!document.is_object()) throw std::runtime_error("expected an object with endpoints, token and ca");
     ClusterFile cluster;
     for (const auto& [key, value] : document.get_object()) {

@@ -84,6 +84,7 @@ TEST_F(Folder, ClusterFileMayBeEditedByHand) {
     EXPECT_THAT([&] { load(R"({"endpoints": [], "token": "t"})"); }, refuses_with("at least one box"));
     EXPECT_THAT([&] { load(R"({"endpoints": ["127.0.0.1:1"], "token": "t"})"); }, refuses_with("must start with"));
     EXPECT_THAT([&] { load("{"); }, refuses_with("cluster.json: not valid JSON"));
+    EXPECT_THAT([&] { load("{\n\"token\": \"t\",\n}\n"); }, refuses_with("at line 3"));
 }
 
 }  // namespace
