@@ -1,4 +1,4 @@
-// The commands that change a cluster: its code, its boxes and its tokens. Each throws if it fails.
+// The commands that change a cluster: its code, its boxes, its keys and its tokens. Each throws if it fails.
 #pragma once
 
 #include <filesystem>
@@ -23,6 +23,9 @@ void remove_box(Session& session, const std::string& name);
 
 // Asks at the terminal unless `confirmed`.
 void recover(Session& session, const std::vector<std::string>& gone, bool confirmed);
+
+// One of three steps that replace every key. Needs the folder that `tandem init` wrote around the cluster file.
+void rotate(Session& session);
 
 struct TokenOptions {
     std::string name;

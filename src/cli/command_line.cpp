@@ -227,6 +227,8 @@ private:
                                    [this](Session& session) { cli::recover(session, names_, confirmed_); });
         recover.add_option("BOX,--gone", names_, "The boxes that will never return")->delimiter(',');
         recover.add_flag("--yes", confirmed_, "Accept the risk without being asked");
+
+        remote(app_, "rotate", "Replace the authority and every box's keys, in three steps, without a stop", rotate);
     }
 
     void add_box_commands() {

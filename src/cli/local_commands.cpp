@@ -170,7 +170,7 @@ int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json) {
     const std::string module = spec.module.empty() ? "" : " and " + spec.module.filename().string();
     say("Wrote a cluster of {} boxes to {}", spec.boxes.size(), folder.path().string());
     say("Copy each box's .toml file{} to one folder on that box, and run there:", module);
-    say("  tandem host --config {}.toml --data /var/lib/tandem", spec.boxes.front().name);
+    say("  tandem host --config {0}.toml --data /var/lib/tandem/{0}", spec.boxes.front().name);
     say("Operators need cluster.json. Keep authority.key off the boxes: only `tandem box add` needs it.");
     return EXIT_SUCCESS;
 }

@@ -96,7 +96,7 @@ void ClusterFolder::init(ClusterSpec spec) const {
         os::replace_file(spec.module, code);
     }
     os::replace_file(authority_key(), cluster.authority.private_key);
-    for (const BoxConfig& box : cluster.configs) save_box_config(box, config(box.boxes[box.self].name));
+    for (const BoxConfig& box : cluster.configs) save_config(box);
     // Last, so that an interrupted init leaves no cluster and can be run again.
     save_cluster_file(cluster.cluster_file, cluster_file());
 }

@@ -50,6 +50,8 @@ public:
     // Founds a cluster and copies its module in. Throws if the folder holds one already.
     void init(ClusterSpec spec) const;
 
+    void save_config(const BoxConfig& box) const { save_box_config(box, config(box.boxes.at(box.self).name)); }
+
     // The configuration of every box that has one here, by rising BoxId.
     [[nodiscard]] std::vector<BoxConfig> load_configs() const;
 

@@ -11,6 +11,8 @@
 #include <memory>
 #include <stdexcept>
 
+#include "base/hash.hpp"
+
 namespace tandem {
 namespace {
 
@@ -56,12 +58,21 @@ Key read_key(const std::string& pem, const char* problem) {
 }
 
 template <typename Write>
-std::string to_pem(Write write) {
+std::string written_by(Write write) {
     const Memory memory(BIO_new(BIO_s_mem()));
     require(write(memory.get()) == 1);
     char* text = nullptr;
     const long size = BIO_get_mem_data(memory.get(), &text);
     return {text, static_cast<std::size_t>(size)};
+}
+
+std::string to_pem(X509* certificate) {
+    return written_by([&](BIO* out) { return PEM_write_bio_X509(out, certificate); });
+}
+
+std::string to_pem(EVP_PKEY* key) {
+    return written_by(
+        [&](BIO* out) { return PEM_write_bio_PrivateKey(out, key, nullptr, nullptr, 0, nullptr, nullptr); });
 }
 
 // A new key and its certificate, not yet signed. Without an issuer it vouches for itself.
@@ -100,14 +111,10 @@ public:
 
     std::string signed_by(EVP_PKEY* signer) {
         require(X509_sign(certificate_.get(), signer, EVP_sha256()) > 0);
-        return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); });
+        return to_pem(certificate_.get());
     }
 
     [[nodiscard]] EVP_PKEY* key() const { return key_.get(); }
-    [[nodiscard]] std::string key_pem() const {
-        return to_pem(
-            [&](BIO* out) { return PEM_write_bio_PrivateKey(out, key(), nullptr, nullptr, 0, nullptr, nullptr); });
-    }
 
 private:
     Key key_;
@@ -128,7 +135,12 @@ Authority make_authority() {
     Draft draft(fmt::format("Tandem cluster {:02x}", fmt::join(random_bytes<4>(), "")), nullptr);
     draft.extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
     draft.extend(NID_key_usage, "critical,keyCertSign");
-    return {draft.signed_by(draft.key()), draft.key_pem()};
+    return {draft.signed_by(draft.key()), to_pem(draft.key())};
+}
+
+Authority parse_authority(const std::string& pem) {
+    const Certificate certificate = read_certificate(pem, "the authority's certificate is damaged");
+    return {to_pem(certificate.get()), to_pem(read_key(pem, "the authority's key is damaged").get())};
 }
 
 Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number) {
@@ -144,19 +156,34 @@ Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number)
     draft.extend(NID_ext_key_usage, "serverAuth,clientAuth");
     draft.extend(NID_authority_key_identifier, "keyid");
     draft.extend(NID_subject_alt_name, alternative_names(box));
-    return {authority.certificate, draft.signed_by(signer.get()), draft.key_pem()};
+    return {authority.certificate, draft.signed_by(signer.get()), to_pem(draft.key())};
 }
 
 void check_keys(const Keys& keys, const BoxAddress& box) {
-    const Certificate ca = read_certificate(keys.ca, "'ca' is not a certificate in PEM");
+    read_certificate(keys.ca, "'ca' is not a certificate in PEM");
     const Certificate own = read_certificate(keys.certificate, "'certificate' is not a certificate in PEM");
     const Key key = read_key(keys.private_key, "'private_key' is not a key in PEM");
-    require(X509_verify(own.get(), X509_get0_pubkey(ca.get())) == 1, "'certificate' was not signed by 'ca'");
+    require(is_signed_by(keys.certificate, keys.ca), "'certificate' was not signed by 'ca'");
     require(X509_check_private_key(own.get(), key.get()) == 1, "'private_key' does not belong to 'certificate'");
     const auto names = [&](const std::string& host) { return X509_check_host(own.get(), host.c_str(), 0, 0, nullptr); };
     require(
         names(box.name) == 1 && (X509_check_ip_asc(own.get(), box.address.c_str(), 0) == 1 || names(box.address) == 1),
         "'certificate' was made for another name or address; `tandem box add` makes keys for a new box");
+}
+
+bool is_signed_by(const std::string& certificate, const std::string& authorities) {
+    const Certificate own = read_certificate(certificate, "a certificate is damaged");
+    const Memory rest = reading(authorities);
+    bool is_signed = false;
+    while (const Certificate authority{PEM_read_bio_X509(rest.get(), nullptr, nullptr, nullptr)}) {
+        is_signed = is_signed || X509_verify(own.get(), X509_get0_pubkey(authority.get())) == 1;
+    }
+    ERR_clear_error();  // The end of the text counts as one.
+    return is_signed;
+}
+
+std::string hash_of_keys(const Keys& keys) {
+    return fmt::format("{:016x}", hash64(keys.ca + keys.certificate));
 }
 
 std::string make_token() {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/box_ids.hpp"
+#include "config/keys.hpp"
 #include "module/module_file.hpp"
 
 namespace tandem {
@@ -293,6 +294,7 @@ void Control::Plane::depart(Instant now) {
 ClusterView Control::Plane::view() {
     const Instant moment = steady_now();
     ClusterView view{.self = config_.self,
+                     .keys = hash_of_keys(config_.keys),
                      .now = now(),
                      .map = agent_.newest() ? agent_.newest() : first_map_,
                      .founded = agent_.newest() != nullptr,

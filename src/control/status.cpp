@@ -98,6 +98,7 @@ public:
     [[nodiscard]] json::object whole() const {
         return {{"healthy", is_current() && health_.healthy && has_all_seats()},
                 {"answered_by", name(view_.self)},
+                {"keys", view_.keys},
                 {"now_ms", milliseconds(view_.now.time_since_epoch())},
                 {"in_touch", view_.in_touch},
                 {"map_version", view_.founded ? map_.version : 0},

@@ -26,6 +26,7 @@ struct BoxFigures {
 // What the control thread knows at one moment.
 struct ClusterView {
     BoxId self = 0;
+    std::string keys;  // A hash of this box's.
     WallTime now;
     MapPtr map;  // Before there is one, the map that the cluster will start with.
     bool founded = false;

@@ -69,7 +69,7 @@ LocalCluster::LocalCluster(Options options) : options_(std::move(options)), fold
     if (!is_new || !options_.adjust) return;
     for (const auto& box : boxes_) {
         options_.adjust(box->config);
-        save_box_config(box->config, folder_.config(name(box->config.self)));
+        folder_.save_config(box->config);
     }
 }
 

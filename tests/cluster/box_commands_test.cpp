@@ -117,6 +117,33 @@ TEST_F(Boxes, OneIsReplacedByANewOneUnderLoad) {
     EXPECT_THAT(cluster.tandem({"box", "drain", "b9"}), fails_with("b9"));
 }
 
+TEST_F(Boxes, RotationReplacesEveryKeyUnderLoadAndShutsTheOldOnesOut) {
+    const BoxConfig old = cluster.config(4);
+    Load load(cluster);
+    for (int step = 1; step <= 3; ++step) {
+        ASSERT_THAT(cluster.tandem({"rotate"}), prints(fmt::format("Step {} of 3", step)));
+        for (const BoxId id : cluster.boxes()) {
+            if (id == 4) {
+                EXPECT_THAT(cluster.tandem({"rotate"}), fails_with("restart them: b4"));
+            }
+            ASSERT_EQ(cluster.shut_down(id), 0) << cluster.log_tail(id);
+            cluster.start(id);
+            cluster.wait_healthy();
+        }
+    }
+    load.stop_and_expect_each_input_once();
+    EXPECT_EQ(cluster.status().at("etcd").at("founding"), 1);
+    EXPECT_THAT(cluster.tandem({"box", "add", fmt::format("b5=127.0.0.1:{}", cluster.port_for(5))}), prints());
+
+    // It trusts the others, as a thief's would.
+    BoxConfig stolen = old;
+    stolen.keys.ca += load_cluster_file(cluster.folder().cluster_file()).ca;
+    cluster.folder().save_config(stolen);
+    cluster.restart(4);
+    EXPECT_TRUE(eventually([&] { return cluster.log_tail(4).find("unknown ca") != std::string::npos; }));
+    EXPECT_TRUE(eventually([&] { return box(4).at("state") == "down"; }));
+}
+
 TEST_F(Boxes, NoneIsAddedWithoutTheAuthoritysKey) {
     std::filesystem::remove(cluster.folder().authority_key());
     EXPECT_THAT(cluster.tandem({"box", "add", fmt::format("b5=127.0.0.1:{}", cluster.port_for(5))}),
