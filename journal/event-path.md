@@ -73,6 +73,14 @@ against the grid at 2 million it costs twice as much a message, but that is the 
 **Less work on backups** (reasoned). They already build no answers. They must keep the sends, to take over, and hash them,
 to find a difference, and that is nearly all that is left.
 
+## Third round
+
+The profile is flat: in `runtime_benchmark` no function has over 6% of the cold case's time or of the grouped case's
+instructions. One of the largest was folding the numbers taken into their table, every 44 messages, with a miss for nearly each.
+The list now holds three notes for each sender, up to 512, so each line of the table is loaded once for several. In three pairs
+side by side, of 700,000 wake-ups of 1,000 nodes, a wake-up took 17.9, 20.5 and 19.6 µs before and 17.3, 19.2 and 18.3 after.
+It costs a copy up to 8 KiB, and was not measured on a cluster.
+
 ## Memory and snapshots
 
 [idle-processes.md](idle-processes.md) has the later work on memory.

@@ -25,6 +25,10 @@ the allocations:
 **The target is still missed.** A resting process itself now costs about 66 bytes beyond its state; the other 150 are the
 1,000 nodes and 25 hosts, spread over the copies, and the processes that the load keeps awake.
 
+A node that has just started holds 968 KiB of its own, by `smaps`. Of that 532 KiB are the relocations of libraries that only the
+host and the commands use, 404 of them libcrypto's. A separate program for nodes would so save about 18 bytes a copy, which is
+the whole miss (reasoned). It was not built: a host starts its nodes from its own running file, so the two cannot differ in version.
+
 Waking must give back an equal process. That was already needed, since any copy may have come from a snapshot, and
 `TANDEM_FIELDS` refuses a struct with a member left out. So who rests is no part of the log, and copies may differ in it.
 Snapshots, lists and a deploy's trial read a resting process without constructing it.

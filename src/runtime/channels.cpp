@@ -1,7 +1,6 @@
 #include "runtime/channels.hpp"
 
 #include <algorithm>
-#include <span>
 
 #include "protocol/parcel.hpp"
 #include "runtime/limits.hpp"
@@ -137,9 +136,17 @@ void Outbox::load(wire::Reader& in, std::uint32_t format, Spill& spill) {
     }
 }
 
+// The table is cold at every fold, so several notes for each of its places share the cost of loading it.
+void Taken::make_room() {
+    constexpr std::size_t fewest = 16;
+    constexpr std::size_t most = 512;
+    fold();
+    latest_.reserve(std::clamp(3 * highest_.size(), fewest, most));
+}
+
 void Taken::fold() {
-    for (const auto& [from, number] : std::span(latest_).first(count_)) highest_[from] = number;
-    count_ = 0;
+    for (const auto& [from, number] : latest_) highest_[from] = number;
+    latest_.clear();
 }
 
 std::vector<from_node::Leading::Taken> Taken::list() {

@@ -2,7 +2,6 @@
 // number taken from each other shard, so any of them can take over.
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <string>
@@ -65,21 +64,21 @@ class Taken {
 public:
     // Only appends: a lookup here would cost two cache misses for each message.
     void note(ShardId from, SendNumber number) {
-        latest_[count_++] = {from, number};
-        if (count_ == latest_.size()) fold();
+        if (latest_.size() == latest_.capacity()) make_room();
+        latest_.push_back({from, number});
     }
 
     // Where the next note will be written, for prefetching.
-    [[nodiscard]] const void* end() const { return &latest_[count_]; }
+    [[nodiscard]] const void* end() const { return latest_.data() + latest_.size(); }
 
     // Sorted by shard.
     std::vector<from_node::Leading::Taken> list();
 
 private:
+    void make_room();
     void fold();
 
-    std::size_t count_ = 0;
-    std::array<from_node::Leading::Taken, 44> latest_{};
+    std::vector<from_node::Leading::Taken> latest_;
     boost::unordered_flat_map<ShardId, SendNumber> highest_;
 };
 
