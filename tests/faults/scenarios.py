@@ -147,6 +147,23 @@ def probation(stage: Stage) -> None:
         time.sleep(LONG_ENOUGH)
 
 
+def three_left(stage: Stage) -> None:
+    """Two boxes are well but not yet readmitted, when one of the other three has a slow disk or a bad link."""
+    one, other, sick, peer = stage.chance.sample(stage.boxes, 4)
+
+    def cut_link() -> None:
+        stage.note(f"cut from {sick.name} to {peer.name}")
+        with stage.network.dropping(links([sick.index], [peer.index])):
+            time.sleep(LONG_ENOUGH)
+
+    in_turn(stage, *[lambda: faults.isolate(stage, one, other, seconds=1)] * 4)
+    for harm in (cut_link, lambda: faults.drag_disk(stage, sick, 0.7), lambda: faults.lose_packets(stage, sick, 30)):
+        faults.isolate(stage, one, other, seconds=1)
+        time.sleep(2)
+        stage.settle(all_in=False)
+        in_turn(stage, harm)
+
+
 def few_seats(stage: Stage) -> None:
     """Two boxes die while another, long since well, waits to be readmitted; and just after a seat was killed twice."""
     suspect, *victims = stage.chance.sample(stage.boxes, 3)
@@ -394,6 +411,6 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, few_seats, lone_learner, sick_boxes, lossy_joiner, lossy_link, slow_joiner, long_sickness,
-    two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle,
+    flapping, probation, three_left, few_seats, lone_learner, sick_boxes, lossy_joiner, lossy_link, slow_joiner,
+    long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle,
     large_state, rebuild]}
