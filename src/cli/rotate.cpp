@@ -19,6 +19,10 @@ void require_current_files(Session& session, const ClusterFolder& folder) {
     for (std::size_t place = 0; place < boxes.size(); ++place) {
         const std::string& name = boxes[place].name;
         const std::optional<rest::Response>& answer = answers[place];
+        if (!std::filesystem::exists(folder.config(name))) {
+            throw std::runtime_error(fmt::format("{} is missing. This takes the folder that `tandem init` wrote",
+                                                 folder.config(name).string()));
+        }
         const std::string written = hash_of_keys(load_box_config(folder.config(name)).keys);
         if (!answer || !answer->ok() || text_at(answer->json(), "keys") != written) behind.push_back(name);
     }

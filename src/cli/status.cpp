@@ -92,6 +92,7 @@ std::string verdict_of(const json::value& status) {
         spare == 0 ? "Losing another box may stop processes."
                    : fmt::format("It can lose {} at once and carry on.", count_of(spare, "box", "boxes"));
     if (is_healthy(status)) return "The cluster is healthy. " + margin;
+    if (count_at(status, "map_version") == 0) return "The cluster is NOT healthy: it has not started yet.";
     if (stopped > 0)
         return fmt::format("The cluster is NOT healthy: {} stopped.", count_of(stopped, "shard has", "shards have"));
     return "The cluster is NOT healthy. " + margin;

@@ -55,6 +55,7 @@ ClusterFile parse_cluster_file(std::string_view text) {
     }
     if (cluster.endpoints.empty()) throw std::runtime_error("'endpoints' must list at least one box");
     if (cluster.token.empty()) throw std::runtime_error("'token' is missing");
+    if (cluster.token.find_first_of("\r\n") != std::string::npos) throw std::runtime_error("'token' has a line break");
     return cluster;
 }
 

@@ -44,6 +44,13 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
     return config;
 }
 
+// The folder may be a project's, with other tools' files. Either heading will do, so that a damaged file is reported.
+bool is_box_config(const std::filesystem::path& file) {
+    if (file.extension() != ".toml") return false;
+    const std::string text = os::read_file(file);
+    return text.find("[cluster]") != std::string::npos || text.find("[secrets]") != std::string::npos;
+}
+
 }  // namespace
 
 // A lane without a core of its own only splits batches, and it needs a node or two to feed.
@@ -104,7 +111,7 @@ void ClusterFolder::init(ClusterSpec spec) const {
 std::vector<BoxConfig> ClusterFolder::load_configs() const {
     std::vector<BoxConfig> configs;
     for (const auto& entry : std::filesystem::directory_iterator(path_)) {
-        if (entry.path().extension() == ".toml") configs.push_back(load_box_config(entry.path()));
+        if (is_box_config(entry.path())) configs.push_back(load_box_config(entry.path()));
     }
     if (configs.empty()) throw std::runtime_error(fmt::format("{} holds no box's configuration", path_.string()));
     std::ranges::sort(configs, {}, &BoxConfig::self);

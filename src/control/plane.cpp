@@ -79,8 +79,8 @@ void Control::Plane::start(std::function<void(MapPtr)> on_map) {
         if (journal_.damaged() || (!journal_.found().empty() && !agent_.on_map(journal_.found(), steady_now()))) {
             spdlog::warn("this box's copy of the map is damaged; it will take one from the other boxes");
         } else if (found_mark_ && journal_.found().empty()) {
-            spdlog::warn("this box's disk is empty, so it waits for a box that has data. {}",
-                         advice_for_lost_disks(found_mark_));
+            spdlog::info(
+                "this box's disk is empty, so it waits for a box that has data; if none has, see `tandem status`");
         }
         links_.watch([this] { turn(); });
     });

@@ -23,6 +23,14 @@ TEST(Founding, ChoosesMoreShardsForEachNodeInASmallCluster) {
     EXPECT_EQ(config.self, 24);
 }
 
+TEST(Founding, LeavesOtherToolsFilesInTheFolderAlone) {
+    const support::TempFolder scratch;
+    std::ofstream(scratch / "pyproject.toml") << "[project]\n";
+    const ClusterFolder folder(scratch.path());
+    folder.init({.boxes = loopback_boxes(3, 7400)});
+    EXPECT_EQ(folder.load_configs().size(), 3);
+}
+
 TEST(Founding, RefusesShapesThatCannotCommit) {
     EXPECT_THROW(found_cluster({.boxes = loopback_boxes(2, 7400)}), std::runtime_error);
     EXPECT_THROW(found_cluster({.boxes = loopback_boxes(3, 7400), .nodes = 1, .lanes = 2}), std::runtime_error);
@@ -85,6 +93,7 @@ TEST_F(Folder, ClusterFileMayBeEditedByHand) {
     EXPECT_THAT([&] { load(R"({"endpoints": ["127.0.0.1:1"], "token": "t"})"); }, refuses_with("must start with"));
     EXPECT_THAT([&] { load("{"); }, refuses_with("cluster.json: not valid JSON"));
     EXPECT_THAT([&] { load("{\n\"token\": \"t\",\n}\n"); }, refuses_with("at line 3"));
+    EXPECT_THAT([&] { load(R"({"endpoints": ["http://a:1"], "token": "t\n"})"); }, refuses_with("line break"));
 }
 
 }  // namespace
