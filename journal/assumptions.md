@@ -53,31 +53,8 @@ means from knowledge of the standard, which was not opened again.
 
 ## Holes that were known, and what closed them
 
-### Founders that all lose their disks
-
-They founded a new, empty cluster, even while added boxes held data. Five empty disks cannot tell a first start from a
-second, so the knowledge must come from elsewhere.
-
-| Option | Verdict |
-|---|---|
-| A marker beside the configuration | Reasoned. That folder may be read-only, and is lost with the machine |
-| A separate command for the first start | Reasoned. Sound, but every cluster would pay with a step for a case that needs three or more disks lost |
-| `box add` lists the new box in every configuration, and a founder that knows of one never starts empty | Chosen. Certain, if the operator copies the files |
-| Listen for 0.75 s first, and take any added box that calls as proof | Chosen, for when they did not. It delays a new cluster's first start by as much |
-| Draw an origin at the first founding, and ignore boxes with another | Chosen, for when the added boxes were down too. Their disks are spared, and founders that meet one stop serving |
-
-In the last case the founders serve an empty cluster until an added box returns. So does a cluster that never had an
-added box and loses every disk. Nothing is left then to tell it from a new one, and nothing to save. A date in the
-configuration, after which an empty start needs a command, would make the loss loud. It would also stop a cluster that is
-first started a week after `tandem init`, so it was not built.
-
-### Boxes named as gone that are only cut off
-
-No message can prove a box dead, so this stays the operator's word. But the operator's machine may reach what the
-cluster cannot, so `tandem recover` now calls each named box first and refuses if one answers. The cluster gives up a
-recovery when one is heard meanwhile. A box that returns learns from the map that it was removed, and its lanes' packets
-are dropped: it may have opened epochs above ours, so the check on epochs alone would not fence it. Its lanes never get that
-map, since they would erase their shards, and with them the only copy of what the box acknowledged while it was cut off.
+Founders that all lose their disks are in [lost-disks.md](lost-disks.md), and boxes named as gone that are only cut off in
+[naming-boxes-as-gone.md](naming-boxes-as-gone.md).
 
 ### A late copy of a refused command
 

@@ -83,6 +83,25 @@ is compressed (about 5 KB for 4,000 shards on five boxes), the winner of every 6
 taken each 500 entries. Over 7,200 swaps a seat grew from 35 MB to 119 MB at 4,800 and then flattened at 129 MB. Its
 folder stayed at 123 MB, nearly all of it two preallocated log files.
 
+Two soaks then rose by 50 MB every 20 minutes, over all boxes, so a seat was measured against swaps. These are the megabytes of
+anonymous memory of the median seat of five, from one run each on a busy machine. Another 20 MB is the program, which seats share.
+
+| Map, `GOGC` | At the start | 500 swaps | 2,000 | 4,000 | 6,000 | 7,000 | Processor seconds of all five, to 1,000 swaps |
+|---|---|---|---|---|---|---|---|
+| 1.0 KB, 100 (Go's default) | 11 | 37 | 40 | 50 | 59 | 60 | 15.2 |
+| **1.0 KB, 25** | 11 | 18 | 22 | 25 | 29 | 29 | 15.0 |
+| 2.7 KB, 100 | 12 | 37 | 45 | 63 | 77 | 82 | 15.6 |
+| 2.7 KB, 50 | 11 | 25 | 39 | 48 | 55 | 55 | 13.8 |
+| **2.7 KB, 25** | 11 | 18 | 29 | 38 | 44 | 44 | 14.5 |
+| 2.7 KB, 10 | 10 | 15 | 23 | 30 | 36 | 36 | 16.2 |
+
+The hosts' memory did not move. Five seats that gain 22 MB each match the soaks' rise in size, and a new seat replays the
+log, so restarts would not hide it. The last three rows took a snapshot each 100 entries, which can spare only 400 of them.
+
+A seat now levels off at half the size, but **no earlier**: etcd 3.4 has no setting for the 5,000. Pushing old maps out with
+tiny writes would do it, but an entry costs about 1.2 KB besides its map, and every new seat would then start from a snapshot,
+mute for 5 s (reasoned). `GOMEMLIMIT` would make a seat with a large map collect without pause, and miss its heartbeats.
+
 Seats run with `--unsafe-no-fsync`. They never restart from disk, so a sync buys nothing, and it would queue behind the
 journals. A folder in memory would do the same, but would leak when a box is killed. What makes a map durable is each
 host's own copy: two files overwritten in turn, so that one `fdatasync` with no metadata suffices.

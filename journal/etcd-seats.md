@@ -51,3 +51,11 @@ From freezing the leader's box to a healthy status, with five live voters, took 
   ended, or whose host is silent, still goes at once. The price is that a seat which never wakes is replaced later.
   Why those two seats stalled is not known; the shared disk is the likely cause. Founding without the dead boxes was
   rejected, since two silent voters of three may be a working etcd beyond a cut.
+- **Seats only for boxes that are up left too few.** A box that has failed often waits up to 30 s to be readmitted, and had no
+  seat meanwhile. Two more deaths then took two of three or four voters, and nothing failed over until one returned: 8.3 to
+  8.9 s in six soaks. A box that is down but answers now gets a seat if no other is free. It may still be ill, so it has 2 s
+  to catch up, not 10. Status waits for that seat, except after a stuck disk or a cut link, which may prevent it.
+- A seat that was killed as it started was reported a second late, to slow a loop of failed starts, and its box then rested for
+  two more. Status said "healthy" in that second. It is now reported at once, and only repeated failures bring a rest.
+- etcd names a member by its address and the second, and refuses a name that it has removed. So a box's second seat within one
+  second waits for the next. That is left as it is.

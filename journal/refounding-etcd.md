@@ -43,11 +43,17 @@ disks, and checks both dangers at each swap and founding. It passed first time, 
 we then removed in turn, the random faults missed at least three, because their races are microseconds wide. Each guard
 now has a test that steps it by hand, and removing it fails that test.
 
+**One soak of thirteen stopped for good.** All voters but one died while a fifth seat was a learner. A learner never
+campaigns, so it named its dead leader for ever, and step 2 never came. We had called that step a matter of speed only,
+and our model of etcd had learners forget. Once it did not, the random faults failed too. A follower's word now counts only
+while its host hears a steward. Asking etcd whether the seat is a learner would be 2.5 s quicker, but mends this case alone.
+
 ## Limits
 
 - One box that stays away holds up a founding until an operator names it. A cluster that was running keeps running
   meanwhile, but cannot fail over.
-- If the operator names boxes that are only cut off, and they hold a quorum, there are two clusters until they meet.
+- If the operator names boxes that are only cut off, and they hold a quorum, there are two clusters until they meet:
+  see [naming-boxes-as-gone.md](naming-boxes-as-gone.md).
 - Founders that all come back empty must learn from elsewhere that the cluster is not new: see
-  [assumptions.md](assumptions.md).
+  [lost-disks.md](lost-disks.md).
 - A box that promised a founder which then died ignores the old etcd's maps until that founder returns or is named.

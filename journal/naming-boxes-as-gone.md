@@ -1,0 +1,36 @@
+# Boxes named as gone that are only cut off
+
+## The problem
+
+`tandem recover` goes on without the boxes that an operator names. If they are alive beyond a cut, and a majority, they serve
+on, and what they acknowledge is lost when the two sides meet.
+
+## What cannot be closed
+
+To three boxes of five, two silent ones look dead, and they must serve: that is the main promise. To the two, the three look
+dead, and if they are, `recover` is the only way on. No message crosses a complete cut, so neither side can know.
+
+| Option (all reasoned) | Verdict |
+|---|---|
+| Refuse to name a majority | Leaves no way out after three of five machines are destroyed |
+| Leases that the majority must renew with the others | It would stop whenever two boxes die |
+| An arbiter, or switching the boxes off | Sound, but outside Tandem. The command tells the operator to do the second |
+| Merge the two histories | Both have given outputs under the same numbers |
+
+## What is closed
+
+The command says when the named boxes are a majority. It calls each from the operator's machine. The box that takes the
+request has every other box try each named one for two seconds, and goes on asking until the change is made. Any answer ends
+the recovery. A named minority stops serving within that time.
+
+We first trusted the heartbeats, which pass on who has been heard. They do find a lone box, which looks for any that answers.
+But large sides have neighbours enough and do not look. With 15 boxes cut into 7 and 8, and one link across the cut at a time,
+the first box heard nothing of the eight behind 31 of 48 links. The search found them through each of the three such links that
+we tried again.
+
+That trial also showed that the command never got so far. It asked the boxes for their status in turn, each time waiting
+longer, and eight silent ones used up 40 s. It now asks all at once.
+
+A box that returns learns from the map that it was removed, and its lanes' packets are dropped: it may have opened epochs above
+ours, so the check on epochs alone would not fence it. Its lanes never get that map, since they would erase their shards, and
+with them the only copy of what the box acknowledged while it was cut off.
