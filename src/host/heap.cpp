@@ -68,7 +68,11 @@ void HeapTrimmer::look() {
     const std::int64_t resident = resident_bytes();
     least_resident_ = std::min(least_resident_, resident);
     // Asking what is in use locks each thread's heap in turn, so a host that has not grown is spared that.
-    const std::int64_t idle = resident > least_resident_ + allowance_ ? resident - bytes_in_use() : 0;
+    if (resident <= least_resident_ + allowance_) {
+        idle_looks_ = 0;
+        return;
+    }
+    const std::int64_t idle = resident - bytes_in_use();
     least_idle_ = std::clamp<std::int64_t>(idle, 0, least_idle_);
     idle_looks_ = idle > least_idle_ + allowance_ ? idle_looks_ + 1 : 0;
     if (idle_looks_ < looks_before_a_trim) return;
