@@ -4,14 +4,12 @@
 #pragma once
 
 #include <linux/futex.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
-#include <memory>
 
-#include "os/error.hpp"
+#include "os/shared_mapping.hpp"
 #include "pipe/shared_queue.hpp"
 
 namespace tandem {
@@ -43,15 +41,10 @@ struct PipeMemory {
     }
 };
 
-struct UnmapPipe {
-    void operator()(PipeMemory* memory) const { ::munmap(memory, sizeof(PipeMemory)); }
-};
-using MappedPipe = std::unique_ptr<PipeMemory, UnmapPipe>;
+using MappedPipe = os::SharedMapping<PipeMemory>;
 
 inline MappedPipe map_pipe(int fd) {
-    void* memory = ::mmap(nullptr, sizeof(PipeMemory), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
-    os::checked(memory == MAP_FAILED ? -1 : 0, "cannot map a node's pipe");
-    return MappedPipe(static_cast<PipeMemory*>(memory));
+    return os::map_shared<PipeMemory>(fd, 0, sizeof(PipeMemory), "a node's pipe");
 }
 
 }  // namespace tandem

@@ -4,7 +4,7 @@
 
 #include <sys/mman.h>
 
-#include "os/error.hpp"
+#include "os/shared_mapping.hpp"
 #include "protocol/shelf.hpp"
 
 namespace tandem {
@@ -17,17 +17,12 @@ constexpr off_t start_of_bin(BinNumber bin) {
     return static_cast<off_t>(bin * bin_capacity);
 }
 
-struct UnmapBin {
-    std::size_t size = 0;
-    void operator()(char* memory) const { ::munmap(memory, size); }
-};
-using MappedBin = std::unique_ptr<char, UnmapBin>;
+using MappedBin = os::SharedMapping<char>;
 
 inline MappedBin map_bin(int fd, BinNumber bin, std::size_t size) {
-    void* memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, fd, start_of_bin(bin));
-    os::checked(memory == MAP_FAILED ? -1 : 0, "cannot map a snapshot's memory");
-    ::madvise(memory, size, MADV_DONTDUMP);  // A core dump would fill every hole of the bin with real memory.
-    return {static_cast<char*>(memory), UnmapBin{size}};
+    MappedBin memory = os::map_shared<char>(fd, start_of_bin(bin), size, "a snapshot's memory");
+    ::madvise(memory.get(), size, MADV_DONTDUMP);  // A core dump would fill every hole of the bin with real memory.
+    return memory;
 }
 
 class InheritedShelf final : public NodeShelf {

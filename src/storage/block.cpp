@@ -61,6 +61,12 @@ bool seal_compressed(const Pages& block, Pages& packed, BlockPlace place, WriteN
     return true;
 }
 
+void seal_smallest(Pages& block, Pages& sealed, BlockPlace place, WriteNumber write) {
+    if (seal_compressed(block, sealed, place, write)) return;
+    std::swap(block, sealed);
+    seal_block(sealed, place, write);
+}
+
 ByteView plain_payload(const Block& block, Buffer& scratch) {
     if (block.header.magic != compressed_magic) return block.payload;
     PlainLength length = 0;

@@ -13,11 +13,7 @@ SortedSegment::SortedSegment(const Folder& folder, const ByShard<Found>& entries
     for (const auto& [shard, found] : entries) {
         begin_block(plain);
         plain.append(found.entries);
-        const BlockPlace place{.offset = end};
-        if (!seal_compressed(plain, packed, place, 0)) {
-            std::swap(plain, packed);
-            seal_block(packed, place);
-        }
+        seal_smallest(plain, packed, {.offset = end});
         runs_[shard] = {found.highest, end, packed.size()};
         end += packed.size();
         unwritten.append(packed.view());
