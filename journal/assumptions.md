@@ -13,6 +13,7 @@ means from knowledge of the standard, which was not opened again.
 | etcd takes any map | It refuses a request over 1.5 MiB, and then nothing could fail over. The limits on tokens alone allow a third of that | The limit is 5 MiB. No test builds such a map | `etcd --help`, its page on limits |
 | A data folder takes `O_TMPFILE` | An overlay, which is a container's usual root, refuses it on Linux 6.1. The first large backlog would have stopped its shard or its host | The spill file is created by name and unlinked at once | Reports of `EOPNOTSUPP` under Docker on Debian 12. Not run on that kernel |
 | A file in memory may be as long as it likes | `RLIMIT_FSIZE` covers it too: under a limit of 100 GB the host died of `SIGXFSZ`, with an empty log. Under `RLIMIT_AS` it started, but a node could not have mapped a bin of 256 GiB | A host refuses either limit, and names it | Tested; the mapping is reasoned |
+| `posix_fallocate` takes any file that is open for writing | Where the file system cannot allocate, glibc reads the file to do it, so the first recycled segment would have stopped the host. A signal may also interrupt it | The file is opened for reading too, and the call repeated. No test | `posix_fallocate(3)` |
 | A sparse mapping costs nothing | A core dump reads every page of it, which allocates each | `MADV_DONTDUMP` | Recalled (`get_dump_page`) |
 | Beast refuses a body that it cannot frame | With `Transfer-Encoding: gzip` it sees no body. A batch would be answered as an empty one, and its lines read as the next request | 400, and the connection closes | Beast's `basic_parser.ipp` |
 | Beast's limit on headers covers trailers | It covers neither them nor a chunk's size line. A trailer of 64 KiB threw `length_error`, which **stopped the host**, and `/v1/ping` needs no token. Trailers were also mixed into the headers | Chunks are offered 16 KiB at a time, and the headers are kept apart | `basic_parser.ipp`, `fields.hpp`; tested |

@@ -74,7 +74,52 @@ was in hosts, and `mallinfo2` showed that it was free: 0.64 GiB was in use, of 3
 - **Wrong guess:** that the reserve was ratcheting the heap upwards. The hosts that grew were exactly those that had scanned
   their journal: the one that restarted, and former primaries whose tail was cut. A scan runs on four threads, each with
   its own arena, and glibc keeps up to 64 MiB at the top of each, because we ask for that padding to get huge pages.
-  That is bounded at about 300 MiB a host, and was left. An allocator that returns idle memory by itself would end it.
+  Each thread held a whole segment, and what it found there.
+
+A restarted host also held its whole old journal. Scans now go a megabyte at a time, and [no old journal is kept](trimming-and-reading.md#how-to-read).
+The other cure was an allocator that returns idle memory by itself, for hosts alone.
+
+Eight boxes, each with a full-size box's load: `tandem bench --boxes 8 --nodes 40 --processes 96000 --rate 640000`. First, four kills and rejoins
+(`--kills 4 --seconds 1 --no-after-trim --warm-up 40`), once each on a busy machine, which was overloaded in the second run:
+
+| | Largest host, MiB | Hosts at the end, MiB | Cluster, first and last, GiB |
+|---|---|---|---|
+| 0.2.0 | 1,975 | 272 to 1,975 | 6.5, 10.3 |
+| **Allocating less** (`efb54ee`) | 357 | 137 to 307 | 7.4, 7.8 |
+| That, with jemalloc 5.3 on huge pages, no reserve and no trim (`950d546`) | 236 | 115 to 211 | 6.8, 7.0 |
+
+Then `--fault kill --seconds 9`, twice each in turn, on a quiet machine:
+
+| Allocator | Hosts' cores | Longest wait, ms | Repair, ms | Largest host, MiB |
+|---|---|---|---|---|
+| **glibc, with the reserve** | 6.67, 6.62 | 261, 540 | 830, 1,018 | 134, 148 |
+| jemalloc | 7.28, 7.27 | 338, 350 | 1,020, 971 | 164, 158 |
+| jemalloc, with the reserve | 7.03, 6.78 | 551, 523 | 1,056, 1,161 | 226, 232 |
+| mimalloc 2.0.9 | 7.61, 6.86 | 365, 299 | 1,237, 1,076 | 74, 73 |
+
+A third round met a load from elsewhere, and was cut short: glibc 5.60 cores and 1,427 ms, jemalloc 5.84 and 1,255. The waits vary too much to
+rank them. glibc was the cheapest in every round, and processors are what limits the peak, so it stays. The others would also have to be
+preloaded, since a node is the same program and should keep glibc.
+
+Full size then went from 19.0 GiB to 19.7, 20.0 and 20.4 over three kills and rejoins, and no host passed 248 MiB (once, in a slow hour;
+`--full --kills 3 --seconds 1 --no-after-trim --warm-up 10`). It was still rising, by about 0.35 GiB a rejoin, of which 0.15 to 0.3 was in hosts.
+
+## Memory after a backlog
+
+**Wrong guess:** that it was freed heap too. Twenty seconds after `BurstsOfTwoMegabytesLevelOffToo` had delivered its backlog, the boxes held 1,138 MiB
+with glibc and 1,154 with jemalloc. (With mimalloc, which took no huge pages, they held 637, but had started 180 lower.) A heap profile of a host
+after a blackout under load showed 439 MiB still in use:
+
+| Held by | MiB | Now |
+|---|---|---|
+| The gateway's table of calls | 187 | As it was |
+| The buffers between gateway and lane | 107 | Freed when they have grown past 4 MiB |
+| The journal's two blocks | 59 | Likewise past 8. The old check looked at the compressed size |
+
+- The nodes' pipes kept up to 16 MiB each, which no figure showed, since they are shared. A writer now gives a burst's pages back after 256 writes
+  that did not need them.
+- The heap was trimmed only after copying. It now also is when 64 MiB beyond the reserves has lain free for four looks, 2 s apart. At full size
+  a look took 0.5 ms, and 2.9 at most; a host that has not grown is not looked at.
 
 **Left alone.** A shard that is loaded from disk, after a node's death or a blackout, is still copied into its bin in one turn.
 Killing a node of six primaries at full size, 108 s into the journal, cost those shards 1.1 s.

@@ -22,14 +22,28 @@ A new file renamed over the old one takes and frees 15 MB of blocks a second in 
 So a save overwrites one of a few spare files, syncs it and renames it; the old file becomes a spare. This was reasoned,
 and only the choice was measured.
 
+Saves that wait together, as in a repair, are all written first, synced at once and renamed under one sync of the folder. On a slow disk
+up to 16 of them then wait for two syncs, where each used to.
+
 ## How to read
 
 An index cannot help, since every block has an entry or two of every shard. A node's restart therefore scans the
 segments that its shards hold, on four threads, and all requests that are waiting share the scan.
 
-After a blackout, the lane asks for eight shards at a time, which would be 60 scans. The store has to read the old
-segments once anyway, to learn who holds them. It keeps those entries in memory, each shard's until its next snapshot.
-The price is memory of up to the journal's size, which an idle cluster does not give back.
+After a blackout the lane asks for a few shards at a time, which would be over a hundred scans. The store has to read the old segments
+once anyway, to learn who holds them. One store with a journal of 750 MiB, reopened and asked for its 480 shards four at a time, twice each
+on a busy machine:
+
+| Option | Open, s | All read, s | Peak, MiB |
+|---|---|---|---|
+| Keep what that first scan finds in memory, each shard's until its next snapshot (`b6f2ff2`) | 1.5, 1.5 | 2.8, 2.9 | 1,487, 1,458 |
+| **Note only positions, and sort a segment by shard into a nameless file when a read first needs it** (`efb54ee`) | 1.0, 1.1 | 5.5, 5.7 | 142, 144 |
+
+A box that merely rejoins never reads its old journal, and now pays 10 MiB for it. The sorted files bypass the page cache, whose
+writeback would hold up the journal (reasoned). They are checksummed, and without them, or room for them, a read scans.
+
+The journal's target stays at 1.5 times the snapshots. A smaller one would shorten a replay, but snapshots would be written
+more often in the same proportion, all the time (reasoned).
 
 ## Measured
 
@@ -44,4 +58,3 @@ A 32-core EPYC virtual machine, one virtio disk, ext4 without a journal, other b
 | Processor time of all 25, with making the entries | 1.3 to 1.5 cores |
 | Longest sync | 29 ms |
 | Reading 12 shards, the disk otherwise idle | 295, 296, 287 ms |
-| Reopening and reading all 480 shards, eight at a time, likewise | 1.25 s |
