@@ -102,7 +102,7 @@ rank them. glibc was the cheapest in every round, and processors are what limits
 preloaded, since a node is the same program and should keep glibc.
 
 Full size then went from 19.0 GiB to 19.7, 20.0 and 20.4 over three kills and rejoins, and no host passed 248 MiB (once, in a slow hour;
-`--full --kills 3 --seconds 1 --no-after-trim --warm-up 10`). It was still rising, by about 0.35 GiB a rejoin, of which 0.15 to 0.3 was in hosts.
+`--full --kills 3 --seconds 1 --no-after-trim --warm-up 10`). It was still rising, by about 0.35 GiB a rejoin, mostly in hosts.
 
 ## Memory after a backlog
 
