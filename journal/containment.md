@@ -83,7 +83,11 @@ that cannot be saved is saved after each of its events, so the replay fails at t
 | A destructor, in a rest, a kill or a deploy | 29 to 47 ms | 1.5 to 2.3 s |
 | Loading, on waking | 60 to 170 ms | 1.3 s; 4.1 s when waking loaded at once |
 | Loading, on a joiner | 137 to 204 ms | 1.8 to 2.0 s |
-| Saving: in an audit; in a snapshot for a joiner | 0.3 s; 1.8 s | |
+| Saving: in an audit; in a snapshot for a joiner | 0.3 to 0.9 s; 0.5 s | |
+
+The last of these once took 5.1 s on a busy machine, and failed its test. The event had run before, so the primary tried it 16
+times more, with a new node each time. A failure in saving is now reported as such, and is not tried again: 430 to
+475 ms in six runs.
 
 A wrong guess: that a default constructor could fail only when a state is loaded. The module's description constructs every
 type for its defaults, so such a module does not build. The tests use a set's comparison.

@@ -125,6 +125,8 @@ struct Faulted {
     Generation generation = 0;
     Step step;
     ByteView reason;
+    bool in_saving =
+        false;  // The handler itself ran well, as it may have before, and left a state that cannot be saved.
 };
 
 // This copy differs from the primary's digests, or its snapshot cannot be read. It must join again.

@@ -8,6 +8,11 @@
 #include "replication/chain.hpp"
 
 namespace tandem {
+namespace {
+
+constexpr unsigned most_retries = 16;
+
+}  // namespace
 
 void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
@@ -108,7 +113,6 @@ void Replica::reload() {
 }
 
 bool Replica::retry_what_ran_before() {
-    constexpr unsigned most_retries = 16;
     if (!fault_ || fault_->step.index > ran_before_ || ++retries_[fault_->step] > most_retries) return false;
     lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
     reload();
@@ -147,6 +151,7 @@ void Replica::on(const from_node::Faulted& faulted) {
     TANDEM_RARE("handler faulted");
     state_ = State::faulted;
     fault_ = event::Park{faulted.step, std::string(faulted.reason)};
+    if (faulted.in_saving) retries_[faulted.step] = most_retries;  // That it ran before shows nothing.
 }
 
 void Replica::install(const ShardSnapshot& snapshot) {

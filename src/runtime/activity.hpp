@@ -47,6 +47,7 @@ struct Activity {
     Step step;
     std::string_view process;
     std::string_view doing;  // Usually the message's type.
+    bool is_trying_to_save = false;
 
     Chore chore;
 };

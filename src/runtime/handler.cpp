@@ -193,8 +193,11 @@ constexpr abi::Calls calls{
 void try_saving_if_distrusted(const Process& process) {
     if (!process.instance) return;
     const ProcessType& type = process.instance.type();
+    if (!type.chores->distrusts(type.saving(process.name))) return;
     Buffer state;
-    if (type.chores->distrusts(type.saving(process.name))) process.save_state(state);
+    type.chores->activity.is_trying_to_save = true;
+    process.save_state(state);
+    type.chores->activity.is_trying_to_save = false;
 }
 
 }  // namespace
