@@ -16,6 +16,7 @@ constexpr RequestId attempt_mask = (1U << attempt_bits) - 1;
 constexpr std::uint32_t smallest_retry_window = 64;
 constexpr std::uint32_t largest_retry_window = 65536;
 constexpr Duration retry_interval = 20ms;
+constexpr Duration trim_interval = 1s;
 constexpr std::uint8_t most_doublings = 2;
 // While a shard is short of complete copies its acknowledgements are held on purpose.
 constexpr int repair_timeout_factor = 3;
@@ -234,6 +235,10 @@ void Calls::give_up_inputs() {
 }
 
 void Calls::tick() {
+    if (now_ >= next_trim_) {
+        next_trim_ = now_ + trim_interval;
+        slots_.trim();
+    }
     // By index, because a caller that is told of a failure may make new calls.
     for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)
         const ShardId shard = waiting_shards_[place];

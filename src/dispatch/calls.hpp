@@ -51,6 +51,8 @@ public:
     [[nodiscard]] ShardId shard_of(ByteView process) const { return tandem::shard_of(process, shard_count()); }
     [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
+    // Ticks are wanted for it even when nothing is pending.
+    [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
     [[nodiscard]] Instant now() const { return now_; }
     // The shard has a primary, and has not let a request time out since it last answered.
@@ -146,6 +148,7 @@ private:
     CallLimits limits_;
     MapPtr map_;
     Instant now_;
+    Instant next_trim_;
     CallTable<Call> slots_;
     boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
     std::vector<Queue> shards_;

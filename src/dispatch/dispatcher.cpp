@@ -59,7 +59,7 @@ void Dispatcher::tick() {
 
 std::optional<Duration> Dispatcher::tick_interval() const {
     if (calls_.pending() > 0) return 20ms;
-    if (feeds_.subscriptions() > 0) return 250ms;
+    if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free()) return 250ms;
     return std::nullopt;
 }
 

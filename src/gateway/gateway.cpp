@@ -112,7 +112,7 @@ private:
             adopt(std::move(map));
         }
         services_.dispatcher.deliver(taken_.frames.view().substr(delivered));
-        taken_.frames.clear();
+        taken_.frames.clear_after_burst();
         taken_.maps.clear();
     }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <random>
 
@@ -43,6 +44,33 @@ TEST(CallTable, FindsEveryCallThroughBursts) {
         });
         ASSERT_EQ(table.size(), pending.size());
     }
+}
+
+TEST(CallTable, GivesBackABacklogsMemoryUnderASteadyLoadAndKeepsEveryCall) {
+    CallTable<Call> table(0);
+    std::deque<std::uint64_t> pending;
+    const auto churn = [&](std::size_t added, std::size_t kept) {
+        for (; added > 0; --added) {
+            Call& call = table[table.add()];
+            pending.push_back(call.value = call.number);
+        }
+        for (; pending.size() > kept; pending.pop_front()) {
+            const CallSlot slot = table.find(pending.front());
+            ASSERT_TRUE(slot != no_slot && table[slot].value == pending.front());
+            table.remove(slot);
+        }
+        table.trim();
+        ASSERT_EQ(table.size(), kept);
+    };
+    churn(200'000, 1000);
+    churn(0, 1000);
+    const std::size_t largest = table.capacity();
+    EXPECT_GT(largest, 200'000);
+
+    churn(150'000, 1000);  // A second backlog finds the upper half retired, and takes it back.
+    EXPECT_EQ(table.capacity(), largest);
+    for (int second = 0; second < 20; ++second) churn(500, 1000);
+    EXPECT_FALSE(table.is_large());
 }
 
 }  // namespace
