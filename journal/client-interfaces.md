@@ -90,6 +90,11 @@ Each caller waits for its answer, so their rate is 64 divided by the wait: 23,70
   1.49 s to 0.45 s.
 - The test machine's OpenSSL prefers P-384 for key exchange: 0.63 ms an operation against 0.04 for X25519, and a handshake
   has two on each side. The C++ client offers X25519 first. A box keeps its system's policy, and so has the last word.
+- A handshake cost the client about 1.5 ms, mostly inside `libcrypto`, and a dead box's consoles make theirs one after another.
+  The C++ client and the consoles now resume the session of their last connection to a box. With `--fault cut --consoles 1500` on
+  a busy machine, alternately, 400 consoles had moved after 1,530, 1,055 and 643 ms before, and 250 after 510, 335 and 303 ms.
+  The victims differed; beyond the first 160 ms that is 3.4, 2.2 and 1.2 ms each against 1.4, 0.7 and 0.6. Each gateway has its own key for
+  tickets, so on a box with several lanes only some connections resume (reasoned).
 - Reno in place of BBR changed nothing on loopback (p99 47 against 47 and 49 ms).
 
 ## Choices

@@ -4,7 +4,6 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <openssl/err.h>
-#include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <boost/url/parse.hpp>
@@ -32,6 +31,11 @@ std::shared_ptr<SSL_CTX> trust(const std::string& authority) {
     // A dead box's clients all reconnect at once, and P-384 costs each side 15 times as much. A box can still insist.
     SSL_CTX_set1_groups_list(context.get(), "X25519:P-256:P-384:P-521");
     return context;
+}
+
+// OpenSSL spoils a session when a connection that has it ends abruptly, so none is shared.
+Ticket copy_of(const SSL_SESSION* session) {
+    return {SSL_SESSION_dup(session), SSL_SESSION_free};
 }
 
 }  // namespace
@@ -82,6 +86,15 @@ void Socket::start_tls(const Target& target) {
     SSL_set_bio(tls_.get(), BIO_new_socket(fd(), BIO_NOCLOSE), BIO_new(BIO_s_mem()));
     SSL_set1_host(tls_.get(), target.host.c_str());
     SSL_set_connect_state(tls_.get());
+    ticket_ = target.ticket;
+    if (*ticket_) SSL_set_session(tls_.get(), copy_of(ticket_->get()).get());
+}
+
+// A box sends its ticket before its first words.
+void Socket::keep_ticket() {
+    const SSL_SESSION* const session = SSL_get_session(tls_.get());
+    if (session != nullptr && SSL_SESSION_is_resumable(session) == 1) *ticket_ = copy_of(session);
+    ticket_.reset();
 }
 
 void Socket::send() {
@@ -116,6 +129,7 @@ bool Socket::receive(Buffer& into) {
         // A short read has emptied a plain socket, which saves asking again. TLS gives one record at a time.
         if (count == 0 || (!tls_ && count < room)) break;
     }
+    if (total != 0 && ticket_) keep_ticket();
     return total != 0;
 }
 

@@ -2,7 +2,7 @@
 // certificate from the cluster's authority, that it has the endpoint's address. Trouble is a state, not an exception.
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/ssl.h>
 
 #include <memory>
 #include <string>
@@ -14,11 +14,15 @@
 
 namespace tandem::client {
 
+using Ticket = std::shared_ptr<SSL_SESSION>;
+
 struct Target {
     std::string url;
     std::string host;
     std::string port;
     std::shared_ptr<SSL_CTX> tls;  // Null for http.
+    // From the latest connection. With it the next need not parse and check the certificate, which is most of its cost.
+    std::shared_ptr<Ticket> ticket = std::make_shared<Ticket>();
 };
 
 // One for each endpoint. Throws ClientError if there is none, or if one or the authority is malformed.
@@ -47,6 +51,7 @@ public:
 private:
     void connect(const Target& target);
     void start_tls(const Target& target);
+    void keep_ticket();
     void encrypt();
     std::size_t read_plain(char* into, std::size_t room);
     std::size_t read_tls(char* into, std::size_t room);
@@ -59,6 +64,7 @@ private:
 
     os::Fd fd_;
     std::unique_ptr<SSL, FreeTls> tls_;
+    std::shared_ptr<Ticket> ticket_;  // The target's, until this connection has renewed it.
     Buffer plain_;
     Buffer wire_;
     std::string failure_;

@@ -23,33 +23,68 @@ Keys keys_for(const std::string& address) {
     return found_cluster(spec).configs[0].keys;
 }
 
-// Sends a line to a TLS echo server on 127.0.0.1 that has these keys. Returns the echo, or the failure.
-std::string echo(const std::string& line, const Keys& server, const std::string& trusted) {
-    asio::io_context io;
-    asio::ip::tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
-    asio::ssl::context tls(asio::ssl::context::tls_server);
-    tls.use_certificate_chain(asio::buffer(server.certificate));
-    tls.use_private_key(asio::buffer(server.private_key), asio::ssl::context::pem);
-    const std::string endpoint = "https://127.0.0.1:" + std::to_string(acceptor.local_endpoint().port());
-    const std::jthread serving([&] {
-        asio::ssl::stream<asio::ip::tcp::socket> stream(acceptor.accept(), tls);
-        boost::system::error_code error;
-        std::string heard;
-        stream.handshake(asio::ssl::stream_base::server, error);
-        if (!error) asio::read_until(stream, asio::dynamic_buffer(heard), '\n', error);
-        if (!error) asio::write(stream, asio::buffer(heard), error);
-        if (!error) stream.shutdown(error);
-    });
+// A TLS echo server on 127.0.0.1 that has these keys, and a client's view of it.
+class Echo {
+public:
+    Echo(const Keys& keys, const std::string& trusted)
+        : target_(targets_of({{"https://127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port())}, "", trusted})
+                      .front()) {
+        use(keys);
+    }
 
-    Socket socket(targets_of({{endpoint}, "", trusted}).front());
-    socket.outgoing().append(line);
-    Buffer answer;
-    EXPECT_TRUE(support::eventually([&] {
-        socket.send();
-        socket.receive(answer);
-        return !socket.failure().empty();
-    }));
-    return answer.empty() ? socket.failure() : std::string(answer.view());
+    void use(const Keys& keys) {
+        tls_ = asio::ssl::context(asio::ssl::context::tls_server);
+        tls_.use_certificate_chain(asio::buffer(keys.certificate));
+        tls_.use_private_key(asio::buffer(keys.private_key), asio::ssl::context::pem);
+    }
+
+    // On a new connection. Returns the echo, or the failure.
+    std::string say(const std::string& line) {
+        const std::jthread serving([&] {
+            asio::ssl::stream<asio::ip::tcp::socket> stream(acceptor_.accept(), tls_);
+            boost::system::error_code error;
+            std::string heard;
+            stream.handshake(asio::ssl::stream_base::server, error);
+            resumed += SSL_session_reused(stream.native_handle());
+            if (!error) asio::read_until(stream, asio::dynamic_buffer(heard), '\n', error);
+            if (!error) asio::write(stream, asio::buffer(heard), error);
+            if (!error) stream.shutdown(error);
+        });
+
+        Socket socket(target_);
+        socket.outgoing().append(line);
+        Buffer answer;
+        EXPECT_TRUE(support::eventually([&] {
+            socket.send();
+            socket.receive(answer);
+            return !socket.failure().empty();
+        }));
+        return answer.empty() ? socket.failure() : std::string(answer.view());
+    }
+
+    int resumed = 0;
+
+private:
+    asio::io_context io_;
+    asio::ip::tcp::acceptor acceptor_{io_, {asio::ip::address_v4::loopback(), 0}};
+    asio::ssl::context tls_{asio::ssl::context::tls_server};
+    Target target_;
+};
+
+std::string echo(const std::string& line, const Keys& server, const std::string& trusted) {
+    return Echo(server, trusted).say(line);
+}
+
+TEST(Socket, ResumesItsSessionWithTheSameBoxAndChecksAnyOther) {
+    const Keys keys = keys_for("127.0.0.1");
+    Echo box(keys, keys.ca);
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(box.say("hello\n"), "hello\n");
+    EXPECT_EQ(box.resumed, 2);
+    box.use(keys_for("127.0.0.1"));
+    EXPECT_THAT(box.say("secret\n"), HasSubstr("not trusted"));
+    box.use(keys);
+    EXPECT_EQ(box.say("hello\n"), "hello\n");
+    EXPECT_EQ(box.resumed, 2);
 }
 
 TEST(Socket, CarriesMoreOverTlsThanTheKernelBuffers) {
