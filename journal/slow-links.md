@@ -30,19 +30,21 @@ with each piece of an answer.
 
 ## Results
 
-One run each of 20 s, on a busy machine. The grid ran at 4,000 messages a second with 200 consoles.
+Runs of 20 s on a busy machine; where a cell has two, both are given. The grid ran at 4,000 messages a second with 200 consoles.
 
 | Client | Link | Before: moves, longest wait | After |
 |---|---|---|---|
-| Consoles | 20 Mbit/s, 400 ms, 4 flows | Failed in both runs: no progress for 30 s | 118, 2.6 s |
-| Consoles | 10 Mbit/s, 100 ms, 40 flows | Failed likewise | 0, 1.1 s |
-| Consoles | 20 Mbit/s, 30 ms, 40 flows | 168, 1.4 s and 292, 10.7 s | 0, 0.6 s |
-| 20 C++ clients, 50,000 inputs open | 4 Mbit/s, 50 ms | 74; 17,100 messages a second | 0; 24,200 |
-| The same | 2 Mbit/s, 300 ms | 22; 11,500 | 0; 10,900 |
+| Consoles | 20 Mbit/s, 400 ms, 4 flows | Failed in both runs: no progress for 30 s | 118, 2.6 s and 32, 1.8 s |
+| Consoles | 10 Mbit/s, 100 ms, 40 flows | Failed likewise | 0, 1.1 s and 46, 1.3 s |
+| Consoles | 20 Mbit/s, 30 ms, 40 flows | 168, 1.4 s and 292, 10.7 s | 0, 0.6 s and 0, 0.4 s |
+| 20 C++ clients, 50,000 inputs open | 4 Mbit/s, 50 ms | 74; 17,100 messages a second | 0; 24,200 and 22,400 |
+| The same | 2 Mbit/s, 300 ms | 22; 11,500 | 0; 10,900 and 9,500 |
 | TypeScript, 100 inputs a second | 20 Mbit/s, 400 ms, 4 flows | 15, 13.1 s | 1, 4.6 s |
 | The same | 10 Mbit/s, 100 ms, 40 flows | 4, 5.3 s | 0, 1.3 s |
 | The same, and 16,000 in two bursts | 1 Mbit/s, 200 ms | 10; 5.9 MB posted and 2,015 inputs given up | 0; 2.0 MB, none |
 | The same, and 8,000 | 300 kbit/s, 300 ms | 11; 4.8 MB and 6,037 given up | 3; 1.1 MB, none |
+
+The C++ clients' waits stayed at 23 to 32 s, which is the time that their window takes over such a link.
 
 On a sound link, in three silent kills each, the last C++ client had left after 148 to 185 ms before and 152 to 162 ms
 after; the last console had a new box after 121 to 162 ms and 158 to 162 ms.
