@@ -1,9 +1,13 @@
 #include "os/file.hpp"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <optional>
+#include <vector>
 
 #include "os/error.hpp"
 
@@ -42,6 +46,38 @@ void File::write_at(std::uint64_t offset, ByteView bytes) const {
 
 void File::sync() const {
     checked(::fsync(fd()), "cannot sync {}", path_.native());
+}
+
+// Not std::async or std::thread, whose threads call the allocator. Each would get a heap of its own, which stays.
+void sync_together(std::span<const File* const> files) {
+    struct Sync {
+        const File* file = nullptr;
+        int error = 0;
+        std::optional<pthread_t> thread;
+    };
+    constexpr auto run = [](void* argument) -> void* {
+        auto& sync = *static_cast<Sync*>(argument);
+        sync.error = ::fsync(sync.file->fd()) == 0 ? 0 : errno;
+        return nullptr;
+    };
+    std::vector<Sync> syncs;
+    syncs.reserve(files.size());
+    for (const File* file : files) {
+        Sync& sync = syncs.emplace_back(Sync{file});
+        pthread_t thread{};
+        if (syncs.size() < files.size() && ::pthread_create(&thread, nullptr, run, &sync) == 0) {
+            sync.thread = thread;
+        } else {
+            run(&sync);
+        }
+    }
+    for (const Sync& sync : syncs) {
+        if (sync.thread) ::pthread_join(*sync.thread, nullptr);
+    }
+    for (const Sync& sync : syncs) {
+        errno = sync.error;
+        checked(-sync.error, "cannot sync {}", sync.file->path().native());
+    }
 }
 
 // Not O_TMPFILE, which a container's overlay refuses before Linux 6.10.

@@ -31,6 +31,9 @@ private:
     Fd fd_;
 };
 
+// Syncs them all at the same time.
+void sync_together(std::span<const File* const> files);
+
 // An empty file for reading and writing, which is gone once it is closed. For a moment its name is `stem` and more.
 File create_unnamed_file(const std::filesystem::path& stem);
 

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <future>
 
 #include "base/hash.hpp"
 #include "storage/block.hpp"
@@ -103,12 +102,9 @@ void SnapshotFiles::finish_saves() {
     if (unfinished_.empty()) return;
     const std::vector<Unfinished> saves = std::exchange(unfinished_, {});
     unfinished_bytes_ = 0;
-    std::vector<std::future<void>> syncs;
-    for (const Unfinished& save : saves) {
-        const auto thread = syncs.empty() ? std::launch::deferred : std::launch::async;
-        syncs.push_back(std::async(thread, &os::File::sync, &save.file));
-    }
-    for (auto& sync : syncs) sync.get();
+    std::vector<const os::File*> files(saves.size());
+    std::ranges::transform(saves, files.begin(), [](const Unfinished& save) { return &save.file; });
+    os::sync_together(files);
     for (const Unfinished& save : saves) fs::rename(save.file.path(), folder_.snapshot(save.shard, save.serial));
     os::sync_folder(folder_.path);
 

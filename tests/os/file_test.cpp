@@ -1,5 +1,6 @@
 #include "os/file.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "support/temp_folder.hpp"
@@ -24,6 +25,15 @@ TEST(File, AFailureNamesTheFileAndTheCause) {
     const support::TempFolder folder;
     EXPECT_THAT([&] { read_file(folder / "absent"); },
                 testing::ThrowsMessage<std::system_error>(testing::HasSubstr("absent: No such file")));
+}
+
+TEST(File, OneFailureAmongSyncsMadeTogetherIsReported) {
+    const support::TempFolder folder;
+    const File good(folder.path() / "good", O_WRONLY | O_CREAT);
+    const File cannot_be_synced(folder.path() / "good", O_PATH);
+    EXPECT_NO_THROW(sync_together(std::array{&good, &good}));
+    EXPECT_THROW(sync_together(std::array{&good, &cannot_be_synced, &good}), std::system_error);
+    EXPECT_THROW(sync_together(std::array{&good, &cannot_be_synced}), std::system_error);
 }
 
 }  // namespace
