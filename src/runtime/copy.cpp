@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "base/rare.hpp"
 #include "runtime/census.hpp"
 #include "runtime/execution.hpp"
-#include "runtime/prefetcher.hpp"
 #include "runtime/snapshot.hpp"
 
 namespace tandem::runtime {
@@ -115,9 +115,9 @@ void Copy::take_snapshot(NodeShelf& shelf, BinNumber bin, Buffer& out) {
 
 void Copy::prefetch_head() const {
     const void* const tables = &state_.tallies;
-    prefetch(this, static_cast<const char*>(tables) - reinterpret_cast<const char*>(this));
-    prefetch(&state_.taken);
-    prefetch(&state_.processes);
+    prefetch_bytes(this, static_cast<const char*>(tables) - reinterpret_cast<const char*>(this));
+    prefetch_bytes(&state_.taken);
+    prefetch_bytes(&state_.processes);
 }
 
 void Copy::report_as_primary(Buffer& out) {

@@ -28,7 +28,7 @@ public:
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
-        runtime::prefetch(this, sizeof *this);
+        prefetch_bytes(this, sizeof *this);
         ByteView rest = frames;
         for (ByteView next = prefetch(rest); !next.empty(); next = prefetch(rest)) {
             wire::for_each_frame<to_node::Any>(next, [&](const auto& order) { this->obey_or_queue(order, out); });
@@ -82,8 +82,8 @@ private:
                wire::read_frame<to_node::Any>(reader, wire::Overloaded{add, [](const auto& /*other*/) {}})) {
             whole = frames.size() - reader.rest().size();
         }
-        runtime::prefetch(workspace_.encoded.view().data(), 2 * runtime::cache_line);
-        runtime::prefetch(reports_.outputs(), std::min(whole, 16 * runtime::cache_line));
+        prefetch_bytes(workspace_.encoded.view().data(), 2 * cache_line);
+        prefetch_bytes(reports_.outputs(), std::min(whole, 16 * cache_line));
         prefetcher.run();
         return frames.substr(0, whole);
     }

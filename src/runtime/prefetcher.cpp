@@ -16,19 +16,19 @@ ByteView first_field(ByteView frame) {
 void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     constexpr std::size_t most = 1024;
     const std::size_t bytes = std::min(event_bytes, most);
-    prefetch(shard.tallies.data(), shard.tallies.size() * sizeof(Tally));
-    prefetch(shard.digests.end(), bytes / 2);
-    prefetch(shard.taken.end(), bytes / 4);
-    prefetch(shard.outbox.end(), bytes + 1);
+    prefetch_bytes(shard.tallies.data(), shard.tallies.size() * sizeof(Tally));
+    prefetch_bytes(shard.digests.end(), bytes / 2);
+    prefetch_bytes(shard.taken.end(), bytes / 4);
+    prefetch_bytes(shard.outbox.end(), bytes + 1);
 }
 
 void prefetch_parts(const Process& process) {
     constexpr std::size_t most_of_a_state = 256;
     if (process.instance) {
-        prefetch(process.instance.object(), std::min(process.instance.type().code.size, most_of_a_state));
+        prefetch_bytes(process.instance.object(), std::min(process.instance.type().code.size, most_of_a_state));
     }
-    prefetch(process.name.data());
-    if (process.timers) prefetch(process.timers.get(), sizeof(TimerSet));
+    prefetch_bytes(process.name.data());
+    if (process.timers) prefetch_bytes(process.timers.get(), sizeof(TimerSet));
 }
 
 }  // namespace
@@ -53,12 +53,12 @@ ByteView Prefetcher::add(const ShardState& shard, ByteView events) {
 }
 
 void Prefetcher::run() const {
-    for (const auto& [table, hash] : targets_) prefetch(table->first_slot(hash));
+    for (const auto& [table, hash] : targets_) prefetch_bytes(table->first_slot(hash));
     boost::container::static_vector<const Process*, capacity> processes;
     for (const auto& [table, hash] : targets_) {
         if (const Process* const process = table->guess(hash)) processes.push_back(process);
     }
-    for (const Process* const process : processes) prefetch(process, sizeof(Process));
+    for (const Process* const process : processes) prefetch_bytes(process, sizeof(Process));
     for (const auto& [shard, event_bytes] : entries_) prefetch_ends(*shard, event_bytes);
     for (const Process* const process : processes) prefetch_parts(*process);
 }

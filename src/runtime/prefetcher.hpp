@@ -6,6 +6,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/prefetch.hpp"
 #include "runtime/shard_state.hpp"
 
 namespace tandem::runtime {
@@ -34,19 +35,5 @@ private:
     boost::container::static_vector<Events, capacity> entries_;
     boost::container::static_vector<Target, capacity> targets_;
 };
-
-inline constexpr std::size_t cache_line = 64;
-
-// The address need not be valid.
-inline void prefetch_line(std::uintptr_t address) {
-    __builtin_prefetch(reinterpret_cast<const void*>(address), 1);
-    asm volatile("");  // GCC takes a function that only prefetches for one without effects, and drops calls to it.
-}
-
-// Each cache line of these bytes.
-inline void prefetch(const void* start, std::size_t size = 1) {
-    const auto address = reinterpret_cast<std::uintptr_t>(start);
-    for (std::uintptr_t at = address & ~(cache_line - 1); at < address + size; at += cache_line) prefetch_line(at);
-}
 
 }  // namespace tandem::runtime
