@@ -62,7 +62,8 @@ void HeapReserve::release_the_rest() {
 }
 
 HeapTrimmer::HeapTrimmer(std::size_t reserves)
-    : allowance_(static_cast<std::int64_t>(tolerated_bytes + reserves * reserve_bytes)) {}
+    : allowance_(static_cast<std::int64_t>(tolerated_bytes + reserves * reserve_bytes)),
+      least_resident_(resident_bytes()) {}
 
 void HeapTrimmer::look() {
     const std::int64_t resident = resident_bytes();

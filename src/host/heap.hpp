@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 
 #include "os/worker.hpp"
 
@@ -36,10 +35,8 @@ public:
     void look();
 
 private:
-    static constexpr std::int64_t unknown = std::numeric_limits<std::int64_t>::max() / 2;
-
     const std::int64_t allowance_;
-    std::int64_t least_resident_ = unknown;
+    std::int64_t least_resident_;
     std::int64_t least_idle_ = 0;  // Since the last trim. Resident and not in use.
     unsigned idle_looks_ = 0;
 };

@@ -8,26 +8,25 @@
 #include <future>
 
 namespace tandem::storage {
-namespace {
 
-// One result for each extent. Several threads share the work, so that the disk is never idle.
-template <class Read>
-std::vector<ByShard<Found>> read_each(std::span<const Extent> extents, const Read& read) {
-    constexpr std::size_t most_threads = 4;
+std::vector<ByShard<Found>> EntryFinder::read_each(std::span<const Extent> extents,
+                                                   const std::function<ByShard<Found>(Extent)>& read) {
     std::vector<ByShard<Found>> found(extents.size());
     std::atomic<std::size_t> next = 0;
-    std::vector<std::future<void>> threads(std::min(most_threads, extents.size()));
-    for (auto& thread : threads) {
-        thread = std::async(std::launch::async, [&] {
-            for (std::size_t place = next++; place < extents.size(); place = next++)
+    std::vector<std::future<void>> shares;
+    for (os::Worker& scanner : scanners_) {
+        const auto share = std::make_shared<std::packaged_task<void()>>([&] {
+            for (std::size_t place = next++; place < extents.size(); place = next++) {
                 found[place] = read(extents[place]);
+            }
         });
+        shares.push_back(share->get_future());
+        scanner.post([share] { (*share)(); });
     }
-    for (auto& thread : threads) thread.get();
+    for (const auto& share : shares) share.wait();  // All of them, before one's failure ends what they use.
+    for (auto& share : shares) share.get();
     return found;
 }
-
-}  // namespace
 
 Survey EntryFinder::inherit(std::span<const Extent> extents, const std::vector<SnapshotSummary>& snapshots) {
     for (const SnapshotSummary& snapshot : snapshots) unsaved_.shards[snapshot.shard].after = snapshot.position;

@@ -2,9 +2,12 @@
 // segment of an earlier run of the host is sorted by shard when it is first read, and not scanned again.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <map>
 #include <span>
 
+#include "os/worker.hpp"
 #include "storage/snapshot_files.hpp"
 #include "storage/sorted_segment.hpp"
 
@@ -28,6 +31,9 @@ private:
         std::optional<SortedSegment> sorted;
     };
 
+    // One result for each extent.
+    std::vector<ByShard<Found>> read_each(std::span<const Extent> extents,
+                                          const std::function<ByShard<Found>(Extent)>& read);
     ByShard<Found> find_in(Extent extent, const Selection& selection);
     [[nodiscard]] bool has_room_to_sort() const;
 
@@ -35,6 +41,8 @@ private:
     Selection unsaved_{.other_shards = true};  // What the snapshots did not cover at the start.
     std::uint64_t inherited_bytes_ = 0;
     std::map<Serial, Inherited> inherited_;
+    // Several, so that the disk is never idle. They last, since each new thread may get another heap, whose top stays.
+    std::array<os::Worker, 4> scanners_{os::Worker("scan"), os::Worker("scan"), os::Worker("scan"), os::Worker("scan")};
 };
 
 }  // namespace tandem::storage
