@@ -79,7 +79,7 @@ was in hosts, and `mallinfo2` showed that it was free: 0.64 GiB was in use, of 3
 A restarted host also held its whole old journal. Scans now go a megabyte at a time, and [no old journal is kept](trimming-and-reading.md#how-to-read).
 The other cure was an allocator that returns idle memory by itself, for hosts alone.
 
-Eight boxes, each with a full-size box's load: `tandem bench --boxes 8 --nodes 40 --processes 96000 --rate 640000`. First, four kills and rejoins
+Eight boxes of two lanes, each with a full-size box's load: `tandem bench --boxes 8 --nodes 40 --processes 96000 --rate 640000`. First, four kills and rejoins
 (`--kills 4 --seconds 1 --no-after-trim --warm-up 40`), once each on a busy machine, which was overloaded in the second run:
 
 | | Largest host, MiB | Hosts at the end, MiB | Cluster, first and last, GiB |
@@ -120,6 +120,18 @@ after a blackout under load showed 439 MiB still in use:
   that did not need them.
 - The heap was trimmed only after copying. It now also is when 64 MiB beyond the reserves has lain free for four looks, 2 s apart. At full size
   a look took 0.5 ms, and 2.9 at most; a host that has not grown is not looked at.
+
+**A blackout still leaves much behind.** On the eight boxes, with `--fault blackout --warm-up 35 --seconds 70`, once each on a busy machine:
+
+| | A host before, MiB | Its peak | After the repair |
+|---|---|---|---|
+| With the changes above | 95 to 125 | 1,323 | 551 to 913 |
+| Snapshots synced on threads that never allocate, so take no arena (`e149d63`) | 59 to 118 | 1,765 | 595 to 983 |
+| **Scans on lasting threads**, which cost 8 MiB a lane from the start (`df18ea1`) | 74 to 107 | 1,875 | 521 to 825 |
+
+In the last two runs a debugger paused one host after the repair. It had about 140 MiB in use. **Wrong guess:** that the syncs' threads had made its
+30 arenas; it has about that many threads. The rest is presumably the arenas' tops, which `malloc_trim` does not reach: up to 64 MiB for each of a lane's
+seven threads that handle bulk. jemalloc should return those. The nodes also grew, from 5.5 to about 8 GiB, which is not explained.
 
 **Left alone.** A shard that is loaded from disk, after a node's death or a blackout, is still copied into its bin in one turn.
 Killing a node of six primaries at full size, 108 s into the journal, cost those shards 1.1 s.
