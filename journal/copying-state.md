@@ -112,7 +112,7 @@ after a blackout under load showed 439 MiB still in use:
 
 | Held by | MiB | Now |
 |---|---|---|
-| The gateway's table of calls | 187 | As it was |
+| The gateway's table of calls | 187 | Given back after a backlog (`904befe`) |
 | The buffers between gateway and lane | 107 | Freed when they have grown past 4 MiB |
 | The journal's two blocks | 59 | Likewise past 8. The old check looked at the compressed size |
 
