@@ -67,7 +67,7 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
     const auto is_removed = [&](BoxId box) {
         return map && box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
     };
-    if (std::ranges::all_of(recovery.gone, is_removed)) {
+    if (recovery.founding && std::ranges::all_of(recovery.gone, is_removed)) {
         recovery.done({.map = map});
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {
         if (recovery.founding) seats_.name_gone({}, now);

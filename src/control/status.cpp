@@ -85,7 +85,10 @@ public:
             const BoxState state = map_.boxes[box].state;
             if (state != BoxState::removed && !is_heard(box)) unheard_.push_back(box);
             if (map_.boxes[box].serves() && !is_as_mapped(box)) doubted_.push_back(box);
-            if (can_be_seated(box) && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
+            // A seat on a box that needs none must not hide that another box lacks its own.
+            const auto is_its_seat = [&](const etcd::Seat& seat) { return seat.box == box && is_filled(seat); };
+            const bool counts = can_be_seated(box) || std::ranges::any_of(view.roster.seats, is_its_seat);
+            if (counts && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
         }
         for (const etcd::Seat& seat : view.roster.seats) {
             seats_filled_ += is_filled(seat) ? 1 : 0;

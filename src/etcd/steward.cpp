@@ -205,7 +205,8 @@ bool Steward::may_invite(BoxId box) const {
     const Peer& host = peer(box);
     if (is_seated(box) || !host.standing || host.unanswered > 1) return false;
     if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) return false;
-    if (is_down(box)) return roster_.seats.size() < most_seats;
+    // With fewer voters, one more failure of such a box would end the quorum.
+    if (is_down(box)) return roster_.seats.size() >= fewest_voters_by_choice && roster_.seats.size() < most_seats;
     // An answer from before a restart would get an invitation that nobody can use.
     return is_wanted(box) && host.standing->incarnation == shell_.newest()->boxes[box].incarnation;
 }
