@@ -96,7 +96,7 @@ private:
     }
     // With no shards it has no stalls either, so it must try every link, or its disk, to show that the trouble is over.
     [[nodiscard]] bool must_probe() const { return is_down_for(BoxFault::unreachable); }
-    [[nodiscard]] bool must_try_disk() const { return is_down_for(BoxFault::stuck_disk); }
+    [[nodiscard]] bool must_try_disk() const { return is_down_for(BoxFault::stuck_disk) || must_probe(); }
 
     // With the wrong MTU only small packets pass, and a stalled link does not show at which end the fault is. Large
     // heartbeats make that box fall silent, and keep it out.

@@ -13,8 +13,8 @@ constexpr std::uint8_t most_strikes = 16;
 
 class BoxPlanner {
 public:
-    BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time)
-        : draft_(draft), tuning_(tuning), time_(time) {}
+    BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time, std::size_t fewest_serving)
+        : draft_(draft), tuning_(tuning), time_(time), fewest_serving_(fewest_serving) {}
 
     void plan(BoxId id, const Standing& standing) {
         if (box(id).state == BoxState::removed) return;
@@ -69,7 +69,7 @@ private:
     [[nodiscard]] bool is_needed(BoxId id) const {
         const Map& map = draft_.map();
         const bool needed =
-            std::cmp_less(std::ranges::count_if(map.boxes, &Box::serves), copies_per_shard) ||
+            std::cmp_less(std::ranges::count_if(map.boxes, &Box::serves), fewest_serving_) ||
             std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
                 return plan.find(id) != nullptr || (plan.phase == Phase::recovering && plan.is_keeper(id));
             });
@@ -86,12 +86,18 @@ private:
     Draft& draft_;
     const ClusterTuning& tuning_;
     WallTime time_;
+    std::size_t fewest_serving_;
 };
 
 }  // namespace
 
 void plan_boxes(Draft& draft, const std::vector<Standing>& standings, const ClusterTuning& tuning, WallTime time) {
-    BoxPlanner planner(draft, tuning, time);
+    // A repair that crawls needs one more box to go to.
+    const bool wants_spare = std::ranges::any_of(standings, [](const Standing& standing) {
+        return standing.copies_crawl &&
+               std::ranges::count(standing.report->petitions, Petition::Kind::slow_copy, &Petition::kind) > 0;
+    });
+    BoxPlanner planner(draft, tuning, time, copies_per_shard + (wants_spare ? 1 : 0));
     for (const BoxId box : box_ids(standings.size())) planner.plan(box, standings[box]);
 }
 

@@ -136,7 +136,9 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Standing>& standin
     for (const BoxId box : roster_.boxes()) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || report->incarnation != draft.map().boxes[box].incarnation) continue;
-        for (const Petition& petition : report->petitions) planner.grant(petition);
+        for (const Petition& petition : report->petitions) {
+            if (petition.kind != Petition::Kind::slow_copy || standings[box].copies_crawl) planner.grant(petition);
+        }
     }
     if (leads && has_homes && now - moved_ >= config_.tuning.move_gap &&
         draft.map().failovers == draft.base().failovers) {

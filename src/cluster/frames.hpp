@@ -40,6 +40,11 @@ struct Heartbeat {
     std::string padding;
 };
 
+struct SlowSyncs {
+    Duration longest{};
+    Duration lasted{};  // All together.
+};
+
 // From every box to the council: the first few boxes in line to be coordinator.
 struct Report {
     std::uint64_t incarnation = 0;
@@ -51,7 +56,9 @@ struct Report {
     bool ready = false;
     std::vector<BoxId> accused;
     std::vector<Stall> stalls;
+    std::vector<Stall> copy_lags;
     Duration disk_stall{};
+    SlowSyncs slow_syncs;
     Duration lane_stall{};
     Duration node_lag{};
     std::optional<Duration> since_overwork;  // How long ago a lane was late because it was running, if lately.

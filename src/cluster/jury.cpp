@@ -20,7 +20,14 @@ Duration own_limit(const ClusterTuning& tuning) {
     return tuning.stall * 3 / 4;
 }
 
-Trouble own_trouble(BoxId box, const agent_frame::Report& report) {
+Trouble own_trouble(BoxId box, const agent_frame::Report& report, const ClusterTuning& tuning) {
+    if (report.slow_syncs.lasted >= tuning.lone_stall && report.slow_syncs.longest >= report.lane_stall) {
+        return {.waiting = box,
+                .awaited = box,
+                .length = report.slow_syncs.longest,
+                .fault = BoxFault::stuck_disk,
+                .is_lasting = true};
+    }
     if (report.disk_stall >= report.lane_stall) return {box, box, report.disk_stall, BoxFault::stuck_disk};
     return {box, box, report.lane_stall, BoxFault::stuck_lane};
 }
@@ -52,6 +59,7 @@ bool Jury::take(BoxId from, agent_frame::Report report, Instant now) {
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       is_stuck(report, tuning_) != is_stuck(last, tuning_);
     for (const Stall& stall : report.stalls) stalled_pairs_[std::minmax(from, stall.box)] = now;
+    for (const Stall& lag : report.copy_lags) stalled_pairs_[std::minmax(from, lag.box)] = now;
     if (report.since_overwork) witness.worked = now - std::clamp(*report.since_overwork, {}, tuning_.longest_stall);
     witness.report = std::move(report);
     witness.received = now;
@@ -86,6 +94,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
     judge_silence(map, standings, now);
     note_overload(standings, now);
     judge_slowness(map, standings, now);
+    judge_copies(standings, now);
     for (const BoxId box : roster_.boxes()) {
         Standing& standing = standings[box];
         const agent_frame::Report* report = standing.report;
@@ -93,12 +102,16 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         if (standing.fault != BoxFault::none || witness.silent_at == now) witness.at_fault = now;
         // A report from before the fault may be the last words of a host that has since been replaced.
         standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch && report->ready &&
-                        !is_stuck(*report, tuning_) && !(witness.is_down && patience_.is_slow_sync(report->disk_stall));
+                        !is_stuck(*report, tuning_) && !(witness.is_down && has_slow_disk(*report));
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
         // Only up to its last word, or a box that has died since would end its probation.
         standing.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
     }
     return standings;
+}
+
+bool Jury::has_slow_disk(const agent_frame::Report& report) const {
+    return report.slow_syncs.longest > Duration{} && patience_.is_outlier(report.slow_syncs.longest);
 }
 
 void Jury::judge_silence(const Map& map, std::vector<Standing>& standings, Instant now) {
@@ -166,7 +179,7 @@ std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings,
     for (const BoxId box : roster_.boxes()) {
         const agent_frame::Report* report = standings[box].report;
         if (report == nullptr || !at_work[box]) continue;
-        add(own_trouble(box, *report), long_ago);
+        add(own_trouble(box, *report, tuning_), long_ago);
         for (const Stall& stall : report->stalls) {
             if (stall.box == box || stall.box >= at_work.size() || !at_work[stall.box]) continue;
             // A box that was silent, but could not be taken down, explains the stall up to then.
@@ -221,8 +234,7 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     for (const Trouble& trouble : troubles) {
         standings[trouble.waiting].strained = standings[trouble.awaited].strained = true;
         if (trouble.awaits_the_living) among_living.push_back(trouble);
-        if (trouble.is_own() && (trouble.length >= own_limit(tuning_) || patience_.is_failing_disk(trouble, now)))
-            stuck.push_back(trouble);
+        if (trouble.is_own() && (trouble.length >= own_limit(tuning_) || trouble.is_lasting)) stuck.push_back(trouble);
     }
     patience_.observe(std::move(among_living), now);
 
@@ -232,12 +244,26 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     const auto serving = static_cast<std::size_t>(std::ranges::count(at_work, true));
     if (2 * (stuck.size() + slow.size()) >= serving) return patience_.on_most_stuck(now);
     for (const Trouble& trouble : overdue(stuck, own_limit(tuning_), now)) slow.push_back({trouble.waiting, trouble});
-    // A slow box is better than too few.
-    if (serving - slow.size() < copies_per_shard) return;
+    // A slow box is better than too few. One on probation is let in as soon as it is needed.
+    const auto on_probation = static_cast<std::size_t>(std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
+        return standings[box].report != nullptr && witnesses_[box].is_down && witnesses_[box].well_since != far_ahead;
+    }));
+    if (serving + on_probation - slow.size() < copies_per_shard) return;
     for (const auto& [box, trouble] : slow) {
         standings[box].fault = trouble.fault;
         standings[box].evidence = describe(trouble, map, now);
     }
+}
+
+// Where every link or disk is slow, a copy that starts again elsewhere only loses what it had.
+void Jury::judge_copies(std::vector<Standing>& standings, Instant now) {
+    std::vector<Trouble> lags;
+    for (const BoxId box : roster_.boxes()) {
+        if (standings[box].report == nullptr) continue;
+        for (const Stall& lag : standings[box].report->copy_lags) lags.push_back({box, lag.box, lag.length});
+    }
+    common_copy_lag_.observe(lags, now);
+    for (const Trouble& lag : lags) standings[lag.waiting].copies_crawl |= common_copy_lag_.is_outlier(lag.length);
 }
 
 std::string Jury::describe(const Trouble& trouble, const Map& map, Instant now) const {

@@ -18,6 +18,7 @@ struct Standing {
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
     Duration well_for{};                          // How long that had been so at its last report.
     bool strained = false;                        // It waits, is waited for or lags, if only briefly.
+    bool copies_crawl = false;                    // Its repairs lag far more than those of sound boxes.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until the jury takes another.
 };
 
@@ -56,10 +57,12 @@ private:
 
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Standing>& standings, Instant now) const;
+    [[nodiscard]] bool has_slow_disk(const agent_frame::Report& report) const;
     void judge_silence(const Map& map, std::vector<Standing>& standings, Instant now);
     void note_overload(std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::string describe(const Trouble& trouble, const Map& map, Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
+    void judge_copies(std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<bool> find_at_work(const Map& map, const std::vector<Standing>& standings) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const std::vector<Standing>& standings,
                                                      const std::vector<bool>& at_work, Instant now) const;
@@ -71,6 +74,7 @@ private:
     ClusterTuning tuning_;
     const Roster& roster_;
     Patience patience_;
+    CommonTrouble common_copy_lag_{2 * tuning_.busy_stall};
     std::vector<Witness> witnesses_;
     std::map<std::pair<BoxId, BoxId>, Instant> stalled_pairs_;  // When each was last reported, however briefly.
     Instant calm_since_ = long_ago;

@@ -34,18 +34,21 @@ struct Stall {
     Duration length{};
 };
 
-struct LaneReport {
-    std::vector<Petition> petitions;
-    std::vector<Stall> stalls;  // Those over 100 ms, and the sources of slow copies.
-    Duration disk_stall{};      // The age of the oldest journal write that is not yet synced.
-    Duration node_lag{};        // For how long the slowest node has owed work.
+// Keeps the longest for each box.
+inline void note_stall(std::vector<Stall>& stalls, BoxId box, Duration length) {
+    auto known = std::ranges::find(stalls, box, &Stall::box);
+    if (known == stalls.end()) known = stalls.insert(known, {box});
+    known->length = std::max(known->length, length);
+}
 
-    // Keeps the longest for each box.
-    void note_stall(BoxId box, Duration length) {
-        auto known = std::ranges::find(stalls, box, &Stall::box);
-        if (known == stalls.end()) known = stalls.insert(known, {box});
-        known->length = std::max(known->length, length);
-    }
+struct LaneReport {
+    static constexpr Duration worth_reporting{100'000};  // Of a stall or a lag.
+
+    std::vector<Petition> petitions;
+    std::vector<Stall> stalls;
+    std::vector<Stall> copy_lags;  // The arrears of repairs, by source. Those of its own disk name this box.
+    Duration disk_stall{};         // The age of the oldest journal write that is not yet synced.
+    Duration node_lag{};           // For how long the slowest node has owed work.
 };
 
 // For status and metrics, about once a second.

@@ -4,18 +4,12 @@
 #include "base/rare.hpp"
 
 namespace tandem {
-namespace {
-
-constexpr int outlier_factor = 3;
-
-}  // namespace
-
 void Patience::on_new_map(const Map* before, const Map& map, Instant now) {
     for (const BoxId box : box_ids(before == nullptr ? 0 : std::min(before->boxes.size(), map.boxes.size()))) {
         if (!before->boxes[box].serves() || map.boxes[box].state != BoxState::down) continue;
         fallen_.insert(box);
         last_fall_ = now;
-        if (map.boxes[box].fault == BoxFault::stuck_disk) disks_.on_failed(box, now);
+        if (map.boxes[box].fault == BoxFault::stuck_disk) disk_failed_at_[box] = now;
     }
     is_unborn_ = std::ranges::count(map.shards, Phase::unborn, &ShardPlan::phase) > 0;
     const auto is_whole = [](const ShardPlan& plan) { return plan.complete_count() >= copies_per_shard; };
@@ -23,12 +17,8 @@ void Patience::on_new_map(const Map* before, const Map& map, Instant now) {
 }
 
 void Patience::observe(std::vector<Trouble> troubles, Instant now) {
-    disks_.observe(troubles, now);
-    const Duration length = longest_unexplained(std::move(troubles), faulty_at_once);
-    if (length >= tuning_.stall) TANDEM_RARE("jury: many boxes are slow at once");
-    while (!common_.empty() && common_.back().length <= length) common_.pop_back();
-    common_.push_back({now, length});
-    while (now - common_.front().taken > tuning_.busy_stall) common_.pop_front();
+    common_.observe(std::move(troubles), now);
+    if (common_stall() >= tuning_.stall) TANDEM_RARE("jury: many boxes are slow at once");
 }
 
 bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const {
@@ -38,9 +28,14 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
 
     const auto others_fallen = std::ranges::count_if(fallen_, [&](BoxId box) { return !trouble.involves(box); });
     if (std::cmp_greater_equal(others_fallen, faulty_at_once) || is_unborn_) return false;
-    if (trouble.length < outlier_factor * common_stall()) return false;
-
-    if (disks_.condemns(trouble, now)) return true;
+    if (!common_.is_outlier(trouble.length)) return false;
+    if (trouble.is_lasting) return true;
+    // A disk may pass its trial and yet fail under load, and copying its shards back would then excuse it.
+    const auto failed = disk_failed_at_.find(trouble.awaited);
+    if (trouble.fault == BoxFault::stuck_disk && failed != disk_failed_at_.end() &&
+        now - failed->second < tuning_.forgiveness) {
+        return trouble.length >= usual;
+    }
 
     const Instant began = now - trouble.length;
     // It counts from a lane's last report, which may be from a little before the copying that holds the lane up.
@@ -49,10 +44,6 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     const Duration stopped_for = now - std::max(began, worked);
     if (copied || overloaded_at_ > began - tuning_.busy_stall) return stopped_for >= tuning_.busy_stall;
     return stopped_for >= usual || trouble.length >= tuning_.busy_stall;
-}
-
-bool Patience::is_slow_sync(Duration length) const {
-    return length >= std::max(tuning_.slow_sync(), outlier_factor * common_stall());
 }
 
 Duration Patience::with_silence() const {

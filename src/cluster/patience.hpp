@@ -8,11 +8,11 @@
 // No patience is endless, so whatever has stopped for good is removed in the end.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <set>
 
+#include "cluster/common_trouble.hpp"
 #include "cluster/copy_spells.hpp"
-#include "cluster/slow_disks.hpp"
 #include "cluster/troubles.hpp"
 #include "cluster/tuning.hpp"
 
@@ -31,27 +31,18 @@ public:
 
     // `usual` is the limit with no sign of overwork. `worked` is when a late lane at either end was last seen running.
     [[nodiscard]] bool has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const;
-    [[nodiscard]] bool is_failing_disk(const Trouble& trouble, Instant now) const {
-        return disks_.condemns(trouble, now);
-    }
-    // Beside what sound boxes suffer.
-    [[nodiscard]] bool is_slow_sync(Duration length) const;
+    [[nodiscard]] bool is_outlier(Duration stall) const { return common_.is_outlier(stall); }
     // For how long a box's observers must go on calling it silent. Zero unless sound boxes are slow.
     [[nodiscard]] Duration with_silence() const;
     // The third worst trouble of late.
-    [[nodiscard]] Duration common_stall() const { return common_.empty() ? Duration{} : common_.front().length; }
+    [[nodiscard]] Duration common_stall() const { return common_.length(); }
 
 private:
-    struct Sample {
-        Instant taken;
-        Duration length{};
-    };
-
     ClusterTuning tuning_;
     const CopySpells& copying_;
-    std::deque<Sample> common_;  // Ever newer and ever shorter.
-    std::set<BoxId> fallen_;     // Since every shard last had three complete copies.
-    SlowDisks disks_{tuning_};
+    CommonTrouble common_{tuning_.busy_stall};
+    std::set<BoxId> fallen_;  // Since every shard last had three complete copies.
+    std::map<BoxId, Instant> disk_failed_at_;
     Instant overloaded_at_ = long_ago;
     bool is_unborn_ = false;
     Instant last_fall_ = long_ago;

@@ -21,7 +21,9 @@ void Reporter::excuse(Duration own_stall, Instant now) {
 }
 
 bool Reporter::has_stalls() const {
-    return std::ranges::any_of(lanes_, [](const auto& lane) { return !lane.second.report.stalls.empty(); });
+    return std::ranges::any_of(lanes_, [](const auto& lane) {
+        return !lane.second.report.stalls.empty() || !lane.second.report.copy_lags.empty();
+    });
 }
 
 Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& council) const {
@@ -38,6 +40,7 @@ void Reporter::add_lanes(agent_frame::Report& report) const {
     for (const auto& [id, lane] : lanes_) {
         std::ranges::copy(lane.report.petitions, std::back_inserter(report.petitions));
         std::ranges::copy(lane.report.stalls, std::back_inserter(report.stalls));
+        std::ranges::copy(lane.report.copy_lags, std::back_inserter(report.copy_lags));
     }
 }
 
@@ -52,6 +55,7 @@ void Reporter::watch_lanes(agent_frame::Report& report, Instant now) {
         lanes_looked_at_ = now;
         if (shell_.is_lane_running(id)) overworked_at_ = now;
     }
+    report.slow_syncs = disk_.observe(report.disk_stall, tuning, now);
     if (now - overworked_at_ < tuning.busy_stall) report.since_overwork = now - overworked_at_;
 }
 

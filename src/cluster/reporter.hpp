@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/disk_watch.hpp"
 #include "cluster/post.hpp"
 
 namespace tandem {
@@ -40,6 +41,7 @@ private:
     agent_frame::Report last_;
     Instant sent_ = long_ago;
     Instant lanes_looked_at_ = long_ago;
+    DiskWatch disk_;
     Instant overworked_at_ = long_ago;
     std::uint64_t sequence_ = 0;
 };

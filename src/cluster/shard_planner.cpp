@@ -159,11 +159,12 @@ void ShardPlanner::mark_complete(const Petition& petition) {
 void ShardPlanner::reroute_copy(ShardId shard, BoxId joiner) {
     ShardPlan plan = draft_.map().shards[shard];
     const bool is_repair = plan.phase == Phase::running && plan.complete_count() < copies_per_shard;
-    if (!is_repair || plan.find(joiner)->complete || plan.keepers.size() > faulty_at_once + 1) return;
+    if (!is_repair || plan.find(joiner)->complete || plan.keepers.size() > faulty_at_once) return;
     if (!std::ranges::all_of(plan.members, [&](Member member) { return serves(member.box); })) return;
     std::optional<BoxId> untried;
     placement_.walk(shard, [&](BoxId box) {
-        if (fit_[box] && plan.find(box) == nullptr && !plan.is_keeper(box)) untried = box;
+        const bool stays = draft_.map().boxes[box].state == BoxState::up;
+        if (fit_[box] && stays && plan.find(box) == nullptr && !plan.is_keeper(box)) untried = box;
         return !untried;
     });
     if (!untried) return;

@@ -15,6 +15,7 @@ struct Trouble {
     Duration length{};
     BoxFault fault = BoxFault::unreachable;
     bool awaits_the_living = true;  // The awaited box has reported since. If not, the waiting one is blameless.
+    bool is_lasting = false;        // It is one of many slow syncs in a row, and so counts although it is short.
 
     [[nodiscard]] bool is_own() const { return waiting == awaited; }
     [[nodiscard]] bool involves(BoxId box) const { return waiting == box || awaited == box; }

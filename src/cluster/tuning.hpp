@@ -30,9 +30,6 @@ struct ClusterTuning {
     Duration move_gap = Ms(100);         // Between rounds of moves.
     std::size_t moves_per_box = 4;       // How many moves may copy to one box, or from one, between two rests.
     std::size_t scatter_width = 8;       // With how many others a box shares shards, at most.
-
-    // Too slow to bear for long, though not stuck.
-    [[nodiscard]] Duration slow_sync() const { return stall / 2; }
 };
 
 }  // namespace tandem

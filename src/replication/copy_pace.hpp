@@ -39,6 +39,7 @@ public:
     // One source for each download under way.
     void set_downloads(const std::vector<BoxId>& sources, Instant now) {
         downloads_ = sources.size();
+        has_chunk_ = has_chunk_ && has_downloads();
         std::erase_if(sources_, [&](const auto& known) { return std::ranges::count(sources, known.first) == 0; });
         for (const BoxId source : sources) {
             if (const auto [added, is_new] = sources_.try_emplace(source, slowest_link); is_new)
@@ -49,22 +50,28 @@ public:
 
     // The sources share this box's link, so each is held to its part of the rate.
     void on_chunk(BoxId source, std::size_t bytes, bool is_last, Instant now) {
+        has_chunk_ = true;
         const auto known = sources_.find(source);
         if (known != sources_.end()) known->second.pay(bytes * sources_.size(), is_last, now);
     }
     void excuse(BoxId source, Instant now) {
         if (const auto known = sources_.find(source); known != sources_.end()) known->second.excuse(now);
     }
-    // Time before `start` does not count.
-    [[nodiscard]] bool crawls(BoxId source, Instant start, Instant now) const {
+    // Time before `start` does not count, here and for the disk.
+    [[nodiscard]] Duration link_arrears(BoxId source, Instant start, Instant now) const {
         const auto known = sources_.find(source);
-        return known != sources_.end() && known->second.since(start, now) > tuning_.slow_copy_patience;
+        return known == sources_.end() ? Duration{} : known->second.since(start, now);
     }
 
     // Small chunks keep each turn short, so downloads ask for more only as far as the round trip calls for it.
     [[nodiscard]] std::uint64_t bytes_on_order() const {
         const std::uint64_t in_flight = tuning_.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1);
         return std::max(in_flight, tuning_.chunk_bytes);
+    }
+    // Until a link has proved quick, a large chunk might be asked for again, and sent twice, while still on its way.
+    [[nodiscard]] std::uint64_t first_length(BoxId source, Instant now) const {
+        const bool is_quick = has_chunk_ && link_arrears(source, {}, now) < tuning_.fetch_retry_after / 2;
+        return is_quick ? tuning_.largest_chunk() : tuning_.chunk_bytes / 8;
     }
     [[nodiscard]] std::uint64_t share_of(std::uint64_t bytes) const {
         return bytes / std::max<std::size_t>(1, downloads_) + 1;
@@ -83,9 +90,8 @@ public:
         saves_.pop_front();
     }
     void excuse_disk(Instant now) { disk_.excuse(now); }
-    [[nodiscard]] bool disk_crawls(Instant start, Instant now) const {
-        return !saves_.empty() &&
-               disk_.since(start, now) > tuning_.slow_copy_patience + disk_.time_for(std::ranges::max(saves_));
+    [[nodiscard]] Duration disk_arrears(Instant start, Instant now) const {
+        return saves_.empty() ? Duration{} : disk_.since(start, now) - disk_.time_for(std::ranges::max(saves_));
     }
 
 private:
@@ -97,6 +103,7 @@ private:
     Arrears disk_{slowest_disk};
     std::deque<std::size_t> saves_;
     std::size_t downloads_ = 0;
+    bool has_chunk_ = false;  // Since there were last no downloads.
     Duration round_trip_{};
 };
 

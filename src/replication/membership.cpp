@@ -91,12 +91,13 @@ Duration Membership::node_lag() const {
     return std::max(replica.lag(), primary ? primary->lead_lag() : Duration{});
 }
 
-// A copy that awaits its turn with a crawling source would fare no better.
-bool Membership::holds_up_repair(Instant awake_since) const {
-    if (!backup || replica.installed() || followed_.complete_count() >= copies_per_shard) return false;
+// A copy that awaits its turn with a crawling source would fare no better, so it shares those arrears.
+Stall Membership::copy_lag(Instant awake_since) const {
+    if (!backup || replica.installed() || followed_.complete_count() >= copies_per_shard) return {};
     const Instant start = std::max(joined_at_, awake_since);
-    if (replica.state() == Replica::State::empty) return lane_.copy_pace.crawls(followed_.primary(), start, lane_.now);
-    return lane_.copy_pace.disk_crawls(start, lane_.now);
+    if (replica.state() != Replica::State::empty)
+        return {lane_.self.box, lane_.copy_pace.disk_arrears(start, lane_.now)};
+    return {followed_.primary(), lane_.copy_pace.link_arrears(followed_.primary(), start, lane_.now)};
 }
 
 void Membership::add_to(LaneReport& report, Instant awake_since) const {
@@ -106,11 +107,12 @@ void Membership::add_to(LaneReport& report, Instant awake_since) const {
     if (replica.state() == Replica::State::damaged) return petition(Petition::Kind::rejoin);
     if (primary) return primary->add_to(report, awake_since);
     if (recovery_ && recovery_->found_a_hole()) return petition(Petition::Kind::lost);
-    if (holds_up_repair(awake_since)) {
-        // Of no length, so it condemns neither box. It helps the jury to find the faulty end of other stalls.
-        report.note_stall(followed_.primary(), Duration{});
-        return petition(Petition::Kind::slow_copy);
-    }
+    const Stall lag = copy_lag(awake_since);
+    if (lag.length >= LaneReport::worth_reporting) note_stall(report.copy_lags, lag.box, lag.length);
+    // Where another joiner has been tried already, the next link is less likely to be quicker.
+    const Duration bearable = (followed_.keepers.size() > 1 ? 3 : 2) * lane_.tuning.bearable_copy / 2;
+    if (lag.length > lane_.tuning.slow_copy_patience && !(download_ && download_->ends_within(bearable)))
+        petition(Petition::Kind::slow_copy);
     if (!replica.installed()) return;
     if (recovery_ && replica.log().durable() == replica.log().last()) petition(Petition::Kind::recovered);
     // Every commit of this epoch has waited for this joiner's disk, so with the snapshot it lacks nothing.

@@ -41,7 +41,7 @@ public:
 
 private:
     [[nodiscard]] bool sources_are_up() const;
-    [[nodiscard]] bool holds_up_repair(Instant awake_since) const;
+    [[nodiscard]] Stall copy_lag(Instant awake_since) const;
 
     LaneContext& lane_;
     Instant joined_at_ = lane_.now;

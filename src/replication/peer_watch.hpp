@@ -34,7 +34,7 @@ public:
     void add_to(LaneReport& report, Instant now, Instant awake_since) const {
         for (const Peer& peer : peers_) {
             const Duration length = now - std::max(peer.owes_since, awake_since);
-            if (peer.owes && length > ping_interval) report.note_stall(peer.endpoint.box, length);
+            if (peer.owes && length > ping_interval) note_stall(report.stalls, peer.endpoint.box, length);
         }
     }
 

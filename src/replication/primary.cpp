@@ -258,9 +258,8 @@ void Primary::add_to(LaneReport& report, Instant awake_since) const {
         report.petitions.push_back({Petition::Kind::rejoin, shard, plan().epoch, *box});
     }
     for (const Replicator::Follower& follower : replicator_->followers()) {
-        constexpr Duration worth_reporting{100'000};
         const Duration length = replicator_->stall_of(follower, awake_since);
-        if (length >= worth_reporting) report.note_stall(follower.box, length);
+        if (length >= LaneReport::worth_reporting) note_stall(report.stalls, follower.box, length);
     }
 }
 

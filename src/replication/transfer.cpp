@@ -32,6 +32,17 @@ void Download::retry_if_overdue() {
     fetch(2 * patience_);
 }
 
+bool Download::ends_within(Duration limit) const {
+    if (received_ == 0) return false;
+    const Duration patience = lane_.tuning.slow_copy_patience;
+    const Duration spent = first_asked_at_ - began_;
+    const auto time_for = [&](std::uint64_t bytes) { return Duration{spent * bytes / received_}; };
+    const std::uint64_t total = whole_->view().size();
+    const bool has_stopped = lane_.now - first_asked_at_ > patience + time_for(std::min(asked_, total - received_));
+    // The limit grows with what has been spent, or an estimate near it would give up at the worst time.
+    return !has_stopped && time_for(total) < std::max(limit, 2 * spent);
+}
+
 std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) {
     if (from != source_ || chunk.epoch != epoch_) return std::nullopt;
     if (checksum_of(chunk) != chunk.checksum) {

@@ -12,7 +12,11 @@ namespace tandem {
 class Download {
 public:
     Download(LaneContext& lane, ShardId shard, Epoch epoch, BoxId source)
-        : lane_(lane), shard_(shard), epoch_(epoch), source_(source), length_(lane.tuning.largest_chunk()) {
+        : lane_(lane),
+          shard_(shard),
+          epoch_(epoch),
+          source_(source),
+          length_(lane.copy_pace.first_length(source, lane.now)) {
         fetch_next(lane.copy_pace.round_trip());
     }
 
@@ -20,6 +24,8 @@ public:
     // Returns the whole with its last chunk.
     std::optional<ShardSnapshot> on(BoxId from, const peer::Chunk& chunk);
     void retry_if_overdue();
+    // At its pace so far, counting from its start. One that is half done and moving always does.
+    [[nodiscard]] bool ends_within(Duration limit) const;
 
 private:
     void fetch_next(Duration last_took);
@@ -36,6 +42,7 @@ private:
     std::uint64_t received_ = 0;
     wire::Fixed64 upload_{};
     Duration patience_{};
+    Instant began_ = lane_.now;
     Instant first_asked_at_;  // For the next chunk, and then most recently.
     Instant asked_at_;
 };

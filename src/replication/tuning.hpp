@@ -20,6 +20,7 @@ struct Tuning {
     Duration lag_that_stops{3'000'000};     // With the primary's node this far behind, messages stay with senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
     Duration slow_copy_patience{800'000};   // How far in arrears a repair is before other boxes take it over.
+    Duration bearable_copy{2'800'000};      // A download that will end within this is not given up.
 
     std::size_t entry_bytes = 256U << 10U;     // An entry is closed once it is this large.
     std::size_t window_bytes = 4U << 20U;      // Sent to a backup, or on a channel, and not yet answered.

@@ -67,7 +67,7 @@ TEST_F(OneShard, ChangesBothEndsOfASlowCopyButNotForEver) {
     EXPECT_EQ(plan().find(slow), nullptr);
     EXPECT_THAT(plan().keepers, UnorderedElementsAre(third, slow));
 
-    for (int again = 0; again < 2; ++again) petition(Petition::Kind::slow_copy, plan().members[2].box);
+    petition(Petition::Kind::slow_copy, plan().members[2].box);
     const ShardPlan last_try = plan();
     petition(Petition::Kind::slow_copy, plan().members[2].box);
     EXPECT_EQ(plan(), last_try);

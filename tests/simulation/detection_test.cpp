@@ -176,6 +176,54 @@ TEST(Detection, ADiskThatTurnsSlowWhileItsBoxIsCopyingIsNotExcusedForLong) {
     story.finish();
 }
 
+TEST(Detection, ADiskThatFailedOnceIsNotKeptOutByAnOccasionalSlowSync) {
+    Story story(with_boxes(5), {.gap = 400ms});
+    story.workload.start();
+    story.cluster.set_disk_stuck(3, true);
+    story.cluster.run_for(2s);
+    story.cluster.set_disk_stuck(3, false);
+    for (int round = 0; round < 12; ++round) {
+        story.cluster.run_for(5s);
+        story.cluster.host(3)->slow_disk_down(330ms);
+        story.cluster.run_for(100ms);
+        story.cluster.host(3)->slow_disk_down({});
+    }
+    EXPECT_EQ(story.cluster.map().failovers, 1);
+    EXPECT_TRUE(story.cluster.map().boxes[3].serves());
+    story.finish();
+}
+
+TEST(Detection, ADiskJustTooQuickToBeStuckGoesInTheEndAndStaysOut) {
+    for (BoxId slow = 0; slow < 3; ++slow) {
+        Story story(with_boxes(5), busy);
+        story.workload.start();
+        story.cluster.host(slow)->slow_disk_down(350ms);
+        story.cluster.run_for(2500ms);
+        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
+        story.cluster.run_for(20s);
+        EXPECT_EQ(story.cluster.map().failovers, 1);
+        story.finish();
+    }
+}
+
+TEST(Detection, ABoxOnProbationTakesThePlaceOfAStuckOneAmongTheLastThree) {
+    Story story(with_boxes(5), busy);
+    story.workload.start();
+    story.cluster.power_off(4);
+    for (int strikes = 0; strikes < 7; ++strikes) {
+        ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.map().boxes[3].serves(); }));
+        story.cluster.pause(3, 500ms);
+        story.cluster.run_for(1s);
+    }
+    ASSERT_FALSE(story.cluster.map().boxes[3].serves());
+    story.cluster.set_disk_stuck(1, true);
+    story.cluster.run_for(2500ms);
+    EXPECT_FALSE(story.cluster.map().boxes[1].serves());
+    EXPECT_TRUE(story.cluster.map().boxes[3].serves());
+    story.cluster.set_disk_stuck(1, false);
+    story.finish();
+}
+
 TEST(Detection, TwoDisksThatStickTogetherCostNoThirdBox) {
     for (std::uint64_t seed = 0; seed < 40; ++seed) {
         Options options = with_boxes(5, seed);

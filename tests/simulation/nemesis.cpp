@@ -216,8 +216,9 @@ void Nemesis::slow_disk(BoxId victim, Duration length) {
     if (host == nullptr) return;
     const Duration per_sync = random_.between(50ms, 1500ms);
     world_.trace("b{}'s disk takes {:.3f} s more for each sync", victim, seconds(per_sync));
-    // A tight window for each slow sync carries less than even a light load offers.
-    if (cluster_.options().lane_tuning.window_bytes < Tuning{}.window_bytes)
+    // A disk this quick may stay in, and a tight window for each of its syncs carries less than even a light load
+    // offers.
+    if (per_sync < 350ms && cluster_.options().lane_tuning.window_bytes < Tuning{}.window_bytes)
         excuse_outage(world_.now(), world_.now() + 2 * length);
     host->slow_disk_down(per_sync);
     undo_after(2 * length, [host] { host->slow_disk_down({}); });

@@ -231,23 +231,44 @@ TEST(Scenario, ALargeStateReachesItsNewBackupOverASlowLinkThatBreaks) {
     story.finish();
 }
 
+// Twice a second, and with no reads, which would carry whole states over the links.
+void feed_every_cell(Story& story, int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+        for (std::size_t cell = 0; cell < story.workload.load().cells; ++cell)
+            story.workload.send(story.workload.client(0), cell_name(cell));
+        story.cluster.run_for(500ms);
+    }
+}
+
 // Commits are small and get through, so nothing counts against the box. Each of its copies would take ten seconds.
 TEST(Scenario, ARepairGoesAroundABoxWithANarrowLinkWhicheverEndItIs) {
     for (BoxId narrow = 0; narrow < 4; ++narrow) {
         SCOPED_TRACE(narrow);
         Story story(with_boxes(5), {.cells = 20, .ballast = 500'000});
-        const auto feed_all = [&] {
-            for (std::size_t cell = 0; cell < 20; ++cell)
-                story.workload.send(story.workload.client(0), cell_name(cell));
-            story.cluster.run_for(500ms);
-        };
-        feed_all();
+        feed_every_cell(story, 1);
         story.cluster.network().set_weather(narrow, {.per_kilobyte = 20ms});
         story.cluster.power_off(4);
-        for (int round = 0; round < 24; ++round) feed_all();
+        feed_every_cell(story, 24);
         story.cluster.network().heal_all();
         EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
         EXPECT_LT(story.finish(), 3s);
+    }
+}
+
+TEST(Scenario, ARepairStaysWhereItIsIfEveryLinkIsSlow) {
+    for (const BoxId boxes : std::to_array<BoxId>({5, 8})) {
+        SCOPED_TRACE(boxes);
+        Options options = with_boxes(boxes);
+        options.shards = 8;
+        options.entries_per_snapshot = 1000;
+        Story story(options, {.cells = 40, .ballast = 1'000'000});
+        feed_every_cell(story, 1);
+        for (BoxId box = 0; box < boxes; ++box) story.cluster.network().set_weather(box, {.per_kilobyte = 150us});
+        story.cluster.power_off(4);
+        feed_every_cell(story, 20);
+        story.cluster.network().heal_all();
+        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
+        story.finish();
     }
 }
 
