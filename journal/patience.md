@@ -46,11 +46,15 @@ in 8 of 15,096 seeds, with waits of up to 9.7 s. Real processes showed the other
 
 | Hole | Cure |
 |---|---|
-| Syncs of 1 s dragged out the copying that excused them, for as long as the fault lasted | Slow syncs in a row share one excuse of 2 s |
-| Syncs of 0.35 s never reached the limit, and every hop through that box took up to 0.7 s | Syncs of 0.3 s count too, once they have gone on for 2 s and sound boxes wait under a third as long |
+| Syncs of 1 s dragged out the copying that excused them, for as long as the fault lasted | Slow syncs in a row share one excuse of 1.5 s |
+| Syncs of 0.35 s never reached the limit, and every hop through that box took up to 0.7 s | Syncs of 0.3 s count too, if sound boxes wait under a third as long |
 | A disk of 0.7 s a sync was let back in four times in 40 s | A box that is down for its disk keeps writing the map, and stays out while that is slow |
 
-The price is that a lone box whose disk really is saturated by copies for 2 s is taken out.
+The price is that a lone box whose disk really is saturated by copies for 1.5 s is taken out.
+
+The first version (`aa785aa`) had the coordinator watch for such runs, and one slow sync was enough against a disk that had failed before.
+It sampled too rarely to see most syncs of 0.35 s. A box that had just entered the council knew of no run, and let the slow disk back in.
+And one sync of 0.33 s in every five seconds kept a box out for good. Each box now watches its own syncs, and it takes two in a row.
 
 ## Measured
 
@@ -88,6 +92,8 @@ doubling, and the longest wait was then 0.45 s.
   17 s, and waits reached 11.4 s. A disk that has lately failed now gets no such excuse, and each return takes twice as long.
 - **That after a pause of its own, the coordinator should distrust every stall.** One that paused once a second never let a stuck disk's stall
   grow. Over 16 seeds of that story the disk was found in up to 5.6 s, and now in 3.4. We first blamed the factor of three, and changed it to no effect.
+- **That a slow box is always better than too few.** With three serving and a well box on probation, a stuck one was never taken out, and
+  waits lasted as long as its fault: 9.4 s in a soak. Boxes on probation now count, and are let in as it goes.
 - **That probation could end by the clock.** A box that had died 75 ms before was let in and given shards. It now ends only with a report.
 - **2.5 s for the middle row.** A second fault in a repair, and then a slow link for the copy, came to 5.04 s in the simulator.
 - **That strained boxes should take no moves.** A returning box may be what relieves them, so they only rest longer.

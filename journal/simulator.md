@@ -62,6 +62,16 @@ flight, so a lane copies at most 16 MiB in each round trip.
 At 9f6b268, 56,786 new seeds were clean. At 2159434, 100,000 new seeds from 73,000,000 were clean, with a longest promised wait of 3.6 s. They too reach 40 rare paths, and
 miss the same seven.
 
+### Slow disks and narrow links
+
+0.3.0 added these faults, and congested links. They found that [a slow disk was excused without end](patience.md#slow-disks). Two parts of the
+new faults were themselves changed after seeds had failed, and a second reader checked both:
+
+| Change | Why | The reader's verdict |
+|---|---|---|
+| A slow disk on windows of 750 bytes is excused the 5 s | A sync of 0.17 s for each 750 bytes carries less than the load | Too wide, as it covered disks that must be taken out. Now only those under 0.35 s |
+| A link's delay does not count as congestion | 77 ms of delay made a link look full for good, and the log waited 6.4 s | Right: the real test counts queued bytes |
+
 ## Checks that had been loosened
 
 Three checks were switched off where seeds failed them. A second look, independent of those changes, found each gap too wide.

@@ -21,9 +21,28 @@ The other complete member becomes primary, and a box that the shard has not trie
 
 - A source that is still making a snapshot, or reading its disk, says so, and that time is forgiven. A snapshot that waits for a commit
   is not, since the joiner may be what holds the commit up.
-- A joiner that is given up becomes a keeper, and a shard with more than three keepers is left alone. So where every link is slow, a
-  copy starts again three times at most.
+- A download that is moving, and will end within 2.8 s or is half done, is left to run.
+- The coordinator refuses while sound boxes lag a third as much, by the [same rule](patience.md#the-rule) as for stalls.
+- A joiner that is given up becomes a keeper, and a shard with more than two keepers is left alone. So a copy starts again twice at most.
+- If only three boxes serve, one on probation is let in to take the copy.
 - Moves are never rerouted. Nothing waits for them.
+
+## Where every link is slow
+
+The first version (`ce35b9d`) had only the arrears and a bound of three tries. A second reader asked what it does when no link is better.
+Longest wait in seconds, in the simulator, for one death with 40 MB of state in eight shards:
+
+| Boxes | Each link, MB/s | No rerouting | `ce35b9d` | `73557e2`, with or without rerouting |
+|---|---|---|---|---|
+| 8 | 4 | 1.91 | **5.30** | 1.77 |
+| 8 | 3.3 | 2.24 | **5.87** | 2.08 |
+| 5 | 3.3 | 3.16 | **6.56** | 2.36 |
+
+Comparing with sound boxes did little here, since two boxes explain any three copies. Sparing downloads that would end soon did not
+work either, until we printed the estimates: the first chunk, of 1 MiB, outlasted its 200 ms and was sent up to three times, so every copy
+looked slower than it was. A download now starts with 128 KiB unless its link has just proved quick.
+
+One case remains, by reasoning: where all links give under 10 MB/s and a copy needs 3 to 5 s, starting again adds a second or two.
 
 ## Wrong guesses
 
