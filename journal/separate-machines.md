@@ -2,7 +2,10 @@
 
 **Problem.** One machine has no real network, and cannot lose power under one box. What do those change?
 
-**In short.** No run in any round gave a wrong answer, and no audit found an acknowledged input lost. In the latest round:
+**In short.** No run in any round gave a wrong answer, and no audit found an acknowledged input lost.
+
+Version 0.3.0 [kept all twelve rules on seven machines](#version-030-on-seven-machines), through true losses of power, capped disks
+and packet loss. The larger runs were not repeated for it. In their latest round, for 0.2.0:
 
 - [Full size](#full-size) held 2 million messages a second on 25 machines. **Six silent losses cost at most 0.65 s of waiting and
   2.6 s for an acknowledgement, with no needless failover.** That needs several load machines: from one, waits reached 24 s.
@@ -19,9 +22,34 @@ runs, and processors by up to a factor of two between machines. Clusters were ma
 and `tandem host`. Losing power drops unsynced writes. A **loss** cuts the machine off, and its power about 4 s later. Each figure is
 from one run.
 
+## Version 0.3.0 on seven machines
+
+Seven one-core machines of two nodes at `73557e2`, and an eighth that ran `tests/faults/run.py load --pace 0.6 --seed 3032` for 450 s.
+**The record passed all 12 rules**, with 69,299 acknowledged inputs, 285,121 steps and 10,503 reads. No sound box was taken out. Waits
+include the HTTP drivers' timeout of 1 s. A rehearsal at `74f1e59`, without the last two faults, passed too, at 3.45 s.
+
+| Fault | Longest wait, s |
+|---|---|
+| The coordinator loses power | 1.29 |
+| Loss of a box; of two at once | 1.75; 2.35 |
+| A one-way cut for 8 s | 1.68 |
+| A pause of 15 s | 1.52 |
+| Two boxes are cut off for 10 s, but clients reach them | 1.06 |
+| A disk is capped at 10 operations a second, for 20 s | 1.10 |
+| A disk is capped at 100, and another box loses power | 1.45 |
+| A box loses 20% of what it sends; another loses power, and returns with an empty disk | 1.12 |
+| All seven lose power, twice; from the restart, until which they are excused | 3.52, 2.05 |
+| Loss of the first box | 1.15 |
+| A disk is capped at 30 for 40 s, and another box loses power | 2.33 |
+| A box sends 100 ms late and loses 5%, and another loses power | 1.82 |
+
+**A capped disk is still let back in too soon.** Those capped at 10 and at 30 were each taken out four times. A box that is down must
+now [show quick syncs](patience.md#slow-disks) first, but a cap on operations lets an idle disk's few syncs through at full speed
+(reasoned). In the last two rows, [slow copies were rerouted](slow-copies.md) away from the sick box.
+
 ## The promises, through true power loss
 
-Seven one-core machines of two nodes, and an eighth that ran `tests/faults/run.py load --pace 0.6 --seed 1`. The table gives the
+For 0.2.0, the same shape ran with `--seed 1`. The table gives the
 longest wait in seconds, which includes the HTTP drivers' timeout of 1 s. The second run also had a draft of `9f6b268`'s change to
 `transfer.cpp`, and its faults came in another order.
 
