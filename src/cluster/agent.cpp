@@ -32,7 +32,7 @@ public:
           detector_(config.tuning),
           maps_(config, post_, shell),
           reporter_(config, post_, shell),
-          requester_(config, post_, shell),
+          requester_(config, maps_, post_, shell),
           coordinator_(config, roster_, post_, shell, now),
           started_(now),
           next_beat_(now),
@@ -62,7 +62,7 @@ public:
         if (now >= next_beat_) beat(now);
         wake_ = next_beat_;
         if (maps_.newest()) council_ = council_of(*maps_.newest(), roster_, now);
-        requester_.tick(council_, maps_.version(), now);
+        requester_.tick(council_, neighbours(), now);
         if (!maps_.newest()) return wake_;
         do {
             report(now);
@@ -149,6 +149,7 @@ private:
                                               .wants_answer = wants_answer,
                                               .wall = WallTime(now.time_since_epoch() + wall_offset_),
                                               .map_version = maps_.version(),
+                                              .journaled_version = maps_.journaled_version(),
                                               .news = std::move(news),
                                               .padding = std::string(is_padded ? padding_bytes : 0, ' ')});
     }
@@ -193,7 +194,7 @@ private:
             }
         }
         coordinator_.on_new_map(before.get(), newest, now);
-        requester_.on_new_map(newest);
+        requester_.on_new_map(before.get(), newest);
         if (!is_small()) next_beat_ = now;
         return true;
     }
@@ -203,6 +204,7 @@ private:
         if (written) roster_.merge(from, heartbeat.news, *written);
         if (heartbeat.news.wants_ages) asking_for_ages_.insert(from);
         maps_.on_version_seen(from, heartbeat.map_version, now);
+        maps_.on_journaled_at(from, heartbeat.journaled_version);
         if (is_neighbour(from)) {
             const bool credible = heartbeat.wall > WallTime{} && heartbeat.wall < WallTime(latest_credible_clock);
             if (credible) clock_.take_reading(from, heartbeat.wall, now);
@@ -285,6 +287,10 @@ Instant Agent::tick(Instant now, WallTime wall) {
 
 const MapPtr& Agent::newest() const {
     return parts_->maps_.newest();
+}
+
+bool Agent::is_saved(std::uint64_t version) const {
+    return parts_->maps_.is_saved(version, parts_->neighbours());
 }
 
 Duration Agent::clock_offset() const {

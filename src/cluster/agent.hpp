@@ -34,8 +34,8 @@ public:
     // Hand this map to the lanes and gateways. It is journaled and carries this host's incarnation. Versions rise,
     // but some may be skipped. None comes once the box has been removed.
     virtual void adopt(MapPtr map) = 0;
-    // Ends a `request`. With no refusal, the change is in `Agent::newest()`. A refusal that starts with "unknown"
-    // means that no coordinator answered in time, and that the change may yet be made.
+    // Ends a `request`. With no refusal, the change is in `Agent::newest()` and is saved. A refusal that starts with
+    // "unknown" means that time ran out, and that the change may have been made, or may yet be.
     virtual void on_change_done(std::uint64_t id, std::optional<std::string> refusal) = 0;
     // Whether that lane's thread is running or waits only for a processor. Asked only when its report is late.
     virtual bool is_lane_running(LaneId lane) = 0;
@@ -75,6 +75,8 @@ public:
 
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
+    // Whether a version that `newest` has had would outlive a blackout and the loss of two disks.
+    [[nodiscard]] bool is_saved(std::uint64_t version) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
     // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.

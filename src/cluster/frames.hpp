@@ -36,6 +36,7 @@ struct Heartbeat {
     bool wants_answer = false;
     WallTime wall;
     std::uint64_t map_version = 0;
+    std::uint64_t journaled_version = 0;
     News news;
     std::string padding;
 };

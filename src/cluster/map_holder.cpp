@@ -31,6 +31,19 @@ void MapHolder::on_journaled(Instant now) {
     if (map != newest_) journal_newest(now);
 }
 
+bool MapHolder::is_saved(std::uint64_t version, const std::vector<BoxId>& neighbours) const {
+    std::size_t disks = 0;
+    std::size_t serving = 0;
+    const auto count = [&](BoxId box, std::uint64_t journaled) {
+        // A map that this box has yet to see may be of a new founding, which need not descend from that version.
+        disks += journaled >= version && journaled <= newest_->version ? 1 : 0;
+        serving += box < newest_->boxes.size() && newest_->boxes[box].serves() ? 1 : 0;
+    };
+    count(config_.self, journaled_);
+    for (const BoxId box : neighbours) count(box, journaled_at_.contains(box) ? journaled_at_.at(box) : 0);
+    return disks >= std::clamp<std::size_t>(serving, 1, copies_per_shard);
+}
+
 void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {
     if (version <= this->version() || now - fetched_ < config_.tuning.heartbeat) return;
     fetched_ = now;

@@ -2,6 +2,8 @@
 // It needs no map store, so boxes catch up with each other while that is down.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "cluster/post.hpp"
 
 namespace tandem {
@@ -12,11 +14,16 @@ public:
 
     [[nodiscard]] const MapPtr& newest() const { return newest_; }
     [[nodiscard]] std::uint64_t version() const { return newest_ ? newest_->version : 0; }
+    [[nodiscard]] std::uint64_t journaled_version() const { return journaled_; }
+    // Whether that version, or a later one, is on three disks among this box and its neighbours. Where fewer of them
+    // serve, as many disks will do. The map store does not count, since a blackout founds it anew from the disks.
+    [[nodiscard]] bool is_saved(std::uint64_t version, const std::vector<BoxId>& neighbours) const;
     [[nodiscard]] Duration journal_stall(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
 
     // True if it is now the newest.
     bool offer(MapPtr map, ByteView bytes, Instant now);
     void on_journaled(Instant now);
+    void on_journaled_at(BoxId box, std::uint64_t version) { journaled_at_[box] = version; }
     // Writes the newest map again, only to see how long that takes.
     void try_disk(Instant now) {
         if (!journaling_) journal_newest(now);
@@ -37,6 +44,7 @@ private:
     Blob bytes_;
     MapPtr journaling_;
     std::uint64_t journaled_ = 0;
+    boost::container::flat_map<BoxId, std::uint64_t> journaled_at_;  // By the other boxes' heartbeats.
     Instant journal_began_;
     Instant fetched_ = long_ago;
     std::uint32_t founding_ = 0;

@@ -6,6 +6,8 @@ namespace tandem {
 namespace {
 
 constexpr std::chrono::seconds patience{8};
+constexpr const char* unmade = "unknown: the map could not be changed in time; see `tandem status`";
+constexpr const char* unsaved = "unknown: the change is made, but too few disks have it yet; see `tandem status`";
 
 }  // namespace
 
@@ -20,33 +22,40 @@ std::uint64_t Requester::request(const change::Any& change, Instant now) {
 void Requester::on_refusal(const agent_frame::RefuseChange& refusal) {
     const auto found = pending_.find(refusal.id);
     // The request for a later map may yet be granted.
-    if (found == pending_.end() || found->second.map_version != refusal.map_version) return;
+    if (found == pending_.end() || found->second.made_in || found->second.map_version != refusal.map_version) return;
     pending_.erase(found);
     shell_.on_change_done(refusal.id, std::string(refusal.reason));
 }
 
-void Requester::on_new_map(const Map& map) {
-    for (const std::uint64_t id : map.changes_made) {
-        if (pending_.erase(id) > 0) shell_.on_change_done(id, std::nullopt);
+void Requester::on_new_map(const Map* before, const Map& map) {
+    for (auto& [id, pending] : pending_) {
+        // A founding may start from a map that is older than the change.
+        if (before != nullptr && before->founding != map.founding) pending.made_in.reset();
+        if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0) pending.made_in = map.version;
     }
 }
 
-void Requester::tick(const std::vector<BoxId>& council, std::uint64_t map_version, Instant now) {
+void Requester::tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now) {
     for (auto entry = pending_.begin(); entry != pending_.end();) {
         auto& [id, pending] = *entry;
-        if (now - pending.began > patience) {
-            shell_.on_change_done(id, "unknown: the map could not be changed in time; see `tandem status`");
-            entry = pending_.erase(entry);
+        if (pending.made_in && maps_.is_saved(*pending.made_in, neighbours)) {
+            shell_.on_change_done(id, std::nullopt);
+        } else if (now - pending.began > patience) {
+            shell_.on_change_done(id, pending.made_in ? unsaved : unmade);
+        } else {
+            if (!pending.made_in) repeat(id, pending, council, now);
+            ++entry;
             continue;
         }
-        if (now - pending.sent >= config_.tuning.report || pending.map_version != map_version) {
-            pending.map_version = map_version;
-            pending.sent = now;
-            for (const BoxId box : council)
-                post_.send(box, agent_frame::RequestChange{id, map_version, pending.change});
-        }
-        ++entry;
+        entry = pending_.erase(entry);
     }
+}
+
+void Requester::repeat(std::uint64_t id, Pending& pending, const std::vector<BoxId>& council, Instant now) {
+    if (now - pending.sent < config_.tuning.report && pending.map_version == maps_.version()) return;
+    pending.map_version = maps_.version();
+    pending.sent = now;
+    for (const BoxId box : council) post_.send(box, agent_frame::RequestChange{id, maps_.version(), pending.change});
 }
 
 }  // namespace tandem

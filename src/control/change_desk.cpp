@@ -25,6 +25,11 @@ ChangeResult unknown(std::string_view why) {
 }  // namespace
 
 void ChangeDesk::submit(const change::Any& change, Done done, Instant now) {
+    // The others shut a removed box out, so it would never hear that they have saved the change.
+    const auto* removal = std::get_if<change::RemoveBox>(&change);
+    if (removal != nullptr && find_box({.boxes = seats_.boxes()}, removal->name) == self_) {
+        return done({.kind = ChangeResult::Kind::unknown, .detail = "a box cannot remove itself: ask another"});
+    }
     const auto* recover = std::get_if<change::Recover>(&change);
     if (recover != nullptr && !recover->gone.empty()) return begin_recovery(*recover, std::move(done), now);
     if (recover != nullptr && !(seats_.has_quorum(now) && agent_.in_touch(now))) {
@@ -68,7 +73,10 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         return map && box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
     };
     if (recovery.founding && std::ranges::all_of(recovery.gone, is_removed)) {
-        recovery.done({.map = map});
+        recovery.made_in = recovery.made_in.value_or(map->version);
+        const bool is_saved = agent_.is_saved(*recovery.made_in);
+        if (!is_saved && now < recovery.began + recovery_limit) return false;
+        recovery.done(is_saved ? ChangeResult{.map = map} : unknown("the recovery is made, but not yet on disk"));
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {
         if (recovery.founding) seats_.name_gone({}, now);
         recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));

@@ -16,7 +16,8 @@ class ChangeDesk {
 public:
     using Done = std::function<void(ChangeResult)>;
 
-    ChangeDesk(Agent& agent, etcd::Seats& seats, BoxSearch& search) : agent_(agent), seats_(seats), search_(search) {}
+    ChangeDesk(BoxId self, Agent& agent, etcd::Seats& seats, BoxSearch& search)
+        : self_(self), agent_(agent), seats_(seats), search_(search) {}
 
     void submit(const change::Any& change, Done done, Instant now);
     void on_change_done(std::uint64_t id, const std::optional<std::string>& refusal);
@@ -28,7 +29,8 @@ private:
         std::vector<BoxId> gone;
         Done done;
         Instant began;
-        bool founding = false;  // The search is over, and the founder has the names.
+        bool founding = false;                 // The search is over, and the founder has the names.
+        std::optional<std::uint64_t> made_in;  // The first version that was seen to be without those boxes.
     };
 
     void begin_recovery(const change::Recover& recover, Done done, Instant now);
@@ -38,6 +40,7 @@ private:
     // Says which of these boxes is running, if one is known to be.
     [[nodiscard]] std::optional<std::string> sign_of_life(const std::vector<BoxId>& boxes, Instant now) const;
 
+    BoxId self_;
     Agent& agent_;
     etcd::Seats& seats_;
     BoxSearch& search_;

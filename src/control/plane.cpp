@@ -66,7 +66,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
                   },
               .post = [this](std::function<void()> work) { post(std::move(work)); }}),
       search_(config.self, [this](BoxId to, const control_frame::Search& search) { links_.send(to, search); }),
-      desk_(agent_, store_.seats(), search_),
+      desk_(config_.self, agent_, store_.seats(), search_),
       departure_(config.self),
       errands_(config, incarnation_, listener, modules_, [this] { post([] {}); }),
       reports_(config.lanes),

@@ -39,8 +39,12 @@ Client& Cluster::add_client(std::string_view name, BoxId box) {
 }
 
 std::optional<std::string> Cluster::change(const change::Any& change) {
-    const auto asked =
-        std::ranges::find_if(hosts_, [](const Host* host) { return host != nullptr && !host->frozen(); });
+    const auto* removal = std::get_if<change::RemoveBox>(&change);
+    // A real box sends its own removal on to another.
+    const std::optional<BoxId> leaving = removal == nullptr ? std::nullopt : find_box(map(), removal->name);
+    const auto asked = std::ranges::find_if(hosts_, [&](const Host* host) {
+        return host != nullptr && !host->frozen() && !(leaving && host == hosts_[*leaving]);
+    });
     if (asked == hosts_.end()) return "no box is running";
     const auto result = std::make_shared<std::optional<std::string>>("unknown: the box that was asked did not answer");
     (*asked)->request(change, [result](const std::optional<std::string>& refusal) { *result = refusal; });

@@ -144,6 +144,12 @@ TEST_F(Boxes, RotationReplacesEveryKeyUnderLoadAndShutsTheOldOnesOut) {
     EXPECT_TRUE(eventually([&] { return box(4).at("state") == "down"; }));
 }
 
+TEST_F(Boxes, TheFirstEndpointIsRemovedThroughAnotherWhileItStillRuns) {
+    ASSERT_THAT(cluster.tandem({"box", "drain", "b0"}), prints("is drained"));
+    ASSERT_THAT(cluster.tandem({"box", "remove", "b0"}), prints("Removed"));
+    EXPECT_EQ(load_cluster_file(cluster.folder().cluster_file()).endpoints.front(), cluster.endpoint(1));
+}
+
 TEST_F(Boxes, NoneIsAddedWithoutTheAuthoritysKey) {
     std::filesystem::remove(cluster.folder().authority_key());
     EXPECT_THAT(cluster.tandem({"box", "add", fmt::format("b5=127.0.0.1:{}", cluster.port_for(5))}),

@@ -1,0 +1,55 @@
+// An operator's change that was confirmed is as safe as an acknowledged input.
+#include "base/box_ids.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Optional;
+
+const change::AddToken add_token{{.name = "console", .hash = "0123"}};
+
+void black_out(Story& story, const std::vector<BoxId>& wiped) {
+    Cluster& cluster = story.cluster;
+    const std::uint32_t founding = cluster.map().founding;
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.power_off(box);
+    for (const BoxId box : wiped) cluster.machine(box).disk = {};
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.start(box);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().founding > founding; }));
+}
+
+TEST(ConfirmedChange, SurvivesABlackoutAtOnceAndTheLossOfAnyTwoDisks) {
+    for (BoxId one = 0; one < 5; ++one) {
+        for (BoxId other = 0; other < one; ++other) {
+            Options options = with_boxes(5, 5 * one + other);
+            options.sync_delay = 100ms;
+            Story story(options);
+            ASSERT_EQ(story.cluster.change(add_token), std::nullopt);
+            story.cluster.run_for(1s);
+            ASSERT_EQ(story.cluster.change(change::RevokeToken{"console"}), std::nullopt);
+            black_out(story, {one, other});
+            EXPECT_THAT(story.cluster.map().tokens, IsEmpty()) << "without the disks of " << one << " and " << other;
+        }
+    }
+}
+
+TEST(ConfirmedChange, WaitsForNoDeadBoxAndNoStuckDiskThatItCanSpare) {
+    for (const BoxId boxes : {3, 5, 40}) {
+        Story story(with_boxes(boxes));
+        story.cluster.power_off(1);
+        if (boxes > 3) story.cluster.set_disk_stuck(0, true);
+        EXPECT_EQ(story.cluster.change(add_token), std::nullopt) << boxes << " boxes";
+    }
+}
+
+TEST(ConfirmedChange, IsOnlyUnknownWhileADiskThatItNeedsIsStuck) {
+    Story story(with_boxes(3));
+    story.cluster.set_disk_stuck(2, true);
+    EXPECT_THAT(story.cluster.change(add_token), Optional(HasSubstr("unknown: the change is made")));
+    EXPECT_EQ(story.cluster.map().tokens.size(), 1);
+}
+
+}  // namespace
+}  // namespace tandem::sim
