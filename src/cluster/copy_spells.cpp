@@ -35,6 +35,10 @@ bool CopySpells::covers(BoxId box, Instant time) const {
     return box < spells_.size() && time >= spells_[box].series_began && time < spells_[box].rested();
 }
 
+bool CopySpells::had_ended(BoxId box, Instant time) const {
+    return box >= spells_.size() || time >= spells_[box].ended;
+}
+
 bool CopySpells::has_rested(BoxId box, bool strained, Instant now) const {
     return box >= spells_.size() || now >= (strained ? spells_[box].ended + longest_rest : spells_[box].rested());
 }

@@ -14,6 +14,7 @@ public:
 
     // Whether the box was copying at that time, or resting after it: a copy on disk has yet to be loaded and caught up.
     [[nodiscard]] bool covers(BoxId box, Instant time) const;
+    [[nodiscard]] bool had_ended(BoxId box, Instant time) const;
     // A rest is longer than the copying before it, so it grows with the shards and with the box's load.
     // A `strained` box takes the longest, and no more: the moves may be what relieves it.
     [[nodiscard]] bool has_rested(BoxId box, bool strained, Instant now) const;

@@ -40,7 +40,10 @@ bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worke
     const Instant began = now - trouble.length;
     // It counts from a lane's last report, which may be from a little before the copying that holds the lane up.
     const Instant noticed = began + tuning_.stall / 4;
-    const bool copied = copying_.covers(trouble.waiting, noticed) || copying_.covers(trouble.awaited, noticed);
+    // A copy is synced before it is complete, so it leaves work for the lane and nodes, but none for the disk.
+    const bool disk_was_free = trouble.fault == BoxFault::stuck_disk && copying_.had_ended(trouble.awaited, noticed);
+    const bool copied =
+        !disk_was_free && (copying_.covers(trouble.waiting, noticed) || copying_.covers(trouble.awaited, noticed));
     const Duration stopped_for = now - std::max(began, worked);
     if (copied || overloaded_at_ > began - tuning_.busy_stall) return stopped_for >= tuning_.busy_stall;
     return stopped_for >= usual || trouble.length >= tuning_.busy_stall;
