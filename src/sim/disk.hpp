@@ -43,6 +43,8 @@ public:
     void flush();
     void set_stuck(bool stuck);
     void slow_down(Duration per_sync) { slowness_ = per_sync; }
+    // When the last sync that began slowly ends, which may be after the disk is quick again.
+    [[nodiscard]] Instant slow_until() const { return slow_until_; }
     // How long the oldest write has waited for its sync.
     [[nodiscard]] Duration stall() const { return writing_.empty() ? Duration{} : world_.now() - write_began_; }
     // The host has died. Some of the write in flight may have reached the disk.
@@ -54,6 +56,7 @@ private:
     void finish_write();
     void finish_operation();
     Instant completion_time() {
+        if (slowness_ > Duration{}) slow_until_ = std::max(slow_until_, world_.now() + slowness_);
         return world_.now() + slowness_ + world_.random().between(options_.sync_delay / 4, options_.sync_delay);
     }
 
@@ -67,6 +70,7 @@ private:
     WriteNumber open_number_ = 1;
     Instant write_began_;
     Duration slowness_{};
+    Instant slow_until_;
     std::deque<Job> operations_;
     bool write_posted_ = false;
     bool operation_posted_ = false;

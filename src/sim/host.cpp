@@ -65,6 +65,12 @@ void Host::slow_disk_down(Duration per_sync) {
     for (const auto& lane : lanes_) lane->store().slow_down(per_sync);
 }
 
+Instant Host::disk_slow_until() const {
+    Instant end = journal_slow_until_;
+    for (const auto& lane : lanes_) end = std::max(end, lane->store().slow_until());
+    return end;
+}
+
 Instant Host::end_turn() {
     const WallTime wall = world().true_time() + site_.machine.clock_error;
     return site_.world_time(agent_.tick(site_.steady(), wall));
@@ -80,6 +86,7 @@ void Host::try_swap(std::uint64_t expected, std::uint64_t /*version*/, Blob byte
 
 void Host::journal(Blob bytes) {
     journaling_ = std::move(bytes);
+    if (disk_slowness_ > Duration{}) journal_slow_until_ = world().now() + disk_slowness_;
     const Duration takes = disk_slowness_ + world().random().between({}, site_.options.sync_delay);
     post(world().now() + takes, [this] { finish_journal(); });
 }

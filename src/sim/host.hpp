@@ -30,6 +30,7 @@ public:
 
     [[nodiscard]] bool frozen() const { return world().now() < frozen_until_; }
     [[nodiscard]] bool may_serve() const { return agent_.may_serve(site_.steady()); }
+    [[nodiscard]] Instant disk_slow_until() const;
     Agent& agent() { return agent_; }
     LaneThread& lane(LaneId id) { return *lanes_[id]; }
 
@@ -52,6 +53,7 @@ private:
     std::map<std::uint64_t, ChangeDone> changes_;
     Blob journaling_;
     Duration disk_slowness_{};
+    Instant journal_slow_until_;
     bool disk_stuck_ = false;
     Instant frozen_until_;
     Instant overworked_until_;

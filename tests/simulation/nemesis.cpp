@@ -6,11 +6,15 @@ namespace tandem::sim {
 
 using namespace std::chrono_literals;
 
+// A box that failed just now may be taken down only after it has returned.
+constexpr Duration late_verdict = 300ms;
+
 std::uint64_t Nemesis::unreproduced_faults() {
     return rare_paths_taken()["fault not reproduced"];
 }
 
 void Nemesis::play_round() {
+    if (cluster_.map().boxes.size() < cluster_.box_count()) return world_.fail("a confirmed box is not in the map");
     favourite_ = cluster_.shard_of(cell_name(0));
     if (affected_.empty() && !beyond_promise_since_ && random_.chance(0.15)) change_boxes();
     if (const BoxId box = pick_victim(); random_.chance(0.7)) old_disks_[box] = cluster_.machine(box).disk;
@@ -36,8 +40,7 @@ void Nemesis::strike_at_birth() {
 }
 
 void Nemesis::await_repair() {
-    // A box that failed just now may be taken down only after it has returned.
-    cluster_.run_for(300ms);
+    cluster_.run_for(late_verdict);
     const auto is_stuck = [&] {
         return !cluster_.map().lost.empty() && cluster_.map_store().leader() && beyond_promise_since_ &&
                !spoilt_.empty();
@@ -103,6 +106,12 @@ std::size_t Nemesis::tolerance() const {
 void Nemesis::affect(BoxId box) {
     affected_.insert(box);
     ever_affected_.insert(box);
+    // A slow disk's last sync can outlast its round, and the cluster's looking healthy.
+    for (const BoxId earlier : ever_affected_) {
+        const Host* host = cluster_.host(earlier);
+        if (host != nullptr && host->disk_slow_until() > std::max(Instant{}, world_.now() - late_verdict))
+            affected_.insert(earlier);
+    }
     if (affected_.size() > tolerance()) go_beyond_promise();
 }
 
