@@ -50,6 +50,10 @@ in 8 of 15,096 seeds, with waits of up to 9.7 s. Real processes showed the other
 | Syncs of 0.35 s never reached the limit, and every hop through that box took up to 0.7 s | Syncs of 0.3 s count too, if sound boxes wait under a third as long |
 | A disk of 0.7 s a sync was let back in four times in 40 s | A box that is down for its disk keeps writing the map, and stays out while that is slow |
 
+A box's rest after copying also excused its disk, though by then every copy is synced. One seed stuck a third disk at the moment that the
+repair of two ended, and its 2 s made an acknowledgement wait 5.06 s. The rest now excuses only lanes and links. Pauses that follow one another
+with no gap still add up, and no tuning can prevent that.
+
 The price is that a lone box whose disk really is saturated by copies for 1.5 s is taken out.
 
 The first version (`aa785aa`) had the coordinator watch for such runs, and one slow sync was enough against a disk that had failed before.
