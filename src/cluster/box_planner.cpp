@@ -24,7 +24,9 @@ public:
             record_restart(id, report->incarnation);
         }
         if (box(id).serves() && standing.fault != BoxFault::none) take_down(id, standing.fault, standing.evidence);
-        const bool ready = standing.well && report != nullptr && report->incarnation == box(id).incarnation;
+        // A slow disk is better than too few.
+        const bool will_do = standing.well || (standing.usable && fewer_serve_than(copies_per_shard));
+        const bool ready = will_do && report != nullptr && report->incarnation == box(id).incarnation;
         if (box(id).state == BoxState::down && ready && (standing.well_for >= probation(id) || is_needed(id))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
         }
@@ -65,12 +67,14 @@ private:
         return std::min(tuning_.longest_probation, tuning_.probation * (1U << doublings) / 2);
     }
 
+    [[nodiscard]] bool fewer_serve_than(std::size_t count) const {
+        return std::cmp_less(std::ranges::count_if(draft_.map().boxes, &Box::serves), count);
+    }
+
     // Whether shards stand still for want of it.
     [[nodiscard]] bool is_needed(BoxId id) const {
-        const Map& map = draft_.map();
         const bool needed =
-            std::cmp_less(std::ranges::count_if(map.boxes, &Box::serves), fewest_serving_) ||
-            std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
+            fewer_serve_than(fewest_serving_) || std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
                 return plan.find(id) != nullptr || (plan.phase == Phase::recovering && plan.is_keeper(id));
             });
         if (!needed || draft_.base().boxes[id].serves()) return false;

@@ -101,8 +101,9 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
         Witness& witness = witnesses_[box];
         if (standing.fault != BoxFault::none || witness.silent_at == now) witness.at_fault = now;
         // A report from before the fault may be the last words of a host that has since been replaced.
-        standing.well = witness.received > witness.at_fault && report != nullptr && report->in_touch && report->ready &&
-                        !is_stuck(*report, tuning_) && !(witness.is_down && has_slow_disk(*report));
+        standing.usable = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
+                          report->ready && !is_stuck(*report, tuning_);
+        standing.well = standing.usable && !(witness.is_down && has_slow_disk(*report));
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
         // Only up to its last word, or a box that has died since would end its probation.
         standing.well_for = std::max(witness.received, witness.well_since) - witness.well_since;

@@ -16,6 +16,7 @@ struct Standing {
     BoxFault fault = BoxFault::none;              // Why it should stop serving.
     std::string evidence;                         // Of slowness, for the log.
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
+    bool usable = false;                          // It is well, or would be but for a slow disk.
     Duration well_for{};                          // How long that had been so at its last report.
     bool strained = false;                        // It waits, is waited for or lags, if only briefly.
     bool copies_crawl = false;                    // Its repairs lag far more than those of sound boxes.

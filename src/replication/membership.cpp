@@ -3,6 +3,18 @@
 #include "base/rare.hpp"
 
 namespace tandem {
+namespace {
+
+bool is_up(const Box& box) {
+    return box.state != BoxState::down;
+}
+
+// A slow box may stay out for good, and yet hold what a shard needs. It may never answer, so it takes up no turn.
+bool may_answer(const Box& box) {
+    return is_up(box) || box.fault == BoxFault::stuck_disk || box.fault == BoxFault::unreachable;
+}
+
+}  // namespace
 
 Membership::Membership(LaneContext& lane, ShardId shard, NodeId node) : replica(lane, shard, node), lane_(lane) {
     if (plan().phase == Phase::unborn) replica.start_empty();
@@ -43,17 +55,17 @@ void Membership::follow_map(const Map* before) {
     }
 }
 
-bool Membership::sources_are_up() const {
-    const auto is_up = [&](BoxId box) { return lane_.map->boxes[box].state != BoxState::down; };
-    return plan().phase == Phase::recovering ? std::ranges::all_of(plan().keepers, is_up) : is_up(plan().primary());
+bool Membership::every_source(bool (*is_so)(const Box&)) const {
+    const auto holds = [&](BoxId box) { return is_so(lane_.map->boxes[box]); };
+    return plan().phase == Phase::recovering ? std::ranges::all_of(plan().keepers, holds) : holds(plan().primary());
 }
 
 bool Membership::awaits_turn_to_fetch() const {
-    return replica.state() == Replica::State::empty && !download_ && !recovery_ && sources_are_up();
+    return replica.state() == Replica::State::empty && !download_ && !recovery_ && every_source(may_answer);
 }
 
 bool Membership::is_fetching() const {
-    return (download_ || (recovery_ && recovery_->is_fetching())) && sources_are_up();
+    return (download_ || (recovery_ && recovery_->is_fetching())) && every_source(is_up);
 }
 
 void Membership::start_fetching() {

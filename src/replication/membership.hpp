@@ -40,7 +40,7 @@ public:
     std::vector<from_node::Census::OfType> census;
 
 private:
-    [[nodiscard]] bool sources_are_up() const;
+    [[nodiscard]] bool every_source(bool (*is_so)(const Box&)) const;
     [[nodiscard]] Stall copy_lag(Instant awake_since) const;
 
     LaneContext& lane_;

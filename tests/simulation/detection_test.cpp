@@ -161,6 +161,39 @@ TEST(Detection, ASlowDiskStaysOutUntilItIsQuickAgain) {
     story.finish();
 }
 
+TEST(Detection, ASlowDiskThatIsOutStillGivesItsFilesToARecovery) {
+    Options options = with_boxes(5);
+    options.shards = 200;
+    Story story(options, busy);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    story.promise_no_pause();
+    cluster.run_for(1s);
+    for (BoxId box = 0; box < 5; ++box) cluster.power_off(box);
+    for (BoxId box = 0; box < 5; ++box) cluster.start(box);
+    cluster.host(3)->slow_disk_down(800ms);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.healthy(); }));
+    story.finish();
+}
+
+TEST(Detection, ASlowDiskThatIsOutComesBackIfTooFewAreLeft) {
+    Story story(with_boxes(4), {.gap = 400ms});
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    story.promise_no_pause();
+    cluster.host(3)->slow_disk_down(800ms);
+    cluster.run_for(5s);
+    ASSERT_THAT(story.boxes_ever_down(), ElementsAre(3));
+    cluster.power_off(1);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.healthy(); }));
+    EXPECT_EQ(cluster.map().failovers, 2);
+    cluster.start(1);
+    cluster.run_for(20s);
+    EXPECT_FALSE(cluster.map().boxes[3].serves());
+    story.finish();
+}
+
 TEST(Detection, ADiskThatTurnsSlowWhileItsBoxIsCopyingIsNotExcusedForLong) {
     Story story(with_boxes(5), busy);
     story.workload.start();
