@@ -10,9 +10,9 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
 
     const Duration took = clock_() - started;
     const std::uint32_t current = process.ties ? process.ties->slice : 0;
-    if (&process != suspect_) {
+    if (!is_suspect(process)) {
         if (took < slow && current == 0) return std::nullopt;
-        suspect_ = &process;
+        suspect_ = process.name;
         timed_ = 0;
         total_ = longest_ = {};
     }
@@ -20,7 +20,7 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
     longest_ = std::max(longest_, took);
     if (++timed_ < enough) return std::nullopt;
 
-    suspect_ = nullptr;
+    suspect_.clear();
     const Duration usual = (total_ - longest_) / (enough - 1);  // The node may have lost the CPU during one.
     if (usual < slow) return current != 0 && usual < slow / 2 ? std::optional(Pace{process.name, 0}) : std::nullopt;
     const auto slice = static_cast<std::uint32_t>(std::max<std::int64_t>(limits::slice_time / usual, 1));

@@ -25,7 +25,7 @@ public:
     // Whether the process's next event is to be timed.
     [[nodiscard]] bool is_due(const Process& process, WallTime now) const {
         const bool is_sample = process.events % sample_interval == 0 && process.rate.per_second(now) >= sample_interval;
-        return (is_sample || &process == suspect_) && clock_ != nullptr;
+        return (is_sample || is_suspect(process)) && clock_ != nullptr;
     }
     [[nodiscard]] Instant start() const { return clock_(); }
     // Returns a new pace, if the process needs one.
@@ -34,8 +34,12 @@ public:
 private:
     static constexpr std::uint32_t sample_interval = 32;
 
+    [[nodiscard]] bool is_suspect(const Process& process) const {
+        return !suspect_.empty() && process.name == suspect_;
+    }
+
     Clock clock_;
-    const Process* suspect_ = nullptr;  // Only ever compared, since the record may be gone.
+    std::string suspect_;  // A name, since a freed record's address may be used again. Empty if there is none.
     int timed_ = 0;
     Duration total_{};
     Duration longest_{};
