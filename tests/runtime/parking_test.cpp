@@ -104,6 +104,7 @@ TEST_F(Parks, ACommandIsNotTakenForAnInputWithTheSameKey) {
     const ProducerId key = rig.fresh_key();
     rig.ask(request::Input{a, key, 0, encode_message(Script{{{add, 1}}})});
     EXPECT_TRUE(is<answer::Done>(rig.ask(request::Kill{a, key})));
+    EXPECT_TRUE(rig.heard.back().acknowledges) << "it must wait for three complete copies, as an input does";
     EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{a})));
 }
 
