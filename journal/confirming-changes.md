@@ -16,10 +16,18 @@ Over 700,000 earlier seeds had passed, and the real-fault scenarios leave far mo
 | **Put the journaled version in each heartbeat** | Chosen. The asking box counts itself and its neighbours, of which about six serve |
 
 It costs a few bytes a heartbeat, and a change takes a sync and up to 40 ms longer. Where fewer than three boxes serve, their disks are enough,
-or nobody could drain, remove or recover there. If a needed disk is stuck, the answer after 8 s is "unknown".
+or nobody could drain, remove or recover there.
+
+**Wrong guess: that a stuck disk could simply make the answer "unknown".** With three boxes and one stuck, that was every answer, `box add`
+included, which is the cure. The command line then tried the next box and printed "there is already a token named consoles", with the
+secret lost. After 3 s, two of the serving disks may now be left out. With five boxes and two faults, three still answer. If more are stuck, the
+answer is "unknown" after 8 s, and a refusal that follows such a try says so. `tandem box add`, run again then, trusts the status and does not wait.
 
 **A box can no longer remove itself.** The others shut it out as soon as they see that map, so it would never hear that they had saved it.
 It answers 503, and the command goes on to the next endpoint.
 
 `ConfirmedChange` in `tests/simulation` cuts the power at the moment of confirmation, and wipes each pair of disks in turn. Before the cure
 the revoked token came back for 9 of the 10 pairs.
+
+A search for the same mistake elsewhere found that "killed", "resumed" and "forgotten" passed the gate but, unlike "saved", did not wait for
+[three complete copies](repair-holds-acknowledgements.md). They now do.

@@ -54,6 +54,10 @@ A box's rest after copying also excused its disk, though by then every copy is s
 repair of two ended, and its 2 s made an acknowledgement wait 5.06 s. The rest now excuses only lanes and links. Pauses that follow one another
 with no gap still add up, and no tuning can prevent that.
 
+Keeping a slow disk out went too far, as one seed in a million showed. A recovery asked only keepers that were up, so **a blackout followed by one
+slow disk stopped the cluster for as long as the disk was slow**; so did a death among four boxes. Such a box now gives its files while it is out,
+and is let in when fewer than three serve. Letting it in for the recovery too was rejected (reasoned): the jury would take it out again at once.
+
 The price is that a lone box whose disk really is saturated by copies for 1.5 s is taken out.
 
 The first version (`aa785aa`) had the coordinator watch for such runs, and one slow sync was enough against a disk that had failed before.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "os/file.hpp"
+
 namespace tandem::cli {
 
 namespace json = boost::json;
@@ -53,7 +55,9 @@ void edit_endpoints(const Session& session, const std::function<void(std::vector
 void forget_box(const Session& session, const BoxAddress& box) {
     edit_endpoints(session, [&](auto& endpoints) { std::erase(endpoints, endpoint_of(box)); });
     const std::filesystem::path config = folder_around(session).config(box.name);
-    if (std::filesystem::exists(config)) std::filesystem::rename(config, config.string() + ".removed");
+    if (!std::filesystem::exists(config)) return;
+    std::filesystem::rename(config, config.string() + ".removed");
+    os::sync_folder(config.parent_path());
 }
 
 }  // namespace tandem::cli

@@ -80,7 +80,10 @@ rest::Response Session::ask_status() {
 
 rest::Response Session::change(const rest::Request& request) {
     status();
-    return ask(request, std::chrono::seconds(15));
+    rest::Response response = client_.call(request, std::chrono::seconds(15));
+    if (response.ok()) return response;
+    const char* const doubt = "\nAn earlier try was not confirmed, but may be what made this change.";
+    throw std::runtime_error(response.problem() + (client_.was_repeated() && response.status == 409 ? doubt : ""));
 }
 
 void Session::report(const rest::Response& answer, std::string_view sentence) const {

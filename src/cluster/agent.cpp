@@ -194,7 +194,7 @@ private:
             }
         }
         coordinator_.on_new_map(before.get(), newest, now);
-        requester_.on_new_map(before.get(), newest);
+        requester_.on_new_map(before.get(), newest, now);
         if (!is_small()) next_beat_ = now;
         return true;
     }
@@ -289,8 +289,8 @@ const MapPtr& Agent::newest() const {
     return parts_->maps_.newest();
 }
 
-bool Agent::is_saved(std::uint64_t version) const {
-    return parts_->maps_.is_saved(version, parts_->neighbours());
+bool Agent::is_saved(SeenMap seen, Instant now) const {
+    return parts_->maps_.is_saved(seen, parts_->neighbours(), now);
 }
 
 Duration Agent::clock_offset() const {

@@ -50,6 +50,12 @@ struct AgentConfig {
     ClusterTuning tuning;
 };
 
+// When a box first saw a version of the map.
+struct SeenMap {
+    std::uint64_t version = 0;
+    Instant at;
+};
+
 class Agent {
 public:
     Agent(const AgentConfig& config, AgentShell& shell, Instant now);
@@ -75,8 +81,8 @@ public:
 
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
-    // Whether a version that `newest` has had would outlive a blackout and the loss of two disks.
-    [[nodiscard]] bool is_saved(std::uint64_t version) const;
+    // Whether a version that `newest` has had is on three disks, or on fewer only because no more are working.
+    [[nodiscard]] bool is_saved(SeenMap seen, Instant now) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
     // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.

@@ -3,6 +3,11 @@
 #include "base/check.hpp"
 
 namespace tandem {
+namespace {
+
+constexpr std::chrono::seconds longest_sync{3};
+
+}  // namespace
 
 bool MapHolder::offer(MapPtr map, ByteView bytes, Instant now) {
     if (map->version <= version() || map->founding < founding_) return false;
@@ -31,17 +36,18 @@ void MapHolder::on_journaled(Instant now) {
     if (map != newest_) journal_newest(now);
 }
 
-bool MapHolder::is_saved(std::uint64_t version, const std::vector<BoxId>& neighbours) const {
+bool MapHolder::is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const {
     std::size_t disks = 0;
     std::size_t serving = 0;
     const auto count = [&](BoxId box, std::uint64_t journaled) {
         // A map that this box has yet to see may be of a new founding, which need not descend from that version.
-        disks += journaled >= version && journaled <= newest_->version ? 1 : 0;
+        disks += journaled >= seen.version && journaled <= newest_->version ? 1 : 0;
         serving += box < newest_->boxes.size() && newest_->boxes[box].serves() ? 1 : 0;
     };
     count(config_.self, journaled_);
     for (const BoxId box : neighbours) count(box, journaled_at_.contains(box) ? journaled_at_.at(box) : 0);
-    return disks >= std::clamp<std::size_t>(serving, 1, copies_per_shard);
+    const std::size_t stuck = now - seen.at > longest_sync ? std::min(serving, faulty_at_once) : 0;
+    return disks >= std::clamp<std::size_t>(serving - stuck, 1, copies_per_shard);
 }
 
 void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {

@@ -15,9 +15,10 @@ public:
     [[nodiscard]] const MapPtr& newest() const { return newest_; }
     [[nodiscard]] std::uint64_t version() const { return newest_ ? newest_->version : 0; }
     [[nodiscard]] std::uint64_t journaled_version() const { return journaled_; }
-    // Whether that version, or a later one, is on three disks among this box and its neighbours. Where fewer of them
-    // serve, as many disks will do. The map store does not count, since a blackout founds it anew from the disks.
-    [[nodiscard]] bool is_saved(std::uint64_t version, const std::vector<BoxId>& neighbours) const;
+    // Whether that version, or a later one, is on three disks among this box and its neighbours. The map store does not
+    // count, since a blackout founds it anew from the disks. Where fewer boxes serve, theirs will do, and after a few
+    // seconds two of those may be stuck.
+    [[nodiscard]] bool is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const;
     [[nodiscard]] Duration journal_stall(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
 
     // True if it is now the newest.

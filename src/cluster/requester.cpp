@@ -27,18 +27,19 @@ void Requester::on_refusal(const agent_frame::RefuseChange& refusal) {
     shell_.on_change_done(refusal.id, std::string(refusal.reason));
 }
 
-void Requester::on_new_map(const Map* before, const Map& map) {
+void Requester::on_new_map(const Map* before, const Map& map, Instant now) {
     for (auto& [id, pending] : pending_) {
         // A founding may start from a map that is older than the change.
         if (before != nullptr && before->founding != map.founding) pending.made_in.reset();
-        if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0) pending.made_in = map.version;
+        if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0)
+            pending.made_in = SeenMap{map.version, now};
     }
 }
 
 void Requester::tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now) {
     for (auto entry = pending_.begin(); entry != pending_.end();) {
         auto& [id, pending] = *entry;
-        if (pending.made_in && maps_.is_saved(*pending.made_in, neighbours)) {
+        if (pending.made_in && maps_.is_saved(*pending.made_in, neighbours, now)) {
             shell_.on_change_done(id, std::nullopt);
         } else if (now - pending.began > patience) {
             shell_.on_change_done(id, pending.made_in ? unsaved : unmade);

@@ -15,7 +15,7 @@ public:
 
     std::uint64_t request(const change::Any& change, Instant now);
     void on_refusal(const agent_frame::RefuseChange& refusal);
-    void on_new_map(const Map* before, const Map& map);
+    void on_new_map(const Map* before, const Map& map, Instant now);
     void tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now);
 
 private:
@@ -24,7 +24,7 @@ private:
         Instant began;
         Instant sent = long_ago;
         std::uint64_t map_version = 0;
-        std::optional<std::uint64_t> made_in;  // The first version that was seen to have it.
+        std::optional<SeenMap> made_in;  // The first version that was seen to have it.
     };
 
     void repeat(std::uint64_t id, Pending& pending, const std::vector<BoxId>& council, Instant now);

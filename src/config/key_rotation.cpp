@@ -39,6 +39,7 @@ RotationStep rotate_keys(const ClusterFolder& folder) {
     if (step == RotationStep::drop_old) {
         os::replace_file(folder.authority_key(), next.private_key);
         std::filesystem::remove(next_file);
+        os::sync_folder(next_file.parent_path());
     }
     return step;
 }

@@ -27,7 +27,9 @@ ChangeResult unknown(std::string_view why) {
 void ChangeDesk::submit(const change::Any& change, Done done, Instant now) {
     // The others shut a removed box out, so it would never hear that they have saved the change.
     const auto* removal = std::get_if<change::RemoveBox>(&change);
-    if (removal != nullptr && find_box({.boxes = seats_.boxes()}, removal->name) == self_) {
+    if (removal != nullptr && agent_.newest() && find_box(*agent_.newest(), removal->name) == self_) {
+        Map trial = *agent_.newest();
+        if (auto refusal = apply_change(trial, change)) return done(refused(std::move(*refusal)));
         return done({.kind = ChangeResult::Kind::unknown, .detail = "a box cannot remove itself: ask another"});
     }
     const auto* recover = std::get_if<change::Recover>(&change);
@@ -73,8 +75,8 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         return map && box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
     };
     if (recovery.founding && std::ranges::all_of(recovery.gone, is_removed)) {
-        recovery.made_in = recovery.made_in.value_or(map->version);
-        const bool is_saved = agent_.is_saved(*recovery.made_in);
+        recovery.made_in = recovery.made_in.value_or(SeenMap{map->version, now});
+        const bool is_saved = agent_.is_saved(*recovery.made_in, now);
         if (!is_saved && now < recovery.began + recovery_limit) return false;
         recovery.done(is_saved ? ChangeResult{.map = map} : unknown("the recovery is made, but not yet on disk"));
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {

@@ -29,8 +29,8 @@ private:
         std::vector<BoxId> gone;
         Done done;
         Instant began;
-        bool founding = false;                 // The search is over, and the founder has the names.
-        std::optional<std::uint64_t> made_in;  // The first version that was seen to be without those boxes.
+        bool founding = false;           // The search is over, and the founder has the names.
+        std::optional<SeenMap> made_in;  // The first version that was seen to be without those boxes.
     };
 
     void begin_recovery(const change::Recover& recover, Done done, Instant now);

@@ -40,7 +40,7 @@ Client& Cluster::add_client(std::string_view name, BoxId box) {
 
 std::optional<std::string> Cluster::change(const change::Any& change) {
     const auto* removal = std::get_if<change::RemoveBox>(&change);
-    // A real box sends its own removal on to another.
+    // A real box answers its own removal with 503, and the command line goes on to the next.
     const std::optional<BoxId> leaving = removal == nullptr ? std::nullopt : find_box(map(), removal->name);
     const auto asked = std::ranges::find_if(hosts_, [&](const Host* host) {
         return host != nullptr && !host->frozen() && !(leaving && host == hosts_[*leaving]);

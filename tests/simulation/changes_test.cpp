@@ -44,9 +44,17 @@ TEST(ConfirmedChange, WaitsForNoDeadBoxAndNoStuckDiskThatItCanSpare) {
     }
 }
 
-TEST(ConfirmedChange, IsOnlyUnknownWhileADiskThatItNeedsIsStuck) {
+TEST(ConfirmedChange, AddsABoxToThreeOfWhichOneHasAStuckDisk) {
     Story story(with_boxes(3));
     story.cluster.set_disk_stuck(2, true);
+    story.cluster.add_box();
+    EXPECT_THAT(story.cluster.problems(), IsEmpty());
+    story.settle();
+}
+
+TEST(ConfirmedChange, IsOnlyUnknownWhileThreeDisksAreStuck) {
+    Story story(with_boxes(5));
+    for (const BoxId box : {2, 3, 4}) story.cluster.set_disk_stuck(box, true);
     EXPECT_THAT(story.cluster.change(add_token), Optional(HasSubstr("unknown: the change is made")));
     EXPECT_EQ(story.cluster.map().tokens.size(), 1);
 }
