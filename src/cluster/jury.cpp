@@ -183,8 +183,10 @@ std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings,
         add(own_trouble(box, *report, tuning_), long_ago);
         for (const Stall& stall : report->stalls) {
             if (stall.box == box || stall.box >= at_work.size() || !at_work[stall.box]) continue;
-            // A box that was silent, but could not be taken down, explains the stall up to then.
-            add({box, stall.box, stall.length}, std::max(witnesses_[box].silent_at, witnesses_[stall.box].silent_at));
+            // A box that was silent or restarted, but was never seen down, explains the stall up to then.
+            const Witness& awaited = witnesses_[stall.box];
+            add({box, stall.box, stall.length},
+                std::max({witnesses_[box].silent_at, awaited.silent_at, awaited.returned}));
         }
     }
     return troubles;
