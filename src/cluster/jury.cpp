@@ -174,7 +174,7 @@ std::vector<Trouble> Jury::find_troubles(const std::vector<Standing>& standings,
         // A disk that is still stuck well after this box's pause was not waiting for that.
         const bool outlasts_pause = trouble.fault == BoxFault::stuck_disk && now - calm_since_ >= tuning_.stall;
         if (!outlasts_pause) trouble.length = std::min(trouble.length, now - std::max(explained, calm_since_));
-        trouble.awaits_the_living = now - witnesses_[trouble.awaited].received < trouble.length;
+        trouble.may_blame_waiter = now - witnesses_[trouble.awaited].received < trouble.length;
         if (trouble.length > tuning_.stall / 4) troubles.push_back(trouble);
     };
     for (const BoxId box : roster_.boxes()) {
@@ -236,13 +236,18 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     std::vector<Trouble> stuck;
     for (const Trouble& trouble : troubles) {
         standings[trouble.waiting].strained = standings[trouble.awaited].strained = true;
-        if (trouble.awaits_the_living) among_living.push_back(trouble);
+        if (trouble.may_blame_waiter) among_living.push_back(trouble);
         if (trouble.is_own() && (trouble.length >= own_limit(tuning_) || trouble.is_lasting)) stuck.push_back(trouble);
     }
     patience_.observe(std::move(among_living), now);
 
     for (const Trouble& trouble : stuck) forget_troubles_of(trouble.waiting, troubles);
     std::erase_if(troubles, std::mem_fn(&Trouble::is_own));
+    // Whoever waits for two slow disks has two stalled links, but is not the cause of either.
+    for (Trouble& trouble : troubles) {
+        const agent_frame::Report* awaited = standings[trouble.awaited].report;
+        if (awaited != nullptr && awaited->slow_syncs.longest > Duration{}) trouble.may_blame_waiter = false;
+    }
     std::vector<Slow> slow = find_unreachable(map, troubles, at_work, now);
     const auto serving = static_cast<std::size_t>(std::ranges::count(at_work, true));
     if (2 * (stuck.size() + slow.size()) >= serving) return patience_.on_most_stuck(now);

@@ -26,7 +26,7 @@ std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, std
     };
     std::map<BoxId, Blame> blames;
     for (const Trouble& trouble : troubles) {
-        if (trouble.awaits_the_living) blames[trouble.waiting].partners.insert(trouble.awaited);
+        if (trouble.may_blame_waiter) blames[trouble.waiting].partners.insert(trouble.awaited);
         blames[trouble.awaited].partners.insert(trouble.waiting);
         ++blames[trouble.awaited].accusers;
     }

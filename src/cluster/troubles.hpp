@@ -14,8 +14,8 @@ struct Trouble {
     BoxId awaited = 0;
     Duration length{};
     BoxFault fault = BoxFault::unreachable;
-    bool awaits_the_living = true;  // The awaited box has reported since. If not, the waiting one is blameless.
-    bool is_lasting = false;        // It is one of many slow syncs in a row, and so counts although it is short.
+    bool may_blame_waiter = true;  // Not if the awaited box has not reported since, or has a slow disk.
+    bool is_lasting = false;       // It is one of many slow syncs in a row, and so counts although it is short.
 
     [[nodiscard]] bool is_own() const { return waiting == awaited; }
     [[nodiscard]] bool involves(BoxId box) const { return waiting == box || awaited == box; }
