@@ -15,20 +15,24 @@ On a 32-core machine shared with other work:
 
 ## Side by side
 
-`tandem bench --full --fault kill --seconds 12`, alternately for three rounds on one 32-core EPYC (family 25). Other tenants
-took 16% of `baseline`'s first run and 8 to 9% of the first at `bf0adb7`, and at most 1.7% of the rest. Times are in
-milliseconds, and cores include the repair. Each run with figures passed its checks.
+Alternately for three rounds on one 32-core EPYC (family 25). Other tenants took 15% of `baseline`'s first run and 11% of the first at
+2 M/s, and at most 3% of the rest. Times are in milliseconds, and cores include the repair. Each run passed its checks, and none took down a
+sound box.
 
-| | p50 | p99 | Longest wait | Repair | Bystanders' p99 | Cores |
+| `tandem bench --full --fault kill --seconds 12` | p50 | p99 | Longest wait | Repair | Bystanders' p99 | Cores |
 |---|---|---|---|---|---|---|
-| `baseline`, `--rate 2e5` | 135, 68, 72 | 234, 92, 102 | 911, 413, 413 | 7,819, 4,174, 3,955 | 369, 152, 193 | 21.1, 25.4, 25.2 |
-| `bf0adb7`, `--rate 2e5` | 36, 35, 35 | 61, 41, 41 | 240, 237, 223 | 1,702, 1,296, 1,248 | 96, 57, 63 | 9.7, 7.9, 8.5 |
-| `baseline`, 2 M/s, one run | | | | **Not after 60 s** | | |
-| `bf0adb7`, 2 M/s | 52, 36, 36 | 86, 47, 48 | 350, 292, 265 | 2,112, 1,693, 1,790 | 238, 105, 80 | 17.8, 16.0, 16.1 |
+| `baseline`, `--rate 2e5` | 111, 68, 52 | 205, 111, 82 | 1,183, 348, 404 | 5,526, 5,038, 3,608 | 451, 184, 164 | 21.9, 24.8, 26.3 |
+| `033d21c`, `--rate 2e5` | 35, 35, 35 | 44, 41, 41 | 236, 230, 228 | 1,440, 1,094, 1,158 | 92, 78, 48 | 9.4, 8.7, 8.4 |
+| `033d21c`, 2 M/s | 59, 36, 36 | 102, 48, 48 | 479, 273, 285 | 2,174, 2,052, 1,791 | 262, 115, 94 | 18.6, 17.0, 16.3 |
 
-`baseline` took down a sound box in its first run, and at least two at 2 M/s. `bf0adb7` took down none, and carries ten times
-the load on fewer cores. Halfway, `97ece00` had at 200,000 a second a p99 of 50, waits of 379 and 305, and 15 cores, in two
-shorter runs; its bystanders, at 242 and 229, had gained nothing yet.
+| `tandem bench --load relay --processes 303300 --seconds 8` | Million messages a second | Thousand a core-second | p99 |
+|---|---|---|---|
+| `baseline` | 3.8, 4.4, 4.3 | 282, 322, 335 | 393, 246, 262 |
+| `033d21c` | 6.3, 7.3, 6.8 | 493, 550, 537 | 90, 80, 113 |
+
+At 2 M/s, in an earlier run, `baseline` took down at least two sound boxes and had not repaired after 60 s. So Tandem now carries ten times the
+load on fewer cores. On the way, at 200,000 a second, `97ece00` had a p99 of 50, waits of 379 and 305, and 15 cores, and its bystanders, at 242 and
+229, had gained nothing yet. `bf0adb7`, in 0.2.0, was already level with today on the grid.
 
 ## Twenty kills, twice unfinished
 
@@ -44,5 +48,5 @@ for, so our limit of 440 s ended the run after 15 kills, without figures or fina
 progress lines show waits of 1.5 s and 63 GiB. The boxes' logs have 75 lines of `taken out: stuck lane`; as each box logs each
 failover, that is about three needless ones.
 
-At `9f6b268` the third try finished, with no needless failover; [performance](../docs/performance.md) has it. What made the difference is in
+At `9f6b268` the third try finished, with no needless failover and a longest wait of 0.67 s, but memory grew from 19.5 to 30 GiB. What made the difference is in
 [copying-state.md](copying-state.md) and [patience.md](patience.md).

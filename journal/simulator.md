@@ -12,7 +12,7 @@ restate the rules that it is meant to test (reasoned). Only the map's changes ar
 | 07f5a76 | 100,000 from 4,000,000 | One failed: a sound box was taken down for half a second |
 | **be6a056**, which cures that | The same 100,000 | Clean: 559,530 simulated seconds in 247 s on 10 threads. The longest promised wait is 4.3 s, up from 3.3 s |
 
-Most new batches have found something, so more would probably find more, at about one seed in 100,000.
+Most new batches have found something. In [the latest](#millions-of-seeds), about one seed in 500,000 fails.
 
 ## Findings
 
@@ -71,6 +71,37 @@ new faults were themselves changed after seeds had failed, and a second reader c
 |---|---|---|
 | A slow disk on windows of 750 bytes is excused the 5 s | A sync of 0.17 s for each 750 bytes carries less than the load | Too wide, as it covered disks that must be taken out. Now only those under 0.35 s |
 | A link's delay does not count as congestion | 77 ms of delay made a link look full for good, and the log waited 6.4 s | Right: the real test counts queued bytes |
+
+### Millions of seeds
+
+The code of `73557e2` passed 100,000 seeds from 132,000,000, and that took under a minute. So we went on, and the rarer faults came out.
+
+| Code | Seeds, and from | Failed |
+|---|---|---|
+| `73557e2` | 155,000 from 133,000,000 | Five waits of 5.1 to 9.4 s, and then a crash of the test |
+| A draft of `0f510d8` | 500,000 from the same | None |
+| `0f510d8` | 1,000,000 from 140,000,000 | One wait of 14 s |
+| `367b309` | 700,000 from 150,000,000 | One sound box taken down |
+| `1bb60df` | 500,000 from 160,000,000 | One wait of 6.1 s, and one sound box |
+| `033d21c` | 500,000 from 170,000,000 | One sound box, at the 448,845th. The longest promised wait is 4.6 s |
+
+| Seed | Finding | Cure |
+|---|---|---|
+| 133155644 | **A loss.** A blackout undid an operator's confirmed change | [It is confirmed from three disks](confirming-changes.md) |
+| 140960574 | A recovery waited for a slow disk to become quick | [That box gives its files while it is out](patience.md#slow-disks) |
+| 133105922 | A third box stuck as the repair of two ended, and the pauses added up | Its wait is shorter. The seed now goes another way, and such chains remain possible |
+| Four more of the first row | The test counted two boxes while a third's slow sync was still running | The test, as below |
+| 150008685 | A stall from before a restart was held against the partner | It counts from the box's return |
+| 160313038 | A box that waited on two slow disks was blamed | Nobody is blamed for that |
+| 160308867 | All three disks of a shard were bad: flipped bits, stuck and empty. The test had forgotten the first, which lay unnoticed | **None.** The wait is right, and counting such damage for good would excuse too much |
+| 170448844 | A box was cut off from three others while the map store was down. Both ended at once, it coordinated, and a partner was out for 36 ms | **None.** One stalled link does not show which end is at fault |
+
+**The test was changed** in `0f510d8`: a slow disk counts as faulty until its last slow sync has ended, and for the 300 ms that every fault gets. A
+second reader agreed, and found that faults and timing were unchanged over 12,000 seeds. In 1.4% of them more time is excused, and 1.2% of those that checked
+for sound boxes no longer do. One of the four, 133012564, passes only by the 300 ms: its disk was taken out 0.2 s after it had healed, as two other boxes failed.
+
+That reader also found one seed in 12,000 that did not replay exactly. The runtime knew a slow process by its address, which the allocator could give
+to another. It now uses the name.
 
 ## Checks that had been loosened
 
@@ -150,22 +181,23 @@ at be6a056, and again at 63072c0:
 
 ## Rare paths
 
-At 63072c0 the 100,000 seeds reach 40 of the 47 marked branches.
+At `033d21c` the 500,000 seeds reach 42 of the 49 marked branches.
 
 | Path | Times |
 |---|---|
-| A backlog spills to disk | 800,498 |
-| A message of another version is converted | 140,439 |
-| A shard recovered from disks | 86,587 |
-| A process parked | 40,193 |
-| A slow process is paced | 23,660 |
-| A log cut | 13,251 |
-| A former primary discards its state | 6,734 |
-| A transfer fails its checksum | 2,514 |
-| A joiner catches up from its journal | 862 |
-| A message switches a shard's code | 451 |
-| Many boxes are slow at once | 402 |
-| Recovery finds a hole | 10 |
+| A backlog spills to disk | 4,388,925 |
+| A message of another version is converted | 787,955 |
+| A shard recovered from disks | 425,218 |
+| A slow copy is given to other boxes | 302,040 |
+| A process parked | 200,902 |
+| A slow process is paced | 117,785 |
+| A log cut | 78,430 |
+| A former primary discards its state | 44,766 |
+| A transfer fails its checksum | 9,863 |
+| Many boxes are slow at once | 6,294 |
+| A joiner catches up from its journal | 3,131 |
+| A message switches a shard's code | 1,843 |
+| Recovery finds a hole | 41 |
 
 Four more need code that misbehaves, and each has a story in `user_code_test.cpp`: a diverged copy, a fault on one copy only,
 parking by a deploy, and parking at a quota. The last three are in the upkeep of etcd, which is not simulated.
