@@ -3,6 +3,9 @@
 The simulator runs the cores, but not the threads, sockets, disks, etcd or gateways around them, and it shares its
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
+**In short.** No run has given a wrong answer. At `73557e2`, [four soaks of an hour and all 31 scenarios](#the-check-repeated-for-030)
+passed, with a longest wait of 3.11 s.
+
 ## How a record can prove one execution
 
 | Option | Verdict |
@@ -20,8 +23,9 @@ process 1 of new user, network, mount and PID namespaces: it needs no root, and 
 
 ## What it found
 
-No run has shown a lost, doubled, reordered or contradicted answer. The faults found were in the 5 s: these two, and
-one in [the repeat](#the-check-repeated).
+No run has shown a lost, doubled, reordered or contradicted answer. The faults found were in the 5 s, or in resuming at all: these
+two, one in [the repeat](#the-check-repeated), [slow copies](slow-copies.md), [too few seats](etcd-seats.md),
+[a stuck box among three](patience.md#wrong-guesses) and [a founding that never began](refounding-etcd.md).
 
 | Finding | Before | After the fix |
 |---|---|---|
@@ -31,7 +35,7 @@ one in [the repeat](#the-check-repeated).
 When most clocks stepped back, the logged clock stood still until they caught up, and no timer fired. The `clocks` scenario
 failed on that, and for a while excused it. The clock [now runs on](clock-steps.md), and the scenario excuses nothing.
 
-## Runs
+## The first runs
 
 All on one machine of 32 cores that was busy with other work (load 25 to 110), with five to seven boxes of two nodes.
 
@@ -50,10 +54,10 @@ the first two tries, of 1 s each, over 4.4 s. The same seed passed when run agai
 of CPU gives such waits at will: see [back-pressure.md](back-pressure.md).
 
 Killing a box leaves its unsynced writes in the page cache, so **a missing sync would pass these scenarios**; cutting the
-ends off files only imitates it. The same rules judged one run [with true losses of power](separate-machines.md). Delay and
-a stuck disk are missing too: the kernel had no `netem`, and freezing a file system needs real root.
+ends off files only imitates it. Delay is missing too, since the kernel had no `netem`. The same rules judge runs
+[on separate machines](separate-machines.md), which have both. Slow and stuck disks came later, from `false_disk.cpp`, which does not reach etcd.
 
-## The long soaks
+## The first long soaks
 
 Five boxes of two nodes, at about 120 inputs a second. Both commits are older than the last fixes.
 
@@ -68,10 +72,10 @@ Five boxes of two nodes, at about 120 inputs a second. Both commits are older th
 The hour ran with the client's timeout bug, described below. A second analysis of its record bears that out as the cause.
 The 38 late inputs were five HTTP requests, at two silent deaths. Each spent 5 to 7 s in a single try on a dead box, and
 was saved within 0.04 s of reaching a live one. Over the whole hour the C++ client waited 2.12 s at most, a reader 2.23 s,
-and a message or timer 2.46 s. The run still counts as failed, and no hour was run with the mended client.
+and a message or timer 2.46 s. The run still counts as failed.
 
 Disk use was flat. Memory passed the test, which allows the last third 1.25 times the middle one, but **in the hour it was
-not flat**: it rose by 50 MB from each third to the next, and the cause was not traced. The shorter soak shows no such trend. Neither
+not flat**: it rose by 50 MB from each third to the next, for reasons [found later](#memory-and-disk). The shorter soak shows no such trend. Neither
 can show a slow leak inside a process, since each box was restarted about once a minute.
 
 ### The second hour
@@ -81,12 +85,11 @@ At 4b98e3a, seed 547953, at the usual pace, on a machine that was also building 
 effect, because the library that fakes the clock had been left out of the copy that ran.
 
 Five acknowledgements waited 5.2 to 5.6 s. One box began to lose 20% of its packets 0.4 s after it had been let back in, and another was
-cut off five times in four seconds. They were released when the last shard had three copies again. Reasoned, since the logs do not
-show it: the lossy box was the joiner, its copy links had to be dialled and used through the loss, and **nothing watches a copy that is slow**,
-only commits that are. Links have since stopped doubling their retransmission times, but this case has not been repeated and is **open**.
-The cure would be to report a download without progress as a stall, or to give the shard another joiner.
+cut off five times in four seconds. They were released when the last shard had three copies again. The lossy box was the joiner (reasoned, since the logs do not
+show it), and **nothing watched a copy that was slow**, only commits that were. `lossy_joiner` now brings that about at will, and failed seven
+runs of eight on 0.2.0. Since 0.3.0 such a copy is [given to two other boxes](slow-copies.md).
 
-Memory by thirds was 939, 981 and 1,047 MB, so it rose by about 50 MB a third again, still untraced. Disk was 738, 741 and 744 MB.
+Memory by thirds was 939, 981 and 1,047 MB, so it rose by about 50 MB a third again. Disk was 738, 741 and 744 MB.
 
 ## The check repeated
 
@@ -199,8 +202,94 @@ To see whether the new scenarios can fail, a bug was planted for each, in one ru
 | `producers-not-in-snapshot` | `long_idle` | Caught: a sleeper applied a repeat, and the steady load broke two more rules |
 | `channels-not-in-snapshot` | `bursts` | **Not caught.** It needs an unconfirmed send to be repeated to a copy loaded from a snapshot, which the run did not bring about (reasoned). The simulator catches it |
 
-Packing cannot be seen from outside, so `long_idle` relies on the 30 s of [idle-processes.md](idle-processes.md). No scenario
-has a slow disk, and only `sick_boxes` and `rebuild` demand that no sound box is taken down.
+Packing cannot be seen from outside, so `long_idle` relies on the 30 s of [idle-processes.md](idle-processes.md). Only `sick_boxes`
+and `rebuild` demand that no sound box is taken down.
+
+## The check repeated for 0.3.0
+
+These runs are of `73557e2`, and say nothing of later commits. Each had an AMD EPYC virtual machine to itself, with four cores for a soak
+and eight for a scenario, and five boxes of two nodes and one lane. The seeds were drawn at random.
+
+### Four hours
+
+Each is `run.py soak --seconds 3600 --faults KIND`. **All four passed all twelve rules.**
+
+| Kind and seed | `spaced`, 301392 | `spaced`, 404329 | `hurried`, 547820 | `no-deaths`, 739163 |
+|---|---|---|---|---|
+| Inputs | 1,119,745 | 1,109,592 | 1,074,444 | 1,130,112 |
+| Steps | 4,494,142 | 4,449,874 | 4,313,442 | 4,534,906 |
+| Longest wait, s | 2.64 | 2.50 | 2.48 | 2.06 |
+| It was for | An acknowledgement, with 50% loss on one link | An acknowledgement, with 20% loss at one box while another flapped | An input's record, after two silent deaths | An input's record, with 50% loss at one box |
+| Excused outages, and their seconds in all | 32; 455 | 34; 419 | 64; 1,086 | 0 |
+| Longest acknowledgement, counting excused time, s | 8.69 | 8.37 | 9.09 | 1.59 |
+| Kills of one box, of two, of all | 74, 18, 16 | 90, 5, 26 | 149, 23, 41 | |
+| Kills of a host, node or seat alone | 35 | 43 | 77 | |
+| Disks that came back empty, old, torn or flipped | 73 | 56 | 113 | |
+| Slow disks, full disks | 9, 7 | 6, 4 | 17, 19 | |
+| Pauses, starvations | 30, 11 | 33, 16 | 77, 18 | 70, 0 |
+| Cuts, spells of packet loss | 70, 16 | 83, 31 | 177, 37 | 380, 71 |
+| Clock steps, deploys, drains | 7, 12, 8 | 5, 10, 8 | 10, 21, 13 | |
+
+The second column's wait came in the same pair of faults that failed [the second hour](#the-second-hour). The false clocks and disks did
+act: logs have lines dated an hour or a day off, and verdicts of `stuck disk`. An excuse lasts until every box is readmitted, which took up
+to 39 s, so the 5 s went unjudged for 12 to 30% of the first three hours.
+
+### Memory and disk
+
+Megabytes over all five boxes. Memory is resident, shared pages included. A list of six has the median of each ten minutes.
+
+| | 301392 | 404329 | 547820 | `no-deaths` |
+|---|---|---|---|---|
+| Memory, by thirds | 948, 983, 1,044 | 968, 992, 1,017 | 888, 915, 940 | 1,124, 1,179, 1,193 |
+| Hosts | 441, 484, 524, 474, 525, 512 | 455, 482, 505, 502, 492, 501 | 416, 456, 512, 443, 500, 465 | 512, 571, 587, 589, 600, 601 |
+| Nodes | 189, 229, 227, 223, 241, 225 | 199, 222, 227, 231, 232, 224 | 185, 212, 209, 208, 207, 208 | 213, 238, 241, 246, 252, 239 |
+| etcd | 286, 253, 253, 286, 322, 276 | 260, 284, 268, 256, 296, 287 | 256, 249, 231, 244, 233, 280 | 335, 334, 344, 348, 354, 295 |
+| Slope of all memory over the last 40 minutes, for each hour | +82 | +74 | +13 | -21 |
+| Disk, by thirds | 885, 894, 891 | 889, 894, 889 | 864, 879, 880 | 882, 896, 891 |
+
+Disk is flat, and so are the nodes after ten minutes. **Memory as a whole is not strictly flat**: the last third is 1 to 6% above the middle
+one in every run. Where boxes die, the median process is a minute old or less, and the sum swings by up to 100 MB from one ten minutes to the
+next. Most of the slope there is etcd's, whose seats [keep 5,000 entries](etcd-for-the-map.md); without deaths its slope is negative.
+
+Only `no-deaths` can show a leak in a host or node. There the median host's private memory was 61, 68, 71, 73, 74 and 74 MB, beside a steady
+45 of shared and mapped pages. That looks like levelling off, but an hour cannot rule out a few megabytes an hour. An earlier trace, whose
+record is lost, found no leak either: a node grew to 26 MB by its twelfth minute, from kept output and idempotency keys, and etcd levelled off.
+It had a host at about 43 MB, and why these were larger is not known.
+
+### Every scenario
+
+**All 31 passed all twelve rules**, one at a time, over 489,541 inputs and 1,969,421 steps. `overload` pushed back 8,024 inputs, and
+`slow_reader` met a gap. Each has its longest wait in seconds, and its seed.
+
+| Scenario | Wait | Scenario | Wait | Scenario | Wait |
+|---|---|---|---|---|---|
+| `bad_disks` | 0.24 (576463) | `lone_learner` | 0.02 (262668) | `rolling_restart` | 0.09 (727724) |
+| `blackouts` | 0.02 (46155) | `long_idle` | 2.07 (269588) | `sick_boxes` | 1.05 (30619) |
+| `bursts` | 2.07 (414074) | `long_sickness` | 1.47 (816909) | `slow_disks` | 1.86 (517245) |
+| `clocks` | 1.04 (152441) | `lossy_joiner` | 2.35 (356408) | `slow_joiner` | 3.11 (952122) |
+| `crashes` | 2.07 (69607) | `lossy_link` | 2.50 (820645) | `slow_reader` | 1.05 (460289) |
+| `deploys` | 3.00 (977361) | `overload` | 0.57 (603904) | `split_brain` | 1.10 (725961) |
+| `exits` | 2.08 (480454) | `partitions` | 1.99 (919539) | `successors` | 2.07 (585180) |
+| `few_seats` | 2.07 (669457) | `pauses` | 1.05 (724458) | `three_left` | 2.07 (218113) |
+| `first_message` | 1.10 (877871) | `probation` | 1.08 (445368) | `two_sick` | 2.07 (661383) |
+| `flapping` | 0.76 (374567) | `rebuild` | 1.05 (737709) |  |  |
+| `large_state` | 0.24 (824736) | `recover` | 0.02 (557965) |  |  |
+
+The 3.00 s in `deploys` is three of the clients' timeouts in a row: the sender met a paused box, and the reader a mute one and then the paused one.
+
+### Other runs
+
+Only the first two rows still have their records.
+
+| Commit | Run | Result |
+|---|---|---|
+| `73557e2` | The first start of the three soaks with deaths | Ended within 12 s, since `run.py` dies with the shell that starts it. Started again with the same seeds |
+| `73557e2` | The first try of `large_state` and `rebuild` | The kept folders of the other 29, at 0.8 GB each, had filled the disk. In one every host stopped and said so, and the other could not start. Both were played once more, `large_state` with the same seed |
+| `73557e2` | An earlier play of all 31 | Passed. The longest waits were 3.86 s in `two_sick`, 3.34 in `bursts`, 3.14 in `slow_joiner` and 3.02 in `lossy_link` |
+| `73557e2` | Three earlier soaks of an hour | Interrupted, with no verdict |
+| `f3ee13e` | Eight short soaks | All passed |
+| Not noted | `bursts` and `overload` on three slow cores | **Failed the 5 s** for want of CPU: `bursts` twice of two, at 5.3 and 6.2 s, and `overload` once of two. Both passed on eight cores |
+| `92fd7f0` | A run with 30% loss | **Failed the 5 s**, at 5.21 s. A second round of rerouting came up to 2 s late, and the client spent 2 s in one try. The same seed gave 3.96 s on a later commit, but nothing was aimed at it, so it is **open** |
 
 ## Wrong guesses
 
