@@ -1,6 +1,7 @@
 """Named stories of faults. Each runs on a cluster of its own, under the steady load."""
 import json
 import time
+from contextlib import ExitStack
 from functools import partial
 from typing import Callable
 
@@ -8,6 +9,7 @@ import disks
 import faults
 from boxes import Box
 from faults import LONG_ENOUGH, dead
+from load import WALKERS
 from network import both_ways, faster_than, links
 from pressure import Pressure
 from sleepers import PACKED_AFTER, Sleepers
@@ -84,6 +86,48 @@ def recover(stage: Stage) -> None:
         stage.expect(stage.tandem("recover", missing.name).returncode != 0, "recover went ahead without consent")
         outcome = stage.tandem("recover", missing.name, "--yes")
         stage.expect(outcome.returncode == 0, f"recover failed: {outcome}")
+
+
+def confirmed_changes(stage: Stage) -> None:
+    """Every box dies just as a change of tokens is confirmed. Three disks were slow, and the quick two are lost."""
+    def token(*words: str) -> str:
+        outcome = stage.tandem("token", *words)
+        stage.expect(outcome.returncode == 0, f"not confirmed: {outcome}")
+        return outcome.stdout
+
+    for serial in range(4):
+        lost = stage.chance.sample(stage.boxes, 2)
+        revoked, created = f"revoked{serial}", f"created{serial}"
+        # A killed box keeps what it wrote without a sync. But the second change waits behind the sync of the first.
+        changes = stage.chance.sample([("revoke", revoked), ("create", created)], 2)
+        token("create", revoked)
+        with stage.excused(), ExitStack() as delays:
+            for index in stage.others(*lost):
+                delays.enter_context(faults.slow_disk(stage, stage.boxes[index], 0.25))
+            for change in changes:
+                token(*change)
+            with dead(stage, *stage.boxes, silently=False):
+                delays.close()
+                for box in lost:
+                    faults.harm_disk(stage, box, disks.empty)
+        for box in stage.boxes:
+            listed = stage.until(f"the tokens of {box.name}", partial(stage.ask_box, box, "/v1/tokens"))
+            names = {each["name"] for each in listed["tokens"]}
+            stage.expect(created in names and revoked not in names, f"after {changes}, {box.name} has {sorted(names)}")
+
+
+def slow_recovery(stage: Stage) -> None:
+    """A disk stays slow after a blackout, which comes before or just after its box is out. The cluster resumes."""
+    Pressure(stage).add_ballast()
+    for is_out, slow in zip((False, True, True), stage.chance.sample(stage.boxes, 3)):
+        with stage.excused(), faults.slow_disk(stage, slow, 0.7):
+            if is_out:
+                stage.until(f"{slow.name} to be taken out", lambda: not stage.is_up(slow))
+            with dead(stage, *stage.boxes, silently=False):
+                pass
+            stage.settle(all_in=False)
+            sender = stage.load.run_beside(partial(stage.load.producer().send_batch, WALKERS))
+            stage.until("every walker to take an input", lambda: not sender.is_alive())
 
 
 def clocks(stage: Stage) -> None:
@@ -413,4 +457,4 @@ SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
     flapping, probation, three_left, few_seats, lone_learner, sick_boxes, lossy_joiner, lossy_link, slow_joiner,
     long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle,
-    large_state, rebuild]}
+    large_state, rebuild, confirmed_changes, slow_recovery]}
