@@ -4,7 +4,7 @@ The simulator runs the cores, but not the threads, sockets, disks, etcd or gatew
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
 **In short.** No run has given a wrong answer. At `73557e2`, [four soaks of an hour and all 31 scenarios](#the-check-repeated-for-030)
-passed, with a longest wait of 3.11 s.
+passed, with a longest wait of 3.11 s. At `033d21c`, [all 33 scenarios](#the-last-check-of-030) passed, with 3.50 s.
 
 ## How a record can prove one execution
 
@@ -204,6 +204,47 @@ To see whether the new scenarios can fail, a bug was planted for each, in one ru
 
 Packing cannot be seen from outside, so `long_idle` relies on the 30 s of [idle-processes.md](idle-processes.md). Only `sick_boxes`
 and `rebuild` demand that no sound box is taken down.
+
+## The last check of 0.3.0
+
+These runs are of `033d21c`, the code as released, on machines like those of [the check before](#the-check-repeated-for-030).
+[Seven machines](separate-machines.md#version-030-on-seven-machines) passed too.
+
+### Two new scenarios
+
+Each is aimed at a fault that the simulator found. To see whether they can fail, both also ran against `73557e2`, which has those faults.
+Two runs shared eight cores.
+
+| Scenario, seeds 1 to 3 | `73557e2` | `033d21c` |
+|---|---|---|
+| `confirmed_changes` | **Failed all three**, at the first blackout: a revoked token came back, or a new one was gone | Passed all three |
+| `slow_recovery` | **Failed 1 and 3**: eight shards still waited for the slow box after 120 s. Seed 2 passed | Passed all three |
+
+A killed box keeps its page cache, so `confirmed_changes` sees an answer that comes before the write, but **not one that comes between the
+write and its sync**. It makes two changes in a row on slow disks, so that the second's write waits for the first's sync.
+
+**Recovery with a slow disk is slow, and that is open.** At 0.7 s a sync, the longest acknowledgement was 7 to 16 s in six of nine blackouts,
+and 43, 46 and 49 s in the others. In the last of those, the slow box was let in with the rest, stayed for 44 s, and was taken out 0.1 s before
+every shard was whole. It probably held some shards' only complete copy, and so could not be removed (reasoned). No limit is promised after a blackout.
+
+### The other scenarios
+
+**All 31 passed all twelve rules** at the first try, one at a time, over 450,953 inputs and 1,819,981 steps. `overload` pushed back 9,547
+inputs, and `slow_reader` met a gap. Each has its longest wait in seconds, and its seed.
+
+| Scenario | Wait | Scenario | Wait | Scenario | Wait |
+|---|---|---|---|---|---|
+| `bad_disks` | 0.25 (885032679) | `lone_learner` | 0.04 (431706483) | `rolling_restart` | 0.18 (26362367) |
+| `blackouts` | 0.03 (185199928) | `long_idle` | 1.06 (958551619) | `sick_boxes` | 1.11 (826456791) |
+| `bursts` | 2.09 (515578143) | `long_sickness` | 2.30 (665655136) | `slow_disks` | 2.04 (885967934) |
+| `clocks` | 1.09 (943400196) | `lossy_joiner` | 3.50 (1057618380) | `slow_joiner` | 3.06 (438342213) |
+| `crashes` | 2.12 (17867103) | `lossy_link` | 2.41 (518677459) | `slow_reader` | 1.08 (745367905) |
+| `deploys` | 2.09 (828546053) | `overload` | 1.09 (805960868) | `split_brain` | 1.14 (130477256) |
+| `exits` | 1.05 (420060552) | `partitions` | 2.30 (877192795) | `successors` | 2.09 (474163606) |
+| `few_seats` | 2.09 (454099023) | `pauses` | 1.06 (343515958) | `three_left` | 2.16 (563995849) |
+| `first_message` | 1.20 (480519452) | `probation` | 1.10 (697287392) | `two_sick` | 3.28 (140129245) |
+| `flapping` | 0.44 (311266118) | `rebuild` | 1.07 (312538801) |  |  |
+| `large_state` | 0.40 (165501491) | `recover` | 0.02 (656943780) |  |  |
 
 ## The check repeated for 0.3.0
 

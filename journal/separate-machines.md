@@ -24,28 +24,44 @@ from one run.
 
 ## Version 0.3.0 on seven machines
 
-Seven one-core machines of two nodes at `73557e2`, and an eighth that ran `tests/faults/run.py load --pace 0.6 --seed 3032` for 450 s.
-**The record passed all 12 rules**, with 69,299 acknowledged inputs, 285,121 steps and 10,503 reads. No sound box was taken out. Waits
-include the HTTP drivers' timeout of 1 s. A rehearsal at `74f1e59`, without the last two faults, passed too, at 3.45 s.
+Seven one-core machines of two nodes, and an eighth that ran `tests/faults/run.py load --pace 0.6`. **Both records passed all 12 rules**, and
+no sound box was taken out. The table gives the longest wait in seconds, which includes the HTTP drivers' timeout of 1 s. A rehearsal at
+`74f1e59`, without the last two faults of the first column, passed too, at 3.45 s.
 
-| Fault | Longest wait, s |
-|---|---|
-| The coordinator loses power | 1.29 |
-| Loss of a box; of two at once | 1.75; 2.35 |
-| A one-way cut for 8 s | 1.68 |
-| A pause of 15 s | 1.52 |
-| Two boxes are cut off for 10 s, but clients reach them | 1.06 |
-| A disk is capped at 10 operations a second, for 20 s | 1.10 |
-| A disk is capped at 100, and another box loses power | 1.45 |
-| A box loses 20% of what it sends; another loses power, and returns with an empty disk | 1.12 |
-| All seven lose power, twice; from the restart, until which they are excused | 3.52, 2.05 |
-| Loss of the first box | 1.15 |
-| A disk is capped at 30 for 40 s, and another box loses power | 2.33 |
-| A box sends 100 ms late and loses 5%, and another loses power | 1.82 |
+| Fault | `73557e2`, seed 3032, 450 s | `033d21c`, seed 20981, 620 s |
+|---|---|---|
+| The coordinator loses power | 1.29 | 1.10 |
+| Loss of a box; of two at once | 1.75; 2.35 | 1.29; 2.18 |
+| A one-way cut for 8 s | 1.68 | 1.05 |
+| A pause of 15 s | 1.52 | 1.32 |
+| Two boxes are cut off for 10 s, but clients reach them | 1.06 | 1.47 |
+| A disk is capped at 10 operations a second, for 20 s | 1.10 | 1.50 |
+| A disk is capped at 100, and another box loses power | 1.45 | |
+| A lost box returns with an empty disk; in the first run another loses 20% of what it sends | 1.12 | 1.09 |
+| All seven lose power; from the restart, until which they are excused | 3.52, 2.05 | 2.75 |
+| The same, and two return with empty disks | | 1.74, 2.20 |
+| The same, and one disk stays capped at 20; excused until the status is healthy | | **25.8, 21.7** |
+| Loss of the first box | 1.15 | |
+| A disk is capped at 30 for 35 to 40 s, and another box loses power | 2.33 | 1.56 |
+| A box sends 100 ms late and loses 5%, and another loses power | 1.82 | |
+| Acknowledged inputs, steps, reads | 69,299, 285,121, 10,503 | 99,819, 409,339, 14,688 |
 
-**A capped disk is still let back in too soon.** Those capped at 10 and at 30 were each taken out four times. A box that is down must
-now [show quick syncs](patience.md#slow-disks) first, but a cap on operations lets an idle disk's few syncs through at full speed
-(reasoned). In the last two rows, [slow copies were rerouted](slow-copies.md) away from the sick box.
+**Confirmed changes held through five blackouts** at `033d21c`. A client created and revoked tokens without a break until the power went, so
+the last was confirmed within about 0.1 s of the cut. Afterwards every box listed the tokens that were created and none of those revoked, of
+444 changes in all, and refused the last five revoked secrets. In four of the blackouts two disks were also wiped, among them that of the box
+which had answered. The last two came after the load, with every disk capped at 30. A change took 40 ms at the median, and 100 ms under the cap.
+
+**With one disk slow for good, the cluster resumed by itself, but at that disk's pace.** The first time its box stayed in for 24 s, and was
+taken out as the last shard became whole. The second time another program kept syncing to that disk. The host then took 20 s to start and
+answer, and the rest took under 2 s. [One machine](real-faults.md#two-new-scenarios) shows the same.
+
+**A capped disk is still let back in too soon.** In the first run those capped at 10 and at 30 were each taken out four times. In the second,
+10 was taken out four times, 20 three times, and 30 never. A box that is down must now [show quick syncs](patience.md#slow-disks) first, but
+a cap on operations lets an idle disk's few syncs through at full speed (reasoned). In the first run's last two faults,
+[slow copies were rerouted](slow-copies.md) away from the sick box.
+
+**A paused box can delay its seat's replacement by 10 s.** In the second run a learner was invited 0.2 s before the paused seat was removed,
+and ended with status 1 ten seconds later. The next one joined. Meanwhile etcd had four seats, and the status was not healthy.
 
 ## The promises, through true power loss
 
