@@ -48,5 +48,17 @@ for, so our limit of 440 s ended the run after 15 kills, without figures or fina
 progress lines show waits of 1.5 s and 63 GiB. The boxes' logs have 75 lines of `taken out: stuck lane`; as each box logs each
 failover, that is about three needless ones.
 
-At `9f6b268` the third try finished, with no needless failover and a longest wait of 0.67 s, but memory grew from 19.5 to 30 GiB. What made the difference is in
+At `9f6b268` the third try finished, with no needless failover and a longest wait of 0.67 s, but memory grew from 19.5 to 30 GiB.
+That was in a slow hour: p99 was 58 ms, on 19.1 cores. [Performance](../docs/performance.md) has the run of 0.3.0. What made the difference is in
 [copying-state.md](copying-state.md) and [patience.md](patience.md).
+
+## 0.2.0 and 0.3.0
+
+A stuck disk, an idle cluster and a nearly idle one all measured worse for 0.3.0, on another machine. So `b6f2ff2` and `033d21c` ran in turn, for three
+rounds on one EPYC of family 25. They are level: the machine was the cause.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Longest wait with a disk stuck for 4 s, ms | 904, 743, 805 | 794, 802, 805 |
+| Cores of 1,000 idle nodes | 0.67, 0.63, 0.64 | 0.66, 0.54, 0.64 |
+| p50 when nearly idle, ms | 3.2, 2.9, 3.1 | 3.2, 2.8, 2.9 |

@@ -26,7 +26,17 @@ That meets the target of twice the peer. But Ra has reached 4.7 M/s and 221,000 
 targets of 10 M/s and 450,000 came from that: **both are missed**, the first narrowly. So is the grouped target of 1.6 million
 a core-second, by far.
 
-At `b1722a3` the first row was 7.9 and 9.0 M/s and Ra's 3.0 and 3.4. Both rose since, so Tandem's lead has not grown.
+For 0.3.0 (`033d21c`), Tandem and Ra ran in turn again, for three rounds on a quiet EPYC of family 26. **That meets both ungrouped targets**, but the
+machine is another, so not all of the gain is Tandem's. The grouped target is still missed.
+
+| | Million messages a second | Thousand a core-second | p99, ms |
+|---|---|---|---|
+| Tandem, `--window 524288` | 12.1, 11.3, 11.1 | 501, 469, 454 | 385, 451, 459 |
+| Tandem, `--window 131072`, as Ra | 9.3, 8.5, 9.3 | 418, 380, 414 | 76, 88, 72 |
+| Tandem, `--window 524288 --grouped` | 15.8, 14.9, 15.3 | 731, 714, 710 | 254, 135, 287 |
+| Ra, as above | 4.1, 4.0, 4.1 | 202, 195, 198 | 121, 118, 121 |
+
+At `b1722a3` the first table's first row was 7.9 and 9.0 M/s and Ra's 3.0 and 3.4. Both had risen by `bf0adb7`, so Tandem's lead had not grown.
 
 ## The promises differ
 

@@ -84,6 +84,7 @@ The code of `73557e2` passed 100,000 seeds from 132,000,000, and that took under
 | `367b309` | 700,000 from 150,000,000 | One sound box taken down |
 | `1bb60df` | 500,000 from 160,000,000 | One wait of 6.1 s, and one sound box |
 | `033d21c` | 500,000 from 170,000,000 | One sound box, at the 448,845th. The longest promised wait is 4.6 s |
+| `033d21c` | 24 of 1,000 nodes, and 8 of 400 boxes | None |
 
 | Seed | Finding | Cure |
 |---|---|---|
@@ -162,7 +163,7 @@ measured 44 MiB over its last three. After delivery the boxes held 1.6 to 2.5 GB
 ## Planted bugs
 
 `tests/planted/run` runs the same seeds against each, until 20 have failed or 2,000 have run. All twelve were caught at the first try,
-at be6a056, and again at 63072c0:
+at be6a056, and again at `033d21c`. The counts are from 63072c0:
 
 | Bug | Failed seeds | First sign |
 |---|---|---|

@@ -99,3 +99,8 @@ zeros, and sending before writing, made that 2.2 and 2.3 and were dropped.
   it may, and nodes keep the ordinary priority.
 
 [copying-state.md](copying-state.md) is about the beat during a repair.
+
+## Where the time went in 0.2.0
+
+At full size in a slow hour, with 1 KiB states: nodes 6.8 cores, the lanes' own code 4.2, their system calls 3.1, their TLS, copying and compression 2.1,
+and gateways 1.9.
