@@ -5,6 +5,7 @@ authors' idea of the protocol. `tests/faults` was written from the design and th
 
 **In short.** No run has given a wrong answer. At `73557e2`, [four soaks of an hour and all 31 scenarios](#the-check-repeated-for-030)
 passed, with a longest wait of 3.11 s. At `033d21c`, [all 33 scenarios](#the-last-check-of-030) passed, with 3.50 s.
+So did two soaks of an hour, but **the third [failed the 5 s](#two-deaths-just-after-a-lossy-link)**.
 
 ## How a record can prove one execution
 
@@ -209,6 +210,35 @@ and `rebuild` demand that no sound box is taken down.
 
 These runs are of `033d21c`, the code as released, on machines like those of [the check before](#the-check-repeated-for-030).
 [Seven machines](separate-machines.md#version-030-on-seven-machines) passed too.
+
+### Three hours
+
+Each is `run.py soak --seconds 3600 --faults KIND`. Memory and disk are megabytes over all five boxes.
+
+| Kind and seed | `spaced`, 520694621 | `spaced`, 707766879 | `hurried`, 461208599 |
+|---|---|---|---|
+| Verdict | Passed all 12 | Passed all 12 | **Failed** `pauses_are_short`; passed the other 11 |
+| Inputs; steps | 1,060,736; 4,259,147 | 1,009,354; 4,054,210 | 955,622; 3,847,211 |
+| Longest wait, s | 2.14, as two boxes lost their large packets | 3.18, with 50% loss on one link | **8.06** |
+| Excused outages, and their seconds in all | 35; 418 | 30; 439 | 57; 1,007 |
+| Memory, by thirds | 943, 965, 1,013 | 948, 962, 974 | 890, 919, 884 |
+| Slope over the last 40 minutes, for each hour: hosts, nodes, etcd | -1, +20, +150 | +19, 0, +16 | -70, -25, +4 |
+| Disk, by thirds | 865, 881, 881 | 867, 872, 853 | 848, 860, 846 |
+
+Disk, hosts and nodes show no trend. **etcd's memory follows the time since it was last founded**, which happened every minute or two. The median
+seat had 20 to 28 MB of private memory in a founding's first half minute, and 42 to 48 after four minutes. The first run's slope comes from
+its last founding, which lasted eight. No database file passed 0.5 MB, and no snapshot's index 1,100, so these runs never reached the
+5,000 entries at which [a seat levels off](etcd-for-the-map.md#memory-and-disk). At equal ages a seat was mostly a few megabytes larger in the second half hour.
+
+### Two deaths just after a lossy link
+
+**Open.** For 7 s the link between b3 and b1 lost half of its packets. No box was taken out, but b3 removed b1's seat of etcd four times, and kept
+inviting it back. The link healed, every box said that the cluster was healthy, and 0.2 s after the healing b2 and b3 died silently. The last
+removal was logged about 0.15 s before that. So two of four seats were left (reasoned from the logs), and no failover was made. **Clients got no
+acknowledgement until the two were started again**, 7.3 s later, and etcd was founded afresh. Had they stayed dead, it would have taken an operator (reasoned).
+
+The deaths fell within the half second for which b1 still [counts as failing](../docs/promises.md#where-it-ends). But the driver makes no such
+allowance, and the status gave no warning, so the run counts as failed. It was not repeated. No other unexcused acknowledgement in that hour took over 3 s.
 
 ### Two new scenarios
 
