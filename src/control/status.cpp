@@ -136,11 +136,11 @@ private:
         if (answer == figures_.end()) return is_heard(box);
         return answer->second.incarnation == map_.boxes[box].incarnation && answer->second.map_version != 0;
     }
-    // One that is down but answers can hold a seat while it waits to be readmitted, unless its fault may prevent that.
+    // One that is down but answers can hold a seat while it waits to be readmitted, unless its disk is stuck.
     [[nodiscard]] bool can_be_seated(BoxId id) const {
         const Box& box = map_.boxes[id];
         if (box.state != BoxState::down) return box.state == BoxState::up;
-        return figures_.contains(id) && box.fault != BoxFault::stuck_disk && box.fault != BoxFault::unreachable;
+        return figures_.contains(id) && box.fault != BoxFault::stuck_disk;
     }
     [[nodiscard]] bool is_filled(const etcd::Seat& seat) const {
         if (seat.learner || seat.box >= map_.boxes.size()) return false;
@@ -222,7 +222,12 @@ private:
     [[nodiscard]] json::object etcd() const {
         json::array voters;
         json::array learners;
-        for (const etcd::Seat& seat : view_.roster.seats) (seat.learner ? learners : voters).push_back(name(seat.box));
+        for (const etcd::Seat& seat : view_.roster.seats) {
+            // The seat of a box that is gone may stay in etcd's list, in case the box comes back.
+            const bool is_down = seat.box < map_.boxes.size() && map_.boxes[seat.box].state == BoxState::down;
+            if (seat.learner || !is_down || is_filled(seat))
+                (seat.learner ? learners : voters).push_back(name(seat.box));
+        }
         return {{"quorum", view_.quorum},   {"leader", view_.quorum ? name(view_.roster.steward) : json::value()},
                 {"seats", voters},          {"learners", learners},
                 {"wanted", seats_wanted_},  {"founding", view_.roster.founding},

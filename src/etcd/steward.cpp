@@ -64,7 +64,7 @@ Instant Steward::tick(Instant now) {
     if (now >= next_round_) {
         next_round_ = now + round_length;
         if (++round_ % rounds_between_broadcasts == 0) listed_ = false;
-        const bool to_all = !listed_ || roster_.seats.size() < most_seats;
+        const bool to_all = !listed_ || seats_heard() < most_seats;
         for (auto& [box, known] : peers_) {
             known.unanswered += to_all || is_seated(box) ? 1 : 0;
             known.hung_for = known.standing && known.standing->seat == SeatState::hung ? known.hung_for + 1 : 0;
@@ -91,7 +91,8 @@ std::optional<Step> Steward::next_step() const {
     if (!listed_) return Step{.kind = Step::Kind::list};
     // Dead seats go first: while one is listed, a new learner can hang for half a minute as it starts.
     for (const Seat& seat : roster_.seats) {
-        if (is_dead(seat) && can_spare(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
+        const bool goes = has_ended(seat) || (is_silent(seat) && !is_worth_awaiting(seat));
+        if (goes && can_spare(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
     }
     // etcd refuses this until the learner has caught up.
     for (const Seat& seat : roster_.seats) {
@@ -165,15 +166,37 @@ bool Steward::works(const Seat& seat) const {
            is_alive(host.standing->seat);
 }
 
-bool Steward::is_dead(const Seat& seat) const {
+// The map has the word of several observers, and the steward only that of its own link, which may be the fault.
+bool Steward::is_silent(const Seat& seat) const {
+    if (seat.box == no_box) return true;
+    const unsigned patience = is_wanted(seat.box) && !seat.learner ? rounds_to_recover : rounds_of_silence;
+    return peer(seat.box).unanswered > (is_down(seat.box) ? 1 : patience);
+}
+
+// Four voters bear one more loss whether or not a silent fifth is listed, and a listed one votes as soon as it is back.
+// So it goes only if that makes the quorum smaller, or makes way for another step.
+bool Steward::is_worth_awaiting(const Seat& silent) const {
+    const auto is_lasting = [&](const Seat& seat) {
+        return !seat.learner && !has_ended(seat) && (is_wanted(seat.box) || is_down(seat.box)) &&
+               (seat == silent || !is_silent(seat));
+    };
+    return roster_.seats.size() % 2 == 1 && std::ranges::all_of(roster_.seats, is_lasting) && !candidate();
+}
+
+bool Steward::has_ended(const Seat& seat) const {
+    if (seat.box == no_box) return true;
     const Peer& host = peer(seat.box);
-    if (seat.box == no_box || host.unanswered > (is_down(seat.box) ? 1 : rounds_of_silence)) return true;
     const unsigned catching_up = is_down(seat.box) ? rounds_to_catch_up_if_down : rounds_to_catch_up;
     if (seat.learner && round_ > invited_in_round_ + catching_up) return true;
     if (!host.standing) return false;
     const Standing& standing = *host.standing;
     if (standing.member != seat.member) return standing.incarnation != seat.invited;
     return standing.seat == SeatState::none || host.hung_for > rounds_to_recover;
+}
+
+std::size_t Steward::seats_heard() const {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(roster_.seats, [&](const Seat& seat) { return !is_silent(seat); }));
 }
 
 bool Steward::is_wanted(BoxId box) const {
@@ -206,7 +229,7 @@ bool Steward::may_invite(BoxId box) const {
     if (is_seated(box) || !host.standing || host.unanswered > 1) return false;
     if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) return false;
     // With fewer voters, one more failure of such a box would end the quorum.
-    if (is_down(box)) return roster_.seats.size() >= fewest_voters_by_choice && roster_.seats.size() < most_seats;
+    if (is_down(box)) return seats_heard() >= fewest_voters_by_choice && seats_heard() < most_seats;
     // An answer from before a restart would get an invitation that nobody can use.
     return is_wanted(box) && host.standing->incarnation == shell_.newest()->boxes[box].incarnation;
 }

@@ -42,7 +42,10 @@ private:
     [[nodiscard]] std::vector<Seat> seats_of(const std::vector<ListedMember>& members) const;
     [[nodiscard]] const Peer& peer(BoxId box) const;
     [[nodiscard]] bool works(const Seat& seat) const;
-    [[nodiscard]] bool is_dead(const Seat& seat) const;
+    [[nodiscard]] bool is_silent(const Seat& seat) const;
+    [[nodiscard]] bool is_worth_awaiting(const Seat& silent) const;
+    [[nodiscard]] bool has_ended(const Seat& seat) const;
+    [[nodiscard]] std::size_t seats_heard() const;
     [[nodiscard]] bool is_wanted(BoxId box) const;
     [[nodiscard]] bool is_down(BoxId box) const;
     [[nodiscard]] bool is_seated(BoxId box) const;

@@ -50,12 +50,21 @@ TEST_F(StatusTest, ASeatThatIsListedButDeadDoesNotCount) {
 
 TEST_F(StatusTest, ABoxThatIsDownButAnswersShouldHaveASeat) {
     map->boxes[4].state = BoxState::down;
+    map->boxes[4].fault = BoxFault::unreachable;
     view.roster.seats.pop_back();
     EXPECT_EQ(status().at("etcd").at("wanted"), 5);
     EXPECT_EQ(status().at("healthy"), false);
     figures.erase(4);
     EXPECT_EQ(status().at("etcd").at("wanted"), 4);
     EXPECT_EQ(status().at("healthy"), true);
+}
+
+TEST_F(StatusTest, ASeatThatIsKeptForADeadBoxIsNotShown) {
+    map->boxes[4].state = BoxState::down;
+    figures.erase(4);
+    EXPECT_EQ(serialize(status().at("etcd").at("seats")), R"(["b0","b1","b2","b3"])");
+    EXPECT_EQ(status().at("healthy"), true);
+    EXPECT_EQ(status().at("can_lose"), 1);
 }
 
 TEST_F(StatusTest, WithoutAQuorumItNamesTheMissingBoxesAndTheWayOut) {

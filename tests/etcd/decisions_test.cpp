@@ -123,43 +123,58 @@ TEST_F(Decisions, ALearnerIsPromotedBeforeItServesClients) {
     EXPECT_EQ(steps[0].kind, Step::Kind::promote);
 }
 
-TEST_F(Decisions, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
-    Steward steward({}, *this);
-    std::vector<ListedMember> members;
-    for (const Box& box : map->boxes) members.push_back({members.size() + 1, url_of(address_of(box), etcd_peer_port)});
-    const auto removes_with_answers_from = [&](BoxId boxes) {
-        for (int round = 0; round < 10; ++round) {
-            steward.on_members(members, now);
-            for (BoxId box = 0; box < boxes; ++box)
-                steward.on_present(box, {.member = box + 1U, .seat = SeatState::serving});
-            steward.tick(now += 250ms);
-        }
-        return std::ranges::count(steps, Step::Kind::remove, &Step::kind) > 0;
-    };
-    EXPECT_FALSE(removes_with_answers_from(2));
-    EXPECT_TRUE(removes_with_answers_from(3));
-}
-
-TEST_F(Decisions, ASeatThatHangsIsGivenTimeToRecoverAndOneThatEndedIsNot) {
-    Steward steward({}, *this);
-    std::vector<ListedMember> members;
-    for (const Box& box : map->boxes) members.push_back({members.size() + 1, url_of(address_of(box), etcd_peer_port)});
-    const auto removes_within = [&](Duration length, SeatState last_seat) {
+class FiveSeats : public Decisions {
+protected:
+    // Only the first `answering` boxes answer, and the last of those has `last_seat`.
+    bool removes_within(Duration length, BoxId answering, SeatState last_seat = SeatState::serving) {
+        std::vector<ListedMember> members;
+        for (const Box& box : map->boxes)
+            members.push_back({members.size() + 1, url_of(address_of(box), etcd_peer_port)});
         steps.clear();
         for (const Instant end = now + length; now < end;) {
             steward.on_members(members, now);
-            for (BoxId box = 0; box < 5; ++box)
-                steward.on_present(box, {.member = box + 1U, .seat = box < 4 ? SeatState::serving : last_seat});
+            for (BoxId box = 0; box < answering; ++box) {
+                steward.on_present(box,
+                                   {.member = box + 1U, .seat = box + 1 < answering ? SeatState::serving : last_seat});
+            }
             steward.tick(now += 125ms);
         }
         return std::ranges::count(steps, Step::Kind::remove, &Step::kind) > 0;
-    };
-    EXPECT_FALSE(removes_within(8s, SeatState::hung));
-    EXPECT_FALSE(removes_within(1s, SeatState::serving));
-    EXPECT_FALSE(removes_within(8s, SeatState::hung));
-    EXPECT_TRUE(removes_within(4s, SeatState::hung));
-    EXPECT_FALSE(removes_within(1s, SeatState::serving));
-    EXPECT_TRUE(removes_within(1s, SeatState::none));
+    }
+    void set_state(BoxId box, BoxState state) {
+        Map next = *map;
+        next.boxes[box].state = state;
+        map = std::make_shared<const Map>(next);
+    }
+
+    Steward steward{{}, *this};
+};
+
+TEST_F(FiveSeats, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
+    for (const BoxId box : {2, 3, 4}) set_state(box, BoxState::down);
+    EXPECT_FALSE(removes_within(20s, 2));
+    EXPECT_TRUE(removes_within(1s, 3));
+}
+
+TEST_F(FiveSeats, ASeatThatHangsIsGivenTimeToRecoverAndOneThatEndedIsNot) {
+    EXPECT_FALSE(removes_within(8s, 5, SeatState::hung));
+    EXPECT_FALSE(removes_within(1s, 5));
+    EXPECT_FALSE(removes_within(8s, 5, SeatState::hung));
+    EXPECT_TRUE(removes_within(4s, 5, SeatState::hung));
+    EXPECT_FALSE(removes_within(1s, 5));
+    EXPECT_TRUE(removes_within(1s, 5, SeatState::none));
+}
+
+TEST_F(FiveSeats, BoxesThatOnlyTheStewardCannotHearKeepTheirSeatsForTenSeconds) {
+    EXPECT_FALSE(removes_within(9s, 3));
+    EXPECT_TRUE(removes_within(2s, 3));
+}
+
+TEST_F(FiveSeats, OneSilentSeatStaysUnlessItHoldsUpADrain) {
+    set_state(4, BoxState::down);
+    EXPECT_FALSE(removes_within(20s, 4));
+    set_state(1, BoxState::draining);
+    EXPECT_TRUE(removes_within(1s, 4));
 }
 
 }  // namespace

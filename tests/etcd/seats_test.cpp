@@ -62,6 +62,18 @@ TEST(Seats, ABoxThatWaitsToBeReadmittedHoldsASeatUntilOneThatIsUpCanTakeIt) {
     EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 4, 5));
 }
 
+TEST(Seats, TwoBoxesCanDieTheMomentThatAThirdIsBackFromACut) {
+    SeatWorld world(5);
+    world.run_for(3s);
+    world.cut_off = {4};
+    world.run_for(20s);
+    world.cut_off.clear();
+    world.kill(0);
+    world.kill(1);
+    world.run_for(3s);
+    EXPECT_THAT(world.voters(), ElementsAre(2, 3, 4));
+}
+
 TEST(Seats, ALearnerThatEndsIsReplacedAtOnce) {
     SeatWorld world(5);
     world.run_for(3s);

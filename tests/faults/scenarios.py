@@ -10,7 +10,7 @@ import faults
 from boxes import Box
 from faults import LONG_ENOUGH, dead
 from load import WALKERS
-from network import both_ways, faster_than, links
+from network import both_ways, faster_than, links, loss
 from pressure import Pressure
 from sleepers import PACKED_AFTER, Sleepers
 from stage import Stage, together
@@ -225,6 +225,23 @@ def few_seats(stage: Stage) -> None:
         time.sleep(0.5)
         stage.settle()
         faults.kill_for_long(stage, *victims)
+        stage.settle()
+
+
+def steward_links(stage: Stage) -> None:
+    """A link of etcd's leader is lossy or cut, or all of them are. As soon as that ends, two boxes die."""
+    def drop(leader: Box, peers: list[int], percent: int) -> None:
+        stage.note(f"lose {percent}% of the packets between {leader.name} and boxes {peers}")
+        with stage.network.dropping(both_ways([leader.index], peers), loss(percent) if percent < 100 else ""):
+            time.sleep(LONG_ENOUGH)
+
+    for percent, count in ((50, 1), (50, 1), (70, 1), (100, 1), (100, 1), (20, 4), (30, 4)):
+        leader = stage.named(stage.ask("/v1/status")["etcd"]["leader"])
+        peers = stage.chance.sample(stage.others(leader), count)
+        drop(leader, peers, percent)
+        stage.settle(all_in=False)
+        faults.kill_for_long(stage, *(stage.boxes[index] for index in
+                                      stage.chance.sample(stage.others(stage.boxes[peers[0]]), 2)))
         stage.settle()
 
 
@@ -455,6 +472,6 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, three_left, few_seats, lone_learner, sick_boxes, lossy_joiner, lossy_link, slow_joiner,
-    long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts, long_idle,
-    large_state, rebuild, confirmed_changes, slow_recovery]}
+    flapping, probation, three_left, few_seats, steward_links, lone_learner, sick_boxes, lossy_joiner, lossy_link,
+    slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts,
+    long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}
