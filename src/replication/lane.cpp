@@ -143,20 +143,30 @@ NodeId Lane::choose_node(ShardId shard) {
 }
 
 // Shards that are down to one complete copy go first. Then those of the least used source, so that a slow one does not
-// take every turn.
+// take every turn. A box that is out may never answer, so those that need one have turns of their own.
 void Lane::start_fetches() {
     std::vector<Membership*> waiting;
     std::vector<BoxId> sources;
+    std::size_t usual_turns = 0;
+    std::size_t doubtful_turns = 0;
+    const auto turns_like = [&](const Membership* each) -> std::size_t& {
+        return each->needs_box_that_is_out() ? doubtful_turns : usual_turns;
+    };
+    const auto give_turn = [&](const Membership* each) {
+        sources.push_back(each->plan().primary());
+        ++turns_like(each);
+    };
+    const auto must_wait = [&](const Membership* each) { return turns_like(each) >= lane_.tuning.copies_at_once; };
     for (Membership* membership : memberships_) {
-        if (membership->is_fetching()) sources.push_back(membership->plan().primary());
+        if (membership->is_fetching()) give_turn(membership);
         if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
     }
     std::vector<Membership*> starting;
-    while (!waiting.empty() && sources.size() < lane_.tuning.copies_at_once) {
+    for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
         const auto next = std::ranges::min_element(waiting, {}, [&](const Membership* each) {
             return std::pair(each->plan().complete_count(), std::ranges::count(sources, each->plan().primary()));
         });
-        sources.push_back((*next)->plan().primary());
+        give_turn(*next);
         starting.push_back(*next);
         waiting.erase(next);
     }

@@ -9,7 +9,7 @@ bool is_up(const Box& box) {
     return box.state != BoxState::down;
 }
 
-// A slow box may stay out for good, and yet hold what a shard needs. It may never answer, so it takes up no turn.
+// A slow box may stay out for good, and yet hold what a shard needs.
 bool may_answer(const Box& box) {
     return is_up(box) || box.fault == BoxFault::stuck_disk || box.fault == BoxFault::unreachable;
 }
@@ -65,7 +65,11 @@ bool Membership::awaits_turn_to_fetch() const {
 }
 
 bool Membership::is_fetching() const {
-    return (download_ || (recovery_ && recovery_->is_fetching())) && every_source(is_up);
+    return (download_ || (recovery_ && recovery_->is_fetching())) && every_source(may_answer);
+}
+
+bool Membership::needs_box_that_is_out() const {
+    return !every_source(is_up);
 }
 
 void Membership::start_fetching() {

@@ -21,6 +21,7 @@ public:
     // A joiner and a recoverer fetch state, when the lane gives them their turn.
     [[nodiscard]] bool awaits_turn_to_fetch() const;
     [[nodiscard]] bool is_fetching() const;
+    [[nodiscard]] bool needs_box_that_is_out() const;
     void start_fetching();
     void on(BoxId from, const peer::Chunk& chunk);
 

@@ -27,7 +27,9 @@ void SimStore::save_snapshot(ShardId shard, Position position, BinPtr state) {
 }
 
 void SimStore::read(ShardId shard, std::uint64_t ticket) {
+    ++reads_waiting_;
     operations_.emplace_back([this, shard, ticket] {
+        --reads_waiting_;
         const Disk::Files& files = disk_.shards[shard];
         Holdings holdings{files.snapshot_position, files.snapshot ? *files.snapshot : std::string(), {}};
         for (const Disk::StoredEntry& entry : files.entries) holdings.entries += entry.bytes;

@@ -47,6 +47,7 @@ public:
     [[nodiscard]] Instant slow_until() const { return slow_until_; }
     // How long the oldest write has waited for its sync.
     [[nodiscard]] Duration stall() const { return writing_.empty() ? Duration{} : world_.now() - write_began_; }
+    [[nodiscard]] std::size_t reads_waiting() const { return reads_waiting_; }
     // The host has died. Some of the write in flight may have reached the disk.
     void tear();
 
@@ -72,6 +73,7 @@ private:
     Duration slowness_{};
     Instant slow_until_;
     std::deque<Job> operations_;
+    std::size_t reads_waiting_ = 0;
     bool write_posted_ = false;
     bool operation_posted_ = false;
     bool stuck_ = false;

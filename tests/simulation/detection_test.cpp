@@ -177,6 +177,24 @@ TEST(Detection, ASlowDiskThatIsOutStillGivesItsFilesToARecovery) {
     story.finish();
 }
 
+TEST(Detection, RecoveriesThatNeedABoxWhichIsOutTakeTurnsToo) {
+    Options options = with_boxes(5);
+    options.shards = 200;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    for (BoxId box = 0; box < 5; ++box) cluster.power_off(box);
+    for (BoxId box = 0; box < 5; ++box) cluster.start(box);
+    cluster.host(3)->slow_disk_down(800ms);
+    cluster.run_for(1s);
+    std::size_t most_reads = 0;
+    EXPECT_TRUE(cluster.run_until([&] {
+        most_reads = std::max(most_reads, cluster.host(3)->lane(0).store().reads_waiting());
+        return cluster.healthy();
+    }));
+    EXPECT_GT(most_reads, 0);
+    EXPECT_LE(most_reads, 4 * Tuning{}.copies_at_once);
+}
+
 TEST(Detection, ASlowDiskThatIsOutComesBackIfTooFewAreLeft) {
     Story story(with_boxes(4), {.gap = 400ms});
     Cluster& cluster = story.cluster;
