@@ -15,13 +15,19 @@ Over 700,000 earlier seeds had passed, and the real-fault scenarios leave far mo
 | Ask three boxes, with a new pair of frames | Needs its own retries, and a choice of boxes when some are dead |
 | **Put the journaled version in each heartbeat** | Chosen. The asking box counts itself and its neighbours, of which about six serve |
 
-It costs a few bytes a heartbeat, and a change takes a sync and up to 40 ms longer. Where fewer than three boxes serve, their disks are enough,
-or nobody could drain, remove or recover there.
+It costs a few bytes a heartbeat, and a change takes a sync and up to 40 ms longer.
 
 **Wrong guess: that a stuck disk could simply make the answer "unknown".** With three boxes and one stuck, that was every answer, `box add`
 included, which is the cure. The command line then tried the next box and printed "there is already a token named consoles", with the
-secret lost. After 3 s, two of the serving disks may now be left out. With five boxes and two faults, three still answer. If more are stuck, the
-answer is "unknown" after 8 s, and a refusal that follows such a try says so. `tandem box add`, run again then, trusts the status and does not wait.
+secret lost. After 3 s, a majority of the boxes that have ever run will now do, which is fewer than three only in a cluster of three.
+Failing that, the answer is "unknown" after 8 s, and a refusal that follows such a try says so.
+
+**Wrong guess: that two of the *serving* disks could be left out** (`367b309`). Boxes that were down had been left out already. A second reader
+stuck three disks of five, one after another, and a revocation was confirmed from a single disk and undone by a blackout, in four seeds of four.
+Our test had stuck all three at once, so that none was taken down.
+
+**Wrong guess: that a box in the status had been added.** `tandem box add`, run again after "unknown", sent nothing and printed "Added".
+Adding the same box twice is now a change that alters nothing, and waits for the disks like any other.
 
 **A box can no longer remove itself.** The others shut it out as soon as they see that map, so it would never hear that they had saved it.
 It answers 503, and the command goes on to the next endpoint.

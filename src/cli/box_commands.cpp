@@ -52,12 +52,10 @@ void add_box(Session& session, const AddBoxOptions& options) {
     config_with_new_keys(folder, box, 0, options.nodes);
 
     json::value status = session.status();
-    const auto known = find_box(status, box.name);
-    if (!known || address_of(list_at(status, "boxes")[*known]) != box ||
-        std::filesystem::exists(folder.config(box.name))) {
-        const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}};
-        session.change({"POST", "/v1/boxes", json::serialize(body)});
-    }
+    if (find_box(status, box.name) && std::filesystem::exists(folder.config(box.name)))
+        throw std::runtime_error(fmt::format("there is already a box named {}", box.name));
+    const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}};
+    session.change({"POST", "/v1/boxes", json::serialize(body)});
     for (const Instant deadline = steady_now() + session.timeout(); !find_box(status, box.name);
          status = session.status()) {
         if (steady_now() > deadline) throw std::runtime_error("the box is not listed yet; run this command again");

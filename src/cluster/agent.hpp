@@ -81,7 +81,7 @@ public:
 
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
-    // Whether a version that `newest` has had is on three disks, or on fewer only because no more are working.
+    // Whether a version that `newest` has had is on three disks, or on most of them in a cluster of three.
     [[nodiscard]] bool is_saved(SeenMap seen, Instant now) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;

@@ -30,7 +30,11 @@ Refusal make(Map& map, const change::AddBox& add) {
     if (add.name.empty() || add.address.empty() || std::max(add.name.size(), add.address.size()) > longest_text) {
         return fmt::format("a box needs a name and an address of 1 to {} bytes", longest_text);
     }
-    if (find_box(map, add.name)) return fmt::format("there is already a box named {}", add.name);
+    if (const auto known = find_box(map, add.name)) {
+        // A repeat is made like any change, so that it too is confirmed only once the map is saved.
+        if (map.boxes[*known].address == add.address && map.boxes[*known].port == add.port) return std::nullopt;
+        return fmt::format("there is already a box named {}", add.name);
+    }
     if (map.boxes.size() >= std::numeric_limits<BoxId>::max()) return "the cluster has used up its box numbers";
     for (const Box& box : map.boxes) {
         if (box.state != BoxState::removed && box.address == add.address &&

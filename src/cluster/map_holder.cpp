@@ -37,17 +37,13 @@ void MapHolder::on_journaled(Instant now) {
 }
 
 bool MapHolder::is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const {
-    std::size_t disks = 0;
-    std::size_t serving = 0;
-    const auto count = [&](BoxId box, std::uint64_t journaled) {
-        // A map that this box has yet to see may be of a new founding, which need not descend from that version.
-        disks += journaled >= seen.version && journaled <= newest_->version ? 1 : 0;
-        serving += box < newest_->boxes.size() && newest_->boxes[box].serves() ? 1 : 0;
-    };
-    count(config_.self, journaled_);
-    for (const BoxId box : neighbours) count(box, journaled_at_.contains(box) ? journaled_at_.at(box) : 0);
-    const std::size_t stuck = now - seen.at > longest_sync ? std::min(serving, faulty_at_once) : 0;
-    return disks >= std::clamp<std::size_t>(serving - stuck, 1, copies_per_shard);
+    // A map that this box has yet to see may be of a new founding, which need not descend from that version.
+    const auto has_it = [&](std::uint64_t journaled) { return journaled >= seen.version && journaled <= version(); };
+    std::size_t disks = has_it(journaled_) ? 1 : 0;
+    for (const BoxId box : neighbours) disks += journaled_at_.contains(box) && has_it(journaled_at_.at(box)) ? 1 : 0;
+    const auto has_run = [&](BoxId box) { return box < newest_->boxes.size() && newest_->boxes[box].incarnation != 0; };
+    const auto boxes = static_cast<std::size_t>(1 + std::ranges::count_if(neighbours, has_run));
+    return disks >= std::min(now - seen.at > longest_sync ? boxes / 2 + 1 : boxes, copies_per_shard);
 }
 
 void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {

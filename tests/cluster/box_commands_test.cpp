@@ -99,6 +99,10 @@ TEST_F(Boxes, OneIsReplacedByANewOneUnderLoad) {
     const std::string address = fmt::format("b5=127.0.0.1:{}", cluster.port_for(5));
     ASSERT_THAT(cluster.tandem({"box", "add", address}), prints("b5.toml"));
     EXPECT_THAT(cluster.tandem({"box", "add", fmt::format("b5=127.0.0.1:{}", cluster.port_for(6))}), fails_with("b5"));
+    EXPECT_THAT(cluster.tandem({"box", "add", address}), fails_with("already a box"));
+    // As after a first try whose outcome was unknown.
+    std::filesystem::remove(cluster.folder().config("b5"));
+    ASSERT_THAT(cluster.tandem({"box", "add", address}), prints("b5.toml"));
     cluster.find_new_boxes();
     cluster.start(5);
     ASSERT_TRUE(eventually([&] { return copies_on(5) > 0; }));

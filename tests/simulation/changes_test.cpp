@@ -44,6 +44,49 @@ TEST(ConfirmedChange, WaitsForNoDeadBoxAndNoStuckDiskThatItCanSpare) {
     }
 }
 
+TEST(ConfirmedChange, SurvivesTwoStuckDisksAndTheLossOfTwoOthers) {
+    for (const std::vector<BoxId>& wiped : {std::vector<BoxId>{0, 1}, {0, 2}, {1, 2}}) {
+        Story story(with_boxes(5));
+        for (const BoxId box : {3, 4}) story.cluster.set_disk_stuck(box, true);
+        ASSERT_EQ(story.cluster.change(add_token), std::nullopt);
+        black_out(story, wiped);
+        EXPECT_EQ(story.cluster.map().tokens.size(), 1);
+    }
+}
+
+TEST(ConfirmedChange, AmongThreeBoxesWithAStuckDiskIsOnBothOthers) {
+    for (const BoxId wiped : {0, 1}) {
+        Story story(with_boxes(3));
+        story.cluster.set_disk_stuck(2, true);
+        ASSERT_EQ(story.cluster.change(add_token), std::nullopt);
+        black_out(story, {wiped});
+        EXPECT_EQ(story.cluster.map().tokens.size(), 1);
+    }
+}
+
+TEST(ConfirmedChange, IsNeverGivenForOneDiskOfThree) {
+    for (const BoxId boxes : {3, 5}) {
+        Story story(with_boxes(boxes));
+        for (BoxId box = 3; box < boxes; ++box) story.cluster.set_disk_stuck(box, true);
+        story.cluster.run_for(5s);
+        ASSERT_EQ(std::ranges::count_if(story.cluster.map().boxes, &Box::serves), 3);
+        for (const BoxId box : {1, 2}) story.cluster.set_disk_stuck(box, true);
+        EXPECT_THAT(story.cluster.change(add_token), Optional(HasSubstr("unknown"))) << boxes << " boxes";
+    }
+}
+
+TEST(ConfirmedChange, ARepeatedAdditionWaitsForTheDisksToo) {
+    Story story(with_boxes(4));
+    story.cluster.add_box();
+    story.settle();
+    const change::AddBox add_box{"b4", "b4", 0};
+    for (const BoxId box : {2, 3, 4}) story.cluster.set_disk_stuck(box, true);
+    EXPECT_THAT(story.cluster.change(add_box), Optional(HasSubstr("unknown")));
+    for (const BoxId box : {2, 3, 4}) story.cluster.set_disk_stuck(box, false);
+    EXPECT_EQ(story.cluster.change(add_box), std::nullopt);
+    EXPECT_EQ(story.cluster.map().boxes.size(), 5);
+}
+
 TEST(ConfirmedChange, AddsABoxToThreeOfWhichOneHasAStuckDisk) {
     Story story(with_boxes(3));
     story.cluster.set_disk_stuck(2, true);
