@@ -58,7 +58,8 @@ Keeping a slow disk out went too far, as one seed in a million showed. A recover
 slow disk stopped the cluster for as long as the disk was slow**; so did a death among four boxes. Such a box now gives its files while it is out,
 and is let in when fewer than three serve. Letting it in for the recovery too was rejected (reasoned): the jury would take it out again at once.
 At first such recoveries took up no turn to fetch, in case the box never answered. So nothing limited them, and one simulated lane held the files of
-64 shards at once. They now have four turns of their own.
+64 shards at once. Four turns for all of them let a disk that had stuck for good starve 52 shards that did not need it. Each set of boxes that are
+out now has four.
 
 The price is that a lone box whose disk really is saturated by copies for 1.5 s is taken out.
 

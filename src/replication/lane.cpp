@@ -143,20 +143,18 @@ NodeId Lane::choose_node(ShardId shard) {
 }
 
 // Shards that are down to one complete copy go first. Then those of the least used source, so that a slow one does not
-// take every turn. A box that is out may never answer, so those that need one have turns of their own.
+// take every turn. A box that is out may never answer, so each set of such sources has turns of its own.
 void Lane::start_fetches() {
     std::vector<Membership*> waiting;
     std::vector<BoxId> sources;
-    std::size_t usual_turns = 0;
-    std::size_t doubtful_turns = 0;
-    const auto turns_like = [&](const Membership* each) -> std::size_t& {
-        return each->needs_box_that_is_out() ? doubtful_turns : usual_turns;
-    };
+    std::map<std::set<BoxId>, std::size_t> turns;
     const auto give_turn = [&](const Membership* each) {
         sources.push_back(each->plan().primary());
-        ++turns_like(each);
+        ++turns[each->sources_that_are_out()];
     };
-    const auto must_wait = [&](const Membership* each) { return turns_like(each) >= lane_.tuning.copies_at_once; };
+    const auto must_wait = [&](const Membership* each) {
+        return turns[each->sources_that_are_out()] >= lane_.tuning.copies_at_once;
+    };
     for (Membership* membership : memberships_) {
         if (membership->is_fetching()) give_turn(membership);
         if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);

@@ -3,18 +3,6 @@
 #include "base/rare.hpp"
 
 namespace tandem {
-namespace {
-
-bool is_up(const Box& box) {
-    return box.state != BoxState::down;
-}
-
-// A slow box may stay out for good, and yet hold what a shard needs.
-bool may_answer(const Box& box) {
-    return is_up(box) || box.fault == BoxFault::stuck_disk || box.fault == BoxFault::unreachable;
-}
-
-}  // namespace
 
 Membership::Membership(LaneContext& lane, ShardId shard, NodeId node) : replica(lane, shard, node), lane_(lane) {
     if (plan().phase == Phase::unborn) replica.start_empty();
@@ -55,21 +43,33 @@ void Membership::follow_map(const Map* before) {
     }
 }
 
-bool Membership::every_source(bool (*is_so)(const Box&)) const {
-    const auto holds = [&](BoxId box) { return is_so(lane_.map->boxes[box]); };
-    return plan().phase == Phase::recovering ? std::ranges::all_of(plan().keepers, holds) : holds(plan().primary());
+std::set<BoxId> Membership::sources_that_are_out() const {
+    std::set<BoxId> out;
+    const auto add = [&](BoxId box) {
+        if (lane_.map->boxes[box].state == BoxState::down) out.insert(box);
+    };
+    if (plan().phase == Phase::recovering) {
+        std::ranges::for_each(plan().keepers, add);
+    } else {
+        add(plan().primary());
+    }
+    return out;
+}
+
+// A slow box may stay out for good, and yet hold what a shard needs.
+bool Membership::every_source_may_answer() const {
+    return std::ranges::all_of(sources_that_are_out(), [&](BoxId box) {
+        const BoxFault fault = lane_.map->boxes[box].fault;
+        return fault == BoxFault::stuck_disk || fault == BoxFault::unreachable;
+    });
 }
 
 bool Membership::awaits_turn_to_fetch() const {
-    return replica.state() == Replica::State::empty && !download_ && !recovery_ && every_source(may_answer);
+    return replica.state() == Replica::State::empty && !download_ && !recovery_ && every_source_may_answer();
 }
 
 bool Membership::is_fetching() const {
-    return (download_ || (recovery_ && recovery_->is_fetching())) && every_source(may_answer);
-}
-
-bool Membership::needs_box_that_is_out() const {
-    return !every_source(is_up);
+    return (download_ || (recovery_ && recovery_->is_fetching())) && every_source_may_answer();
 }
 
 void Membership::start_fetching() {

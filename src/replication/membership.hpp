@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "replication/backup.hpp"
 #include "replication/primary.hpp"
@@ -21,7 +22,7 @@ public:
     // A joiner and a recoverer fetch state, when the lane gives them their turn.
     [[nodiscard]] bool awaits_turn_to_fetch() const;
     [[nodiscard]] bool is_fetching() const;
-    [[nodiscard]] bool needs_box_that_is_out() const;
+    [[nodiscard]] std::set<BoxId> sources_that_are_out() const;
     void start_fetching();
     void on(BoxId from, const peer::Chunk& chunk);
 
@@ -41,7 +42,7 @@ public:
     std::vector<from_node::Census::OfType> census;
 
 private:
-    [[nodiscard]] bool every_source(bool (*is_so)(const Box&)) const;
+    [[nodiscard]] bool every_source_may_answer() const;
     [[nodiscard]] Stall copy_lag(Instant awake_since) const;
 
     LaneContext& lane_;

@@ -195,6 +195,22 @@ TEST(Detection, RecoveriesThatNeedABoxWhichIsOutTakeTurnsToo) {
     EXPECT_LE(most_reads, 4 * Tuning{}.copies_at_once);
 }
 
+TEST(Detection, ADiskThatSticksInARecoveryHoldsUpOnlyTheShardsThatNeedIt) {
+    Options options = with_boxes(5, 2);
+    options.shards = 200;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    const std::uint32_t founding = cluster.map().founding;
+    for (BoxId box = 0; box < 5; ++box) cluster.power_off(box);
+    for (BoxId box = 0; box < 5; ++box) cluster.start(box);
+    for (const BoxId box : {3, 4}) cluster.host(box)->slow_disk_down(800ms);
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return cluster.map().founding > founding && cluster.map().boxes[4].fault == BoxFault::stuck_disk; }));
+    cluster.set_disk_stuck(4, true);
+    const auto is_served = [](const ShardPlan& plan) { return plan.phase == Phase::running || plan.is_keeper(4); };
+    EXPECT_TRUE(cluster.run_until([&] { return std::ranges::all_of(cluster.map().shards, is_served); }, 150s));
+}
+
 TEST(Detection, ASlowDiskThatIsOutComesBackIfTooFewAreLeft) {
     Story story(with_boxes(4), {.gap = 400ms});
     Cluster& cluster = story.cluster;
