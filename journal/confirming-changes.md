@@ -19,7 +19,7 @@ It costs a few bytes a heartbeat, and a change takes a sync and up to 40 ms long
 
 **Wrong guess: that a stuck disk could simply make the answer "unknown".** With three boxes and one stuck, that was every answer, `box add`
 included, which is the cure. The command line then tried the next box and printed "there is already a token named consoles", with the
-secret lost. After 3 s, a majority of the boxes that have ever run will now do, which is fewer than three only in a cluster of three.
+secret lost. After 3 s, two disks will now do among fewer than five boxes, and never one.
 Failing that, the answer is "unknown" after 8 s, and a refusal that follows such a try says so.
 
 **Wrong guess: that two of the *serving* disks could be left out** (`367b309`). Boxes that were down had been left out already. A second reader

@@ -43,7 +43,8 @@ bool MapHolder::is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Ins
     for (const BoxId box : neighbours) disks += journaled_at_.contains(box) && has_it(journaled_at_.at(box)) ? 1 : 0;
     const auto has_run = [&](BoxId box) { return box < newest_->boxes.size() && newest_->boxes[box].incarnation != 0; };
     const auto boxes = static_cast<std::size_t>(1 + std::ranges::count_if(neighbours, has_run));
-    return disks >= std::min(now - seen.at > longest_sync ? boxes / 2 + 1 : boxes, copies_per_shard);
+    const bool may_skip_one = boxes < copies_per_shard + faulty_at_once && now - seen.at > longest_sync;
+    return disks >= std::min(boxes, may_skip_one ? copies_per_shard - 1 : copies_per_shard);
 }
 
 void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {

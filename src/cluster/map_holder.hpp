@@ -16,8 +16,8 @@ public:
     [[nodiscard]] std::uint64_t version() const { return newest_ ? newest_->version : 0; }
     [[nodiscard]] std::uint64_t journaled_version() const { return journaled_; }
     // Whether that version, or a later one, is on three disks among this box and its neighbours. The map store does not
-    // count, since a blackout founds it anew from the disks. In a cluster of three, two will do after a few seconds, or
-    // no box could be added in place of a stuck one.
+    // count, since a blackout founds it anew from the disks. Among fewer than five boxes, two will do after a few
+    // seconds, or no box could be added in place of a stuck one.
     [[nodiscard]] bool is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const;
     [[nodiscard]] Duration journal_stall(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
 

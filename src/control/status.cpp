@@ -193,8 +193,10 @@ private:
             lines.push_back(
                 fmt::format("Waiting for {} to start serving, or to be taken out.", fmt::join(names(doubted_), ", ")));
         } else if (!has_all_seats()) {
-            lines.push_back(fmt::format("etcd has {} of {} seats and is changing them. If this lasts, read etcd.log.",
-                                        seats_filled_, seats_wanted_));
+            lines.push_back(
+                fmt::format("etcd has {} of {} seats and is changing them. If this lasts, check that its "
+                            "leader reaches every box, and read etcd.log.",
+                            seats_filled_, seats_wanted_));
         }
         if (view_.founded) lines.insert(lines.end(), health_.advice.begin(), health_.advice.end());
         if (const std::uint64_t parked = total(&TypeCensus::parked); parked > 0) {

@@ -50,10 +50,12 @@ TEST_F(StatusTest, ASeatThatIsListedButDeadDoesNotCount) {
 
 TEST_F(StatusTest, ABoxThatIsDownButAnswersShouldHaveASeat) {
     map->boxes[4].state = BoxState::down;
-    map->boxes[4].fault = BoxFault::unreachable;
     view.roster.seats.pop_back();
-    EXPECT_EQ(status().at("etcd").at("wanted"), 5);
-    EXPECT_EQ(status().at("healthy"), false);
+    for (const BoxFault fault : {BoxFault::stuck_disk, BoxFault::none, BoxFault::silent, BoxFault::unreachable}) {
+        map->boxes[4].fault = fault;
+        EXPECT_EQ(status().at("etcd").at("wanted"), fault == BoxFault::stuck_disk ? 4 : 5);
+        EXPECT_EQ(status().at("healthy"), fault == BoxFault::stuck_disk);
+    }
     figures.erase(4);
     EXPECT_EQ(status().at("etcd").at("wanted"), 4);
     EXPECT_EQ(status().at("healthy"), true);

@@ -151,6 +151,7 @@ protected:
 };
 
 TEST_F(FiveSeats, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
+    EXPECT_FALSE(removes_within(20s, 2));
     for (const BoxId box : {2, 3, 4}) set_state(box, BoxState::down);
     EXPECT_FALSE(removes_within(20s, 2));
     EXPECT_TRUE(removes_within(1s, 3));

@@ -95,6 +95,15 @@ TEST(ConfirmedChange, AddsABoxToThreeOfWhichOneHasAStuckDisk) {
     story.settle();
 }
 
+TEST(ConfirmedChange, AddsABoxToFourOfWhichOneIsDeadAndOneIsStuck) {
+    Story story(with_boxes(4));
+    story.cluster.power_off(3);
+    story.cluster.set_disk_stuck(2, true);
+    story.cluster.run_for(5s);
+    story.cluster.add_box();
+    EXPECT_THAT(story.cluster.problems(), IsEmpty());
+}
+
 TEST(ConfirmedChange, IsOnlyUnknownWhileThreeDisksAreStuck) {
     Story story(with_boxes(5));
     for (const BoxId box : {2, 3, 4}) story.cluster.set_disk_stuck(box, true);
