@@ -27,6 +27,7 @@ class Agent::Parts {
 public:
     Parts(const AgentConfig& config, AgentShell& shell, Instant now)
         : config_(config),
+          shell_(shell),
           post_(config.self, shell),
           roster_(config.self, config.known_boxes, config.tuning.out_of_touch),
           detector_(config.tuning),
@@ -162,6 +163,8 @@ private:
                                  .ready = knows_the_time(now) && (!must_probe() || reaches_all(now)),
                                  .disk_stall = maps_.journal_stall(now)};
         for (const BoxId box : neighbours()) {
+            if (const Duration loss = detector_.loss(box); loss > config_.tuning.heartbeat / 2)
+                seen.losses.push_back({box, loss});
             const Instant deadline = detector_.deadline(box);
             if (deadline <= now) {
                 seen.accused.push_back(box);
@@ -200,7 +203,7 @@ private:
     }
 
     void on(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
-        const std::optional<Instant> written = detector_.on_heartbeat(from, heartbeat, now);
+        const std::optional<Instant> written = detector_.on_heartbeat(from, heartbeat, shell_.packets_lost(from), now);
         if (written) roster_.merge(from, heartbeat.news, *written);
         if (heartbeat.news.wants_ages) asking_for_ages_.insert(from);
         maps_.on_version_seen(from, heartbeat.map_version, now);
@@ -231,6 +234,7 @@ private:
     }
 
     AgentConfig config_;
+    AgentShell& shell_;
     Post post_;
     Roster roster_;
     Detector detector_;

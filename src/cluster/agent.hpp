@@ -39,6 +39,8 @@ public:
     virtual void on_change_done(std::uint64_t id, std::optional<std::string> refusal) = 0;
     // Whether that lane's thread is running or waits only for a processor. Asked only when its report is late.
     virtual bool is_lane_running(LaneId lane) = 0;
+    // How many packets to that box had to be sent again. It falls when one proves to have arrived, or the link is new.
+    virtual std::int64_t packets_lost(BoxId to) = 0;
     // A line for the log, such as why a box is being taken down.
     virtual void note(std::string_view line) = 0;
 };
@@ -81,7 +83,7 @@ public:
 
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
-    // Whether a version that `newest` has had is on three disks, or on most of them in a cluster of three.
+    // Whether a version that `newest` has had is on three disks, or as near to that as a small cluster allows.
     [[nodiscard]] bool is_saved(SeenMap seen, Instant now) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;

@@ -58,6 +58,7 @@ struct Report {
     std::vector<BoxId> accused;
     std::vector<Stall> stalls;
     std::vector<Stall> copy_lags;
+    std::vector<Stall> losses;  // As in `Detector::loss`.
     Duration disk_stall{};
     SlowSyncs slow_syncs;
     Duration lane_stall{};

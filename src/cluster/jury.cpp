@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/box_ids.hpp"
+#include "base/rare.hpp"
 
 namespace tandem {
 namespace {
@@ -93,6 +94,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
     }
     judge_silence(map, standings, now);
     note_overload(standings, now);
+    lossy_.observe(gather(standings, &agent_frame::Report::losses), now);
     judge_slowness(map, standings, now);
     judge_copies(standings, now);
     for (const BoxId box : roster_.boxes()) {
@@ -105,6 +107,7 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
                           report->ready && !is_stuck(*report, tuning_);
         standing.well = standing.usable && !(witness.is_down && has_slow_disk(*report));
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
+        if (standing.well && lossy_.contains(box)) witness.well_since = now;  // It may still be let in if it is needed.
         // Only up to its last word, or a box that has died since would end its probation.
         standing.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
     }
@@ -252,6 +255,8 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     const auto serving = static_cast<std::size_t>(std::ranges::count(at_work, true));
     if (2 * (stuck.size() + slow.size()) >= serving) return patience_.on_most_stuck(now);
     for (const Trouble& trouble : overdue(stuck, own_limit(tuning_), now)) slow.push_back({trouble.waiting, trouble});
+    std::ranges::copy(gather(standings, &agent_frame::Report::copy_lags), std::back_inserter(troubles));
+    add_lossy(troubles, at_work, slow);
     // A slow box is better than too few. One on probation is let in as soon as it is needed.
     const auto on_probation = static_cast<std::size_t>(std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
         return standings[box].report != nullptr && witnesses_[box].is_down && witnesses_[box].well_since != far_ahead;
@@ -259,17 +264,41 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     if (serving + on_probation - slow.size() < copies_per_shard) return;
     for (const auto& [box, trouble] : slow) {
         standings[box].fault = trouble.fault;
-        standings[box].evidence = describe(trouble, map, now);
+        standings[box].evidence = describe(trouble, map, now) + (lossy_.contains(box) ? "; it loses packets" : "");
     }
+}
+
+// Copying and overwork are no excuse for such a box, and it is plain which end of its links is at fault.
+void Jury::add_lossy(const std::vector<Trouble>& troubles, const std::vector<bool>& at_work,
+                     std::vector<Slow>& slow) const {
+    for (const Trouble& trouble : troubles) {
+        if (trouble.is_own() || trouble.length < tuning_.stall / 2) continue;
+        if (!at_work[trouble.waiting] || !at_work[trouble.awaited]) continue;
+        for (const BoxId box : {trouble.waiting, trouble.awaited}) {
+            if (!patience_.allows_a_fall({box, box})) continue;
+            if (!lossy_.contains(box) || slow.size() >= faulty_at_once || std::ranges::count(slow, box, &Slow::box) > 0)
+                continue;
+            TANDEM_RARE("jury: a box loses packets");
+            slow.push_back({box, trouble});
+        }
+    }
+}
+
+std::vector<Trouble> Jury::gather(const std::vector<Standing>& standings,
+                                  std::vector<Stall> agent_frame::Report::*kind) const {
+    std::vector<Trouble> troubles;
+    for (const BoxId box : roster_.boxes()) {
+        if (standings[box].report == nullptr) continue;
+        for (const Stall& stall : standings[box].report->*kind) {
+            if (stall.box < standings.size()) troubles.push_back({box, stall.box, stall.length});
+        }
+    }
+    return troubles;
 }
 
 // Where every link or disk is slow, a copy that starts again elsewhere only loses what it had.
 void Jury::judge_copies(std::vector<Standing>& standings, Instant now) {
-    std::vector<Trouble> lags;
-    for (const BoxId box : roster_.boxes()) {
-        if (standings[box].report == nullptr) continue;
-        for (const Stall& lag : standings[box].report->copy_lags) lags.push_back({box, lag.box, lag.length});
-    }
+    const std::vector<Trouble> lags = gather(standings, &agent_frame::Report::copy_lags);
     common_copy_lag_.observe(lags, now);
     for (const Trouble& lag : lags) standings[lag.waiting].copies_crawl |= common_copy_lag_.is_outlier(lag.length);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/frames.hpp"
+#include "cluster/lossy_boxes.hpp"
 #include "cluster/patience.hpp"
 #include "cluster/post.hpp"
 #include "cluster/roster.hpp"
@@ -63,6 +64,10 @@ private:
     void note_overload(std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::string describe(const Trouble& trouble, const Map& map, Instant now) const;
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
+    [[nodiscard]] std::vector<Trouble> gather(const std::vector<Standing>& standings,
+                                              std::vector<Stall> agent_frame::Report::*kind) const;
+    void add_lossy(const std::vector<Trouble>& troubles, const std::vector<bool>& at_work,
+                   std::vector<Slow>& slow) const;
     void judge_copies(std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<bool> find_at_work(const Map& map, const std::vector<Standing>& standings) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const std::vector<Standing>& standings,
@@ -76,6 +81,7 @@ private:
     const Roster& roster_;
     Patience patience_;
     CommonTrouble common_copy_lag_{2 * tuning_.busy_stall};
+    LossyBoxes lossy_{tuning_};
     std::vector<Witness> witnesses_;
     std::map<std::pair<BoxId, BoxId>, Instant> stalled_pairs_;  // When each was last reported, however briefly.
     Instant calm_since_ = long_ago;

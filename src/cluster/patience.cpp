@@ -21,14 +21,17 @@ void Patience::observe(std::vector<Trouble> troubles, Instant now) {
     if (common_stall() >= tuning_.stall) TANDEM_RARE("jury: many boxes are slow at once");
 }
 
+bool Patience::allows_a_fall(const Trouble& trouble) const {
+    const auto others_fallen = std::ranges::count_if(fallen_, [&](BoxId box) { return !trouble.involves(box); });
+    return std::cmp_less(others_fallen, faulty_at_once) && !is_unborn_;
+}
+
 bool Patience::has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const {
     // Links that stall everywhere cost a box or two in each such period, and not one after another.
     const Instant counted_from = trouble.is_own() ? most_stuck_at_ : std::max(most_stuck_at_, last_fall_);
     if (std::min(trouble.length, now - counted_from) >= tuning_.longest_stall) return true;
 
-    const auto others_fallen = std::ranges::count_if(fallen_, [&](BoxId box) { return !trouble.involves(box); });
-    if (std::cmp_greater_equal(others_fallen, faulty_at_once) || is_unborn_) return false;
-    if (!common_.is_outlier(trouble.length)) return false;
+    if (!allows_a_fall(trouble) || !common_.is_outlier(trouble.length)) return false;
     if (trouble.is_lasting) return true;
     // A disk may pass its trial and yet fail under load, and copying its shards back would then excuse it.
     const auto failed = disk_failed_at_.find(trouble.awaited);

@@ -31,6 +31,8 @@ public:
 
     // `usual` is the limit with no sign of overwork. `worked` is when a late lane at either end was last seen running.
     [[nodiscard]] bool has_run_out(const Trouble& trouble, Duration usual, Instant worked, Instant now) const;
+    // Not while the repair of two others is under way, or the cluster is being born.
+    [[nodiscard]] bool allows_a_fall(const Trouble& trouble) const;
     [[nodiscard]] bool is_outlier(Duration stall) const { return common_.is_outlier(stall); }
     // For how long a box's observers must go on calling it silent. Zero unless sound boxes are slow.
     [[nodiscard]] Duration with_silence() const;

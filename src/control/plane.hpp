@@ -44,6 +44,7 @@ private:
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
     bool is_lane_running(LaneId lane) override;
+    std::int64_t packets_lost(BoxId to) override { return links_.packets_lost(to); }
     void note(std::string_view line) override;
 
     void on_packet(Endpoint from, ByteView packet) override;

@@ -6,6 +6,7 @@
 
 #include "base/wire.hpp"
 #include "net/switchboard.hpp"
+#include "os/packet_loss.hpp"
 
 namespace tandem::net {
 namespace {
@@ -43,9 +44,9 @@ public:
     [[nodiscard]] int fd() const { return epoll_.get(); }
     [[nodiscard]] const LinkCounters& counters() const { return counters_; }
 
-    [[nodiscard]] std::size_t backlog(Endpoint to) const {
-        const std::size_t place = place_of(to);
-        return place < peers_.size() && peers_[place] ? backlog_of(*peers_[place]) : 0;
+    [[nodiscard]] const Peer* find(Endpoint endpoint) const {
+        const std::size_t place = place_of(endpoint);
+        return place < peers_.size() ? peers_[place].get() : nullptr;
     }
 
     Buffer& open_outbox(Endpoint to, std::vector<Buffer*>& open_outboxes) {
@@ -234,7 +235,13 @@ void Links::shrink_buffers() {
 }
 
 std::size_t Links::backlog(Endpoint to) const {
-    return peers_->backlog(to);
+    const Peer* peer = peers_->find(to);
+    return peer != nullptr ? backlog_of(*peer) : 0;
+}
+
+std::int64_t Links::packets_lost(Endpoint to) const {
+    const Peer* peer = peers_->find(to);
+    return peer != nullptr && peer->connection ? os::packets_lost(peer->connection->fd()) : 0;
 }
 
 int Links::fd() const {

@@ -44,6 +44,7 @@ struct RecordingShell final : AgentShell {
     void adopt(MapPtr map) override { adopted.push_back(map->version); }
     void on_change_done(std::uint64_t /*id*/, std::optional<std::string> /*refusal*/) override {}
     bool is_lane_running(LaneId /*lane*/) override { return false; }
+    std::int64_t packets_lost(BoxId /*to*/) override { return 0; }
     void note(std::string_view /*line*/) override {}
 
     std::vector<std::string> frames;

@@ -287,6 +287,17 @@ def lossy_joiner(stage: Stage) -> None:
         harm_joiner(stage, partial(faults.lose_packets, percent=percent), faults.kill_for_long)
 
 
+def lossy_box(stage: Stage) -> None:
+    """A box loses packets for 30 s. It is taken out, and is not let back in over and over."""
+    Pressure(stage).add_ballast()
+    for percent in (20, 30):
+        before = stage.ask("/v1/status")["failovers"]
+        faults.lose_packets(stage, stage.chance.choice(stage.boxes), percent, seconds=30)
+        stage.settle()
+        failovers = stage.ask("/v1/status")["failovers"] - before
+        stage.expect(1 <= failovers <= 2, f"a box that lost {percent}% of its packets caused {failovers} failovers")
+
+
 def lossy_link(stage: Stage) -> None:
     """One link alone loses a fifth to four fifths of its packets, with a box that has just returned at one end."""
     Pressure(stage).add_ballast()
@@ -472,6 +483,6 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, three_left, few_seats, steward_links, lone_learner, sick_boxes, lossy_joiner, lossy_link,
+    flapping, probation, three_left, few_seats, steward_links, lone_learner, sick_boxes, lossy_joiner, lossy_box, lossy_link,
     slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts,
     long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}

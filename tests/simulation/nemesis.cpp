@@ -200,7 +200,7 @@ void Nemesis::flap(BoxId victim, Duration length) {
 }
 
 void Nemesis::bad_weather(BoxId victim, Duration length) {
-    const auto weather = random_.one_of<Weather>({{.loss = 0.05},
+    const auto weather = random_.one_of<Weather>({{.loss = random_.one_of({0.05, 0.15})},
                                                   {.delay = random_.between(5ms, 100ms)},
                                                   {.scramble = 0.1},
                                                   {.garble = 0.3},
