@@ -33,8 +33,10 @@ Primary::Service* Primary::service() {
 
 bool Primary::overloaded(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
+    // The open entry counts, or one turn's inputs could fill the room that is kept for messages.
+    const std::size_t tail = replica_.log().bytes() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
-    return replica_.log().bytes() > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
+    return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
            replica_.lag() > tuning.lag_that_slows || replicator_->a_backup_is_behind();
 }
 
