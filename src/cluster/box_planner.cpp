@@ -13,10 +13,11 @@ constexpr std::uint8_t most_strikes = 16;
 
 class BoxPlanner {
 public:
-    BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time, std::size_t fewest_serving)
-        : draft_(draft), tuning_(tuning), time_(time), fewest_serving_(fewest_serving) {}
+    BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time)
+        : draft_(draft), tuning_(tuning), time_(time) {}
 
-    void plan(BoxId id, const Standing& standing) {
+    // Its probation is cut short if fewer than `fewest_serving` boxes serve.
+    void plan(BoxId id, const Standing& standing, std::size_t fewest_serving) {
         if (box(id).state == BoxState::removed) return;
         const agent_frame::Report* report = standing.report;
         if (report != nullptr && report->incarnation != box(id).incarnation &&
@@ -27,7 +28,8 @@ public:
         // A slow disk is better than too few.
         const bool will_do = standing.well || (standing.usable && fewer_serve_than(copies_per_shard));
         const bool ready = will_do && report != nullptr && report->incarnation == box(id).incarnation;
-        if (box(id).state == BoxState::down && ready && (standing.well_for >= probation(id) || is_needed(id))) {
+        if (box(id).state == BoxState::down && ready &&
+            (standing.well_for >= probation(id) || is_needed(id, fewest_serving))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
         }
         if (box(id).state == BoxState::draining && !holds_copies(id)) set_state(id, BoxState::drained);
@@ -72,9 +74,9 @@ private:
     }
 
     // Whether shards stand still for want of it.
-    [[nodiscard]] bool is_needed(BoxId id) const {
+    [[nodiscard]] bool is_needed(BoxId id, std::size_t fewest_serving) const {
         const bool needed =
-            fewer_serve_than(fewest_serving_) || std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
+            fewer_serve_than(fewest_serving) || std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
                 return plan.find(id) != nullptr || (plan.phase == Phase::recovering && plan.is_keeper(id));
             });
         if (!needed || draft_.base().boxes[id].serves()) return false;
@@ -90,7 +92,6 @@ private:
     Draft& draft_;
     const ClusterTuning& tuning_;
     WallTime time_;
-    std::size_t fewest_serving_;
 };
 
 }  // namespace
@@ -101,8 +102,15 @@ void plan_boxes(Draft& draft, const std::vector<Standing>& standings, const Clus
         return standing.copies_crawl &&
                std::ranges::count(standing.report->petitions, Petition::Kind::slow_copy, &Petition::kind) > 0;
     });
-    BoxPlanner planner(draft, tuning, time, copies_per_shard + (wants_spare ? 1 : 0));
-    for (const BoxId box : box_ids(standings.size())) planner.plan(box, standings[box]);
+    const std::size_t fewest_serving = copies_per_shard + (wants_spare ? 1 : 0);
+    const bool has_sound_spare = std::ranges::any_of(box_ids(standings.size()), [&](BoxId box) {
+        return draft.map().boxes[box].state == BoxState::down && standings[box].well && !standings[box].lossy;
+    });
+    // One that loses packets is let in only as a third, and only for want of a better.
+    const std::size_t fewest_for_lossy = has_sound_spare ? 0 : copies_per_shard;
+    BoxPlanner planner(draft, tuning, time);
+    for (const BoxId box : box_ids(standings.size()))
+        planner.plan(box, standings[box], standings[box].lossy ? fewest_for_lossy : fewest_serving);
 }
 
 }  // namespace tandem

@@ -37,6 +37,13 @@ bool is_stuck(const agent_frame::Report& report, const ClusterTuning& tuning) {
     return std::max(report.disk_stall, report.lane_stall) >= own_limit(tuning);
 }
 
+bool has_last_copy(const Map& map, BoxId box, const std::function<bool(BoxId)>& stays) {
+    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
+        return plan.find(box) != nullptr &&
+               std::ranges::none_of(plan.members, [&](Member other) { return other.complete && stays(other.box); });
+    });
+}
+
 bool has_returned(const Box& before, const Box& after) {
     const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
     return restarted || (after.serves() && !before.serves() && after.strikes > 0);
@@ -107,7 +114,8 @@ std::vector<Standing> Jury::judge(const Map& map, Instant now) {
                           report->ready && !is_stuck(*report, tuning_);
         standing.well = standing.usable && !(witness.is_down && has_slow_disk(*report));
         witness.well_since = standing.well ? std::min(witness.well_since, now) : far_ahead;
-        if (standing.well && lossy_.contains(box)) witness.well_since = now;  // It may still be let in if it is needed.
+        standing.lossy = lossy_.contains(box);
+        if (standing.well && standing.lossy) witness.well_since = now;
         // Only up to its last word, or a box that has died since would end its probation.
         standing.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
     }
@@ -255,13 +263,26 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
     const auto serving = static_cast<std::size_t>(std::ranges::count(at_work, true));
     if (2 * (stuck.size() + slow.size()) >= serving) return patience_.on_most_stuck(now);
     for (const Trouble& trouble : overdue(stuck, own_limit(tuning_), now)) slow.push_back({trouble.waiting, trouble});
-    std::ranges::copy(gather(standings, &agent_frame::Report::copy_lags), std::back_inserter(troubles));
-    add_lossy(troubles, at_work, slow);
     // A slow box is better than too few. One on probation is let in as soon as it is needed.
-    const auto on_probation = static_cast<std::size_t>(std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
-        return standings[box].report != nullptr && witnesses_[box].is_down && witnesses_[box].well_since != far_ahead;
-    }));
-    if (serving + on_probation - slow.size() < copies_per_shard) return;
+    std::size_t at_hand = serving;
+    std::size_t lossy_spares = 0;
+    for (const BoxId box : roster_.boxes()) {
+        if (standings[box].report == nullptr || !witnesses_[box].is_down || witnesses_[box].well_since == far_ahead)
+            continue;
+        ++(lossy_.contains(box) ? lossy_spares : at_hand);
+    }
+    if (at_hand + lossy_spares - slow.size() < copies_per_shard) return;
+    std::ranges::copy(gather(standings, &agent_frame::Report::copy_lags), std::back_inserter(troubles));
+    for (const Slow& lossy : find_lossy(troubles, at_work, now)) {
+        const bool is_spare = slow.size() < faulty_at_once && at_hand > slow.size() + copies_per_shard;
+        if (!is_spare || std::ranges::count(slow, lossy.box, &Slow::box) > 0) continue;
+        const auto stays = [&](BoxId box) {
+            return at_work[box] && box != lossy.box && std::ranges::count(slow, box, &Slow::box) == 0;
+        };
+        if (has_last_copy(map, lossy.box, stays)) continue;
+        TANDEM_RARE("jury: a box loses packets");
+        slow.push_back(lossy);
+    }
     for (const auto& [box, trouble] : slow) {
         standings[box].fault = trouble.fault;
         standings[box].evidence = describe(trouble, map, now) + (lossy_.contains(box) ? "; it loses packets" : "");
@@ -269,19 +290,19 @@ void Jury::judge_slowness(const Map& map, std::vector<Standing>& standings, Inst
 }
 
 // Copying and overwork are no excuse for such a box, and it is plain which end of its links is at fault.
-void Jury::add_lossy(const std::vector<Trouble>& troubles, const std::vector<bool>& at_work,
-                     std::vector<Slow>& slow) const {
+std::vector<Jury::Slow> Jury::find_lossy(const std::vector<Trouble>& troubles, const std::vector<bool>& at_work,
+                                         Instant now) const {
+    std::vector<Slow> lossy;
     for (const Trouble& trouble : troubles) {
         if (trouble.is_own() || trouble.length < tuning_.stall / 2) continue;
         if (!at_work[trouble.waiting] || !at_work[trouble.awaited]) continue;
         for (const BoxId box : {trouble.waiting, trouble.awaited}) {
-            if (!patience_.allows_a_fall({box, box})) continue;
-            if (!lossy_.contains(box) || slow.size() >= faulty_at_once || std::ranges::count(slow, box, &Slow::box) > 0)
-                continue;
-            TANDEM_RARE("jury: a box loses packets");
-            slow.push_back({box, trouble});
+            const bool has_settled = now - witnesses_[box].returned >= tuning_.stall;
+            if (lossy_.contains(box) && has_settled && patience_.allows_a_fall({box, box}))
+                lossy.push_back({box, trouble});
         }
     }
+    return lossy;
 }
 
 std::vector<Trouble> Jury::gather(const std::vector<Standing>& standings,

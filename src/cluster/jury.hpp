@@ -20,6 +20,7 @@ struct Standing {
     bool usable = false;                          // It is well, or would be but for a slow disk.
     Duration well_for{};                          // How long that had been so at its last report.
     bool strained = false;                        // It waits, is waited for or lags, if only briefly.
+    bool lossy = false;                           // It loses packets, so its probation does not run.
     bool copies_crawl = false;                    // Its repairs lag far more than those of sound boxes.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until the jury takes another.
 };
@@ -66,8 +67,8 @@ private:
     void judge_slowness(const Map& map, std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<Trouble> gather(const std::vector<Standing>& standings,
                                               std::vector<Stall> agent_frame::Report::*kind) const;
-    void add_lossy(const std::vector<Trouble>& troubles, const std::vector<bool>& at_work,
-                   std::vector<Slow>& slow) const;
+    [[nodiscard]] std::vector<Slow> find_lossy(const std::vector<Trouble>& troubles, const std::vector<bool>& at_work,
+                                               Instant now) const;
     void judge_copies(std::vector<Standing>& standings, Instant now);
     [[nodiscard]] std::vector<bool> find_at_work(const Map& map, const std::vector<Standing>& standings) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const std::vector<Standing>& standings,

@@ -15,12 +15,16 @@ public:
     // Each of `links` has the sender's figure from `Detector::loss` as its length.
     void observe(const std::vector<Trouble>& links, Instant now) {
         common_.observe(links, now);
-        partners_.clear();
+        std::map<BoxId, std::set<BoxId>> partners;
         for (const Trouble& link : links) {
-            if (link.length < 3 * tuning_.heartbeat || !common_.is_outlier(link.length)) continue;
-            partners_[link.waiting].insert(link.awaited);
-            partners_[link.awaited].insert(link.waiting);
+            if (!common_.is_outlier(link.length)) continue;
+            for (const auto& [box, other] :
+                 {std::pair(link.waiting, link.awaited), std::pair(link.awaited, link.waiting)}) {
+                // Losses come at random, so it takes less to stay lossy than to become so.
+                if (link.length >= (contains(box) ? 1 : 3) * tuning_.heartbeat) partners[box].insert(other);
+            }
         }
+        partners_ = std::move(partners);
     }
 
     // Two faulty boxes would explain two lossy links.

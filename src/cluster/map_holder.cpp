@@ -41,8 +41,8 @@ bool MapHolder::is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Ins
     const auto has_it = [&](std::uint64_t journaled) { return journaled >= seen.version && journaled <= version(); };
     std::size_t disks = has_it(journaled_) ? 1 : 0;
     for (const BoxId box : neighbours) disks += journaled_at_.contains(box) && has_it(journaled_at_.at(box)) ? 1 : 0;
-    const auto has_run = [&](BoxId box) { return box < newest_->boxes.size() && newest_->boxes[box].incarnation != 0; };
-    const auto boxes = static_cast<std::size_t>(1 + std::ranges::count_if(neighbours, has_run));
+    const auto has_run = [](const Box& box) { return box.incarnation != 0 && box.state != BoxState::removed; };
+    const auto boxes = std::max<std::size_t>(1, std::ranges::count_if(newest_->boxes, has_run));
     const bool may_skip_one = boxes < copies_per_shard + faulty_at_once && now - seen.at > longest_sync;
     return disks >= std::min(boxes, may_skip_one ? copies_per_shard - 1 : copies_per_shard);
 }

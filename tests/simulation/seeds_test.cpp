@@ -27,7 +27,7 @@ TEST_P(Seed, KeepsEveryPromise) {
 }
 
 // Each of these once failed for a fault of its own. A change in the product's timing may lead one elsewhere.
-INSTANTIATE_TEST_SUITE_P(OnceFailed, Seed, testing::Values(133155644, 140960574, 150008685, 160313038));
+INSTANTIATE_TEST_SUITE_P(OnceFailed, Seed, testing::Values(133155644, 140960574, 150008685, 160313038, 180019558));
 
 TEST(Simulator, RepeatsARunExactlyFromItsSeed) {
     for (std::uint64_t seed = 0; seed < 10; ++seed) {
