@@ -483,6 +483,6 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, three_left, few_seats, steward_links, lone_learner, sick_boxes, lossy_joiner, lossy_box, lossy_link,
-    slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader, overload, bursts,
-    long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}
+    flapping, probation, three_left, few_seats, steward_links, lone_learner, sick_boxes, lossy_joiner, lossy_box,
+    lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader,
+    overload, bursts, long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}
