@@ -85,6 +85,8 @@ The code of `73557e2` passed 100,000 seeds from 132,000,000, and that took under
 | `1bb60df` | 500,000 from 160,000,000 | One wait of 6.1 s, and one sound box |
 | `033d21c` | 500,000 from 170,000,000 | One sound box, at the 448,845th. The longest promised wait is 4.6 s |
 | `033d21c` | 24 of 1,000 nodes, and 8 of 400 boxes | None |
+| `db7f85f`, which also loses 15% of packets at times | 60,000 from 180,000,000 | One wait of 5.9 s |
+| `3b2be87` | 200,000 from the same | None |
 
 | Seed | Finding | Cure |
 |---|---|---|
@@ -96,6 +98,7 @@ The code of `73557e2` passed 100,000 seeds from 132,000,000, and that took under
 | 160313038 | A box that waited on two slow disks was blamed | Nobody is blamed for that |
 | 160308867 | All three disks of a shard were bad: flipped bits, stuck and empty. The test had forgotten the first, which lay unnoticed | **None.** The wait is right, and counting such damage for good would excuse too much |
 | 170448844 | A box was cut off from three others while the map store was down. Both ended at once, it coordinated, and a partner was out for 36 ms | **None.** One stalled link does not show which end is at fault |
+| 180019558 | The backlog of a 6 s outage took 12 s to work off. It looked like too small a window, but most of the log was refused inputs: the open entry did not count towards their limit, so they filled the room for messages, whose senders then stayed pressed | It counts. The backlog takes under 2 s |
 
 **The test was changed** in `0f510d8`: a slow disk counts as faulty until its last slow sync has ended, and for the 300 ms that every fault gets. A
 second reader agreed, and found that faults and timing were unchanged over 12,000 seeds. In 1.4% of them more time is excused, and 1.2% of those that checked

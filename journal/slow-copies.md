@@ -56,4 +56,4 @@ Each row is the next version, in runs of `tests/faults` on a busy machine.
 | That the jury would find a wrong MTU by itself | It saw one stalled link and took down the sound end. A box with any stall now pads its heartbeats beyond one packet, so the sick one falls silent to all its observers. Padding every eighth heartbeat, stall or not, was dropped: it took a box's control traffic from under 10 to 35 kB/s |
 
 Rerouting cannot help with a slow disk under a *complete* member, since every snapshot waits for a commit. That is
-[the jury's business](patience.md#slow-disks). [real-faults.md](real-faults.md) has the runs of the final version.
+[the jury's business](patience.md#slow-disks), as is a box that [loses packets on all its links](lossy-boxes.md). [real-faults.md](real-faults.md) has the runs of the final version.
