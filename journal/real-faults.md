@@ -3,9 +3,9 @@
 The simulator runs the cores, but not the threads, sockets, disks, etcd or gateways around them, and it shares its
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
-**In short.** No run has given a wrong answer. At `73557e2`, [four soaks of an hour and all 31 scenarios](#the-check-repeated-for-030)
-passed, with a longest wait of 3.11 s. At `033d21c`, [all 33 scenarios](#the-last-check-of-030) passed, with 3.50 s.
-So did two soaks of an hour, but **the third [failed the 5 s](#two-deaths-just-after-a-lossy-link)**.
+**In short.** No run has given a wrong answer. For 0.4.0, [all 35 scenarios](#the-check-of-040) passed, with a longest wait of 3.21 s.
+Both runs that had failed the 5 s under 0.3.0 now have cures: [kept seats](etcd-seats.md#a-silent-seat-is-kept) and [lossy boxes](lossy-boxes.md).
+**Recovery from a blackout with a slow disk is still slow**, at up to 45 s in this check.
 
 ## How a record can prove one execution
 
@@ -206,6 +206,59 @@ To see whether the new scenarios can fail, a bug was planted for each, in one ru
 Packing cannot be seen from outside, so `long_idle` relies on the 30 s of [idle-processes.md](idle-processes.md). Only `sick_boxes`
 and `rebuild` demand that no sound box is taken down.
 
+## The check of 0.4.0
+
+These runs are of `dd83edb`, on machines like those of [the checks before](#the-check-repeated-for-030), under Linux 7.3.
+[Seven machines](separate-machines.md#version-040-on-seven-machines) passed too.
+
+### All 35 scenarios
+
+**All passed all twelve rules** at the first try, one at a time, over 565,856 inputs and 2,282,519 steps. `overload` pushed back 11,763
+inputs, and `slow_reader` met a gap. Each has its longest wait in seconds, and its seed, which was drawn at random.
+
+| Scenario | Wait | Scenario | Wait | Scenario | Wait |
+|---|---|---|---|---|---|
+| `bad_disks` | 0.24 (231825928) | `lone_learner` | 0.27 (394869133) | `rolling_restart` | 0.23 (593516584) |
+| `blackouts` | 0.06 (334663319) | `long_idle` | 1.12 (239172619) | `sick_boxes` | 1.16 (790111425) |
+| `bursts` | 3.21 (879936571) | `long_sickness` | 2.09 (389941101) | `slow_disks` | 1.92 (371328829) |
+| `clocks` | 1.09 (71767424) | `lossy_box` | 0.83 (242644412) | `slow_joiner` | 3.17 (786910952) |
+| `confirmed_changes` | 0.04 (631561111) | `lossy_joiner` | 2.13 (710358692) | `slow_reader` | 1.11 (435352733) |
+| `crashes` | 1.07 (210829939) | `lossy_link` | 2.20 (222375210) | `slow_recovery` | 0.06 (592013670) |
+| `deploys` | 2.10 (803372416) | `overload` | 2.31 (412074319) | `split_brain` | 1.10 (381632389) |
+| `exits` | 1.11 (798960911) | `partitions` | 2.15 (858689714) | `steward_links` | 3.12 (217631098) |
+| `few_seats` | 2.10 (62487261) | `pauses` | 1.07 (327715580) | `successors` | 1.08 (671325470) |
+| `first_message` | 1.17 (551417939) | `probation` | 1.11 (847630861) | `three_left` | 1.75 (996184241) |
+| `flapping` | 1.07 (280524446) | `rebuild` | 1.24 (780313071) | `two_sick` | 2.40 (649823477) |
+| `large_state` | 0.86 (192825009) | `recover` | 0.04 (931945335) |  |  |
+
+The waits leave out excused time. The three recoveries of `slow_recovery` took 45, 14 and 37 s, from the restart until the status was healthy and
+every walker had taken an input. So [that is still open](#two-new-scenarios).
+
+### How strict the new scenarios are
+
+| Scenario | Finding |
+|---|---|
+| `steward_links` | Sound and strict. It excuses nothing, and kills as soon as the status is healthy, without the half second that the manual allows. It has no one-way cut, and does not check that the leader stayed the same |
+| `lossy_box` | Sound, but **looser than its description**. It demands one or two failovers in the whole cluster, and not whose they are, when they come, or that the box is still out at the end. It has no loss under 20%, and none that is everywhere |
+
+So one more run, with seed 206142, followed the status through 30 s of each loss, in both directions. It passed all twelve rules, at 0.62 s.
+
+| Loss | Taken out after, s | Back in after the loss ended, s |
+|---|---|---|
+| 10% at one box | 20.5 | 3.3 |
+| 15% | 14.9 | 2.8 |
+| 20% | 3.3 | 3.2 |
+| 30% | 1.0 | 3.9 |
+| 3% on every link; 10%, for which the 5 s was excused | Nobody | |
+
+Each time the lossy box alone went, once, and stayed out. It goes only when it holds another up, which can take long.
+
+Another run, with seed 889434, stuck three disks of five one after another, twice. With one or two stuck, a new token was confirmed within 0.05 s.
+With three the answer was 503 and `unknown`, after 8.0 s. Neither run is a scenario.
+
+The rules never start fewer than five boxes, and never add one. So a change that is confirmed from two disks, a repeated `box add` and the pacing of
+recoveries are left to `tests/simulation` and `tests/cluster`. Nor does any rule check [how soon](../docs/operating.md#when-a-box-is-taken-down) a box is taken down.
+
 ## The last check of 0.3.0
 
 These runs are of `033d21c`, the code as released, on machines like those of [the check before](#the-check-repeated-for-030).
@@ -232,7 +285,7 @@ its last founding, which lasted eight. No database file passed 0.5 MB, and no sn
 
 ### Two deaths just after a lossy link
 
-**Open.** For 7 s the link between b3 and b1 lost half of its packets. No box was taken out, but b3 removed b1's seat of etcd four times, and kept
+**[Cured in 0.4.0](etcd-seats.md#a-silent-seat-is-kept).** For 7 s the link between b3 and b1 lost half of its packets. No box was taken out, but b3 removed b1's seat of etcd four times, and kept
 inviting it back. The link healed, every box said that the cluster was healthy, and 0.2 s after the healing b2 and b3 died silently. The last
 removal was logged about 0.15 s before that. So two of four seats were left (reasoned from the logs), and no failover was made. **Clients got no
 acknowledgement until the two were started again**, 7.3 s later, and etcd was founded afresh. Had they stayed dead, it would have taken an operator (reasoned).
@@ -360,7 +413,7 @@ Only the first two rows still have their records.
 | `73557e2` | Three earlier soaks of an hour | Interrupted, with no verdict |
 | `f3ee13e` | Eight short soaks | All passed |
 | Not noted | `bursts` and `overload` on three slow cores | **Failed the 5 s** for want of CPU: `bursts` twice of two, at 5.3 and 6.2 s, and `overload` once of two. Both passed on eight cores |
-| `92fd7f0` | A run with 30% loss | **Failed the 5 s**, at 5.21 s. A second round of rerouting came up to 2 s late, and the client spent 2 s in one try. The same seed gave 3.96 s on a later commit, but nothing was aimed at it, so it is **open** |
+| `92fd7f0` | A run with 30% loss | **Failed the 5 s**, at 5.21 s. A second round of rerouting came up to 2 s late, and the client spent 2 s in one try. The same seed gave 3.96 s on a later commit, with nothing aimed at it. Since 0.4.0 such a box [is taken out](lossy-boxes.md) |
 
 ## Wrong guesses
 
