@@ -144,6 +144,7 @@ private:
     }
     [[nodiscard]] bool is_filled(const etcd::Seat& seat) const {
         if (seat.learner || seat.box >= map_.boxes.size()) return false;
+        if (std::ranges::count(view_.roster.unheard, seat.box) > 0) return false;
         const auto answer = figures_.find(seat.box);
         return answer == figures_.end() ? is_heard(seat.box) && map_.boxes[seat.box].serves()
                                         : answer->second.seat == seat.member;

@@ -32,6 +32,7 @@ struct Roster {
     std::uint64_t serial = 0;  // Within the term.
     BoxId steward = 0;
     std::vector<Seat> seats;
+    std::vector<BoxId> unheard;  // Those with a seat that have stopped answering the steward.
 
     [[nodiscard]] auto age() const { return std::tuple(founding, term, serial); }
 };

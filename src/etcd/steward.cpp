@@ -16,6 +16,8 @@ constexpr Duration round_length = 250ms;
 constexpr Duration retry_gap = 30ms;
 constexpr unsigned rounds_between_broadcasts = 4;  // Boxes without a seat are told less often.
 constexpr unsigned rounds_of_silence = 3;
+// After an outage TCP may pause for as long again, and etcd with it. Beyond this, a new seat votes sooner.
+constexpr unsigned rounds_worth_awaiting = 6;
 // A seat that is removed is lost for good, whereas one that only stalls, as on a busy disk, will vote again.
 constexpr unsigned rounds_to_recover = 40;
 constexpr unsigned rounds_to_catch_up = 40;
@@ -69,12 +71,24 @@ Instant Steward::tick(Instant now) {
             known.unanswered += to_all || is_seated(box) ? 1 : 0;
             known.hung_for = known.standing && known.standing->seat == SeatState::hung ? known.hung_for + 1 : 0;
         }
-        announce(to_all);
+        announce(note_unheard() || to_all);
     }
     if (stepping_) return next_round_;
     if (now < next_step_) return std::min(next_step_, next_round_);
     if (const auto step = next_step()) take(*step);
     return next_round_;
+}
+
+// So that no status calls the cluster healthy just before a seat is removed. True if the roster has changed.
+bool Steward::note_unheard() {
+    std::vector<BoxId> unheard;
+    for (const Seat& seat : roster_.seats) {
+        if (peer(seat.box).unanswered >= rounds_of_silence) unheard.push_back(seat.box);
+    }
+    if (unheard == roster_.unheard) return false;
+    roster_.unheard = std::move(unheard);
+    ++roster_.serial;
+    return true;
 }
 
 void Steward::announce(bool to_all) {
@@ -169,13 +183,14 @@ bool Steward::works(const Seat& seat) const {
 // The map has the word of several observers, and the steward only that of its own link, which may be the fault.
 bool Steward::is_silent(const Seat& seat) const {
     if (seat.box == no_box) return true;
-    const unsigned patience = is_wanted(seat.box) && !seat.learner ? rounds_to_recover : rounds_of_silence;
+    const unsigned patience = is_wanted(seat.box) && !seat.learner ? rounds_worth_awaiting : rounds_of_silence;
     return peer(seat.box).unanswered > (is_down(seat.box) ? 1 : patience);
 }
 
-// Four voters bear one more loss whether or not a silent fifth is listed, and a listed one votes as soon as it is back.
-// So it goes only if that makes the quorum smaller, or makes way for another step.
+// Four voters bear one more loss whether or not a silent fifth is listed, and a listed one may be back soon.
+// So it goes early only if that makes the quorum smaller, or makes way for another step.
 bool Steward::is_worth_awaiting(const Seat& silent) const {
+    if (peer(silent.box).unanswered > rounds_worth_awaiting) return false;
     const auto is_lasting = [&](const Seat& seat) {
         return !seat.learner && !has_ended(seat) && (is_wanted(seat.box) || is_down(seat.box)) &&
                (seat == silent || !is_silent(seat));

@@ -34,6 +34,7 @@ private:
         std::uint64_t rests_until = 0;  // The round until which it is not invited again.
     };
 
+    bool note_unheard();
     void announce(bool to_all);
     [[nodiscard]] std::optional<Step> next_step() const;
     [[nodiscard]] std::optional<Step> fill_or_retire() const;

@@ -61,6 +61,12 @@ TEST_F(StatusTest, ABoxThatIsDownButAnswersShouldHaveASeat) {
     EXPECT_EQ(status().at("healthy"), true);
 }
 
+TEST_F(StatusTest, ASeatThatTheStewardCannotHearDoesNotCount) {
+    view.roster.unheard = {4};
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_EQ(status().at("can_lose"), 1);
+}
+
 TEST_F(StatusTest, ASeatThatIsKeptForADeadBoxIsNotShown) {
     map->boxes[4].state = BoxState::down;
     figures.erase(4);

@@ -20,7 +20,8 @@ public:
 
     void send_frame(BoxId /*to*/, ByteView bytes) override {
         wire::for_each_frame<frame::Any>(
-            bytes, wire::Overloaded{[&](const frame::Poll& sent) { poll = sent; }, [](const auto&) {}});
+            bytes, wire::Overloaded{[&](const frame::Poll& sent) { poll = sent; },
+                                    [&](const frame::Announce& sent) { roster = sent.roster; }, [](const auto&) {}});
     }
     void start_seat(const SeatStart& /*start*/) override { ++seats_started; }
     void stop_seat() override { ++seats_stopped; }
@@ -34,6 +35,7 @@ public:
     MapPtr map;
     Instant now{1h};
     frame::Poll poll;
+    Roster roster;
     std::vector<Step> steps;
     int seats_started = 0;
     int seats_stopped = 0;
@@ -166,16 +168,21 @@ TEST_F(FiveSeats, ASeatThatHangsIsGivenTimeToRecoverAndOneThatEndedIsNot) {
     EXPECT_TRUE(removes_within(1s, 5, SeatState::none));
 }
 
-TEST_F(FiveSeats, BoxesThatOnlyTheStewardCannotHearKeepTheirSeatsForTenSeconds) {
-    EXPECT_FALSE(removes_within(9s, 3));
+TEST_F(FiveSeats, BoxesThatOnlyTheStewardCannotHearAreNamedBeforeTheyLoseTheirSeats) {
+    EXPECT_FALSE(removes_within(1250ms, 3));
+    EXPECT_THAT(roster.unheard, testing::ElementsAre(3, 4));
+    EXPECT_FALSE(removes_within(500ms, 5));
+    EXPECT_THAT(roster.unheard, testing::IsEmpty());
     EXPECT_TRUE(removes_within(2s, 3));
 }
 
-TEST_F(FiveSeats, OneSilentSeatStaysUnlessItHoldsUpADrain) {
+TEST_F(FiveSeats, OneSilentSeatStaysBrieflyUnlessItHoldsUpADrain) {
     set_state(4, BoxState::down);
-    EXPECT_FALSE(removes_within(20s, 4));
+    EXPECT_FALSE(removes_within(1250ms, 4));
+    EXPECT_TRUE(removes_within(750ms, 4));
+    EXPECT_FALSE(removes_within(500ms, 5));
     set_state(1, BoxState::draining);
-    EXPECT_TRUE(removes_within(1s, 4));
+    EXPECT_TRUE(removes_within(750ms, 4));
 }
 
 }  // namespace

@@ -62,11 +62,11 @@ TEST(Seats, ABoxThatWaitsToBeReadmittedHoldsASeatUntilOneThatIsUpCanTakeIt) {
     EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 4, 5));
 }
 
-TEST(Seats, TwoBoxesCanDieTheMomentThatAThirdIsBackFromACut) {
+TEST(Seats, TwoBoxesCanDieTheMomentThatAThirdIsBackFromAShortCut) {
     SeatWorld world(5);
     world.run_for(3s);
     world.cut_off = {4};
-    world.run_for(20s);
+    world.run_for(1200ms);
     world.cut_off.clear();
     world.kill(0);
     world.kill(1);

@@ -245,6 +245,16 @@ def steward_links(stage: Stage) -> None:
         stage.settle()
 
 
+def healed_cuts(stage: Stage) -> None:
+    """A box is cut off, for just long enough to leave TCP in a long pause. Two others die as soon as it is back."""
+    for seconds in (0.7, 1.45, 3.3, 7, 15, 7):
+        returner, *victims = stage.chance.sample(stage.boxes, 3)
+        faults.isolate(stage, returner, seconds=seconds)
+        stage.settle(all_in=False)
+        faults.kill_for_long(stage, *victims)
+        stage.settle()
+
+
 def lone_learner(stage: Stage) -> None:
     """At each moment of a seat's replacement, all die but it and the leader, so that etcd must be founded afresh."""
     for step in range(20):
@@ -483,6 +493,6 @@ def rebuild(stage: Stage) -> None:
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
-    flapping, probation, three_left, few_seats, steward_links, lone_learner, sick_boxes, lossy_joiner, lossy_box,
-    lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits, slow_reader,
-    overload, bursts, long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}
+    flapping, probation, three_left, few_seats, steward_links, healed_cuts, lone_learner, sick_boxes, lossy_joiner,
+    lossy_box, lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits,
+    slow_reader, overload, bursts, long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}
