@@ -85,6 +85,12 @@ bool Seats::has_quorum(Instant now) const {
     return now < steward_heard_until_ && roster_.founding >= latest_founding() && !leaderless;
 }
 
+// After an outage a seat can go on answering its host, even as the leader, while it hears no other seat.
+MemberId Seats::live_member() const {
+    const bool is_behind = seat_.state == SeatState::serving && seat_.term < roster_.term;
+    return is_alive(seat_.state) && !is_behind ? seat_.member : 0;
+}
+
 const std::vector<Box>& Seats::boxes() const {
     return newest() ? newest()->boxes : config_.first_map.boxes;
 }

@@ -39,8 +39,8 @@ public:
     [[nodiscard]] bool has_quorum(Instant now) const;
     [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
-    // Zero unless this box has a seat that is alive.
-    [[nodiscard]] MemberId live_member() const { return is_alive(seat_.state) ? seat_.member : 0; }
+    // Zero unless this box has a seat that is alive, and has not missed an election.
+    [[nodiscard]] MemberId live_member() const;
     // The boxes of the newest map, or those that a new cluster starts with.
     [[nodiscard]] const std::vector<Box>& boxes() const;
 

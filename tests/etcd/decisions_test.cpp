@@ -116,6 +116,18 @@ TEST_F(Decisions, APromiseFreezesTheMapEndsTheSeatAndOutlastsLaterInvitations) {
     EXPECT_EQ(seats_started, 1);
 }
 
+TEST_F(Decisions, ASeatThatHasMissedAnElectionIsNotCountedAsLive) {
+    Seats seats({.self = 1, .incarnation = 5}, *this);
+    Buffer bytes;
+    wire::put_frame<frame::Any>(
+        bytes, frame::Announce{{.founding = 1, .term = 3, .seats = {{.box = 1, .member = 7, .invited = 5}}}});
+    seats.on_frame(0, bytes.view(), now);
+    seats.on_seat_status({.state = SeatState::serving, .member = 7, .leader = 7, .term = 2}, now);
+    EXPECT_EQ(seats.live_member(), 0);
+    seats.on_seat_status({.state = SeatState::serving, .member = 7, .leader = 8, .term = 3}, now);
+    EXPECT_EQ(seats.live_member(), 7);
+}
+
 TEST_F(Decisions, ALearnerIsPromotedBeforeItServesClients) {
     Steward steward({}, *this);
     steward.on_present(1, {.member = 7, .seat = SeatState::starting});
