@@ -60,24 +60,36 @@ From freezing the leader's box to a healthy status, with five live voters, took 
 - etcd names a member by its address and the second, and refuses a name that it has removed. So a box's second seat within one
   second waits for the next. That is left as it is.
 
-## A silent seat is kept
+## A silent seat is kept, but only briefly
 
 An hour's soak [stopped for 8 s](real-faults.md#two-deaths-just-after-a-lossy-link). The steward had lost half of its packets to one box, and so
 removed that box's seat, just after the link had healed and the status had said "healthy". Two other boxes then died, which left two voters of four.
-**We had thought that removing a silent seat is always a gain.** It is none: four working voters bear one more loss whether or not a fifth is
-listed, and a listed one votes the moment that it is back.
 
-| Option | Verdict |
+Two scenarios kill two boxes as soon as the status is healthy again. `steward_links` does so after a lossy or cut link of the steward's, and
+`healed_cuts` after a box was cut off for up to 15 s. The table has the longest wait of each run, in seconds.
+
+| Design | Commit | `steward_links` | Cuts of 3.3 to 15 s |
+|---|---|---|---|
+| Remove a seat after 0.75 s of silence | `a681704` | **8.9, 9.5, 8.9** | Not run |
+| Keep a lone silent seat for good, and that of a box which is up for 10 s | `d5c6063`, `dd83edb` | 2.6, 2.8, 2.8 | **13.7, 13.4**, 2.3 |
+| **Keep either for 1.5 s, and let the status count no seat that the steward cannot hear** | `608914c` | 2.5, 2.7, 2.8 | 1.7, 2.4; in `healed_cuts` 2.6, 2.4, 2.7 |
+
+**Wrong guess: that a listed seat votes the moment that it is back.** The arithmetic of the second design is right: four working voters bear one
+more loss whether or not a fifth is listed. It passed every scenario, seven soaks of 13 minutes, and a second reader's 350 seeds on the model in
+`tests/etcd`. But after a cut of 7 s, the kept seat was of no use for 6 s, and then for 7 s more. That fits TCP's doubling pauses, which we cap on our
+own links and cannot on etcd's (reasoned). The old haste had hidden this, since a new seat has new connections. We found it only by asking why a
+wait of 3.2 s, in a soak that had passed, ended when a dead box returned.
+
+So a silent seat stays only while such a pause would be short. It goes sooner if its box is down, and its going makes the quorum smaller or
+makes way for another step. The roster names a seat after 0.75 s of silence, which is well before a lone one goes, and the status is then not healthy.
+The status also waits for the seat of a box that is out for a cut link.
+
+That 3.2 s had a cause of its own. A leader that had lost its large packets for 7 s went on telling its host that it led, for seconds after another had
+been elected. Played at will, with two deaths just after, that once cost 5.22 s in nine tries. Since `2746f83` the status counts no seat that has missed an
+election; twelve tries then took at most 2.5 s. **That makes the status true, and the seat no quicker**: two deaths before it is healthy can still wait for that seat.
+
+| Also considered | Verdict (reasoned) |
 |---|---|
-| Have the status wait until the seats have been steady for a while | Reasoned. It hides the hole from the test, and not from two real deaths |
-| Wait 10 s for a box that the map has up | Part of the cure. Alone, it would still take the seat of a box that is out for a cut link (reasoned) |
-| Never remove a silent seat unless another box can take it | Reasoned. With two of five dead, a third death would end the quorum until all had returned |
-| Found a new etcd from the two voters that are left | Reasoned. They would have to prove that the silent two had not become a quorum, and nothing else rests on such a proof |
-| **Remove it only if that makes the quorum smaller, or makes way for another step** | Chosen, with the 10 s |
-
-The scenario `steward_links` kills two boxes as soon as a lossy or cut link of the steward's has healed. Seeds 1 to 3 waited 8.9 to 9.5 s at
-`a681704`, and 2.6 to 2.8 s at `d5c6063`. A second reader ran both against the model of `tests/etcd` for 350 seeds, and the new code never had
-fewer live voters. The status also waits now for the seat of a box that is out for a cut link.
-
-Two silent seats still go, so a box that returns from such a pair is without one for some tenths of a second. And while the steward cannot hear
-a box that is up, it invites no learner for up to 10 s.
+| Found a new etcd from the two voters that are left | They would have to prove that the silent two had not become a quorum |
+| Have a host end its own seat when that falls behind | With two boxes dead, one stall would end the quorum for good |
+| Set timeouts on etcd's sockets from outside | It needs the right to trace that process |

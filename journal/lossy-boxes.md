@@ -45,6 +45,6 @@ One lossy link names no box, and is left to rerouting.
 
 ## What it costs
 
-A box that is out for this probes every other, as after a cut link: 10,000 heartbeats a second among 400 boxes (reasoned). At 5% loss a box is
-near the threshold, and stayed in through the benchmark's fault. Before Linux 6.15 TCP resends later, so fewer echoes come and the rule should be
+A box that is out for this probes every other, as after a cut link: 10,000 heartbeats a second among 400 boxes (reasoned). At 5% loss a box
+stayed in through the benchmark's fault. Loss that holds nobody up leaves it in too, [for 45 s in one run](separate-machines.md#version-040-on-seven-machines). Before Linux 6.15 TCP resends later, so fewer echoes come and the rule should be
 slower; only the simulator has that timing.

@@ -87,6 +87,8 @@ The code of `73557e2` passed 100,000 seeds from 132,000,000, and that took under
 | `033d21c` | 24 of 1,000 nodes, and 8 of 400 boxes | None |
 | `db7f85f`, which also loses 15% of packets at times | 60,000 from 180,000,000 | One wait of 5.9 s |
 | `3b2be87` | 200,000 from the same | None |
+| `dd83edb` | 100,000 from 181,000,000, and 500,000 from 182,000,000 | None. The longest promised wait is 4.5 s |
+| `dd83edb` | 24 of 1,000 nodes, and 8 of 400 boxes | None |
 
 | Seed | Finding | Cure |
 |---|---|---|
@@ -166,7 +168,7 @@ measured 44 MiB over its last three. After delivery the boxes held 1.6 to 2.5 GB
 ## Planted bugs
 
 `tests/planted/run` runs the same seeds against each, until 20 have failed or 2,000 have run. All twelve were caught at the first try,
-at be6a056, and again at `033d21c`. The counts are from 63072c0:
+at be6a056, and again at `033d21c` and `dd83edb`. The counts are from 63072c0:
 
 | Bug | Failed seeds | First sign |
 |---|---|---|
@@ -185,22 +187,23 @@ at be6a056, and again at `033d21c`. The counts are from 63072c0:
 
 ## Rare paths
 
-At `033d21c` the 500,000 seeds reach 42 of the 49 marked branches.
+At `dd83edb` the 500,000 seeds reach 43 of the 50 marked branches.
 
 | Path | Times |
 |---|---|
-| A backlog spills to disk | 4,388,925 |
-| A message of another version is converted | 787,955 |
-| A shard recovered from disks | 425,218 |
-| A slow copy is given to other boxes | 302,040 |
-| A process parked | 200,902 |
-| A slow process is paced | 117,785 |
-| A log cut | 78,430 |
-| A former primary discards its state | 44,766 |
-| A transfer fails its checksum | 9,863 |
-| Many boxes are slow at once | 6,294 |
-| A joiner catches up from its journal | 3,131 |
-| A message switches a shard's code | 1,843 |
+| A backlog spills to disk | 4,463,026 |
+| A message of another version is converted | 773,276 |
+| A shard recovered from disks | 427,565 |
+| A slow copy is given to other boxes | 304,452 |
+| A process parked | 200,634 |
+| A slow process is paced | 117,512 |
+| A log cut | 79,394 |
+| A former primary discards its state | 44,920 |
+| A transfer fails its checksum | 9,466 |
+| A box is blamed for losing packets | 4,014 |
+| Many boxes are slow at once | 3,117 |
+| A joiner catches up from its journal | 2,824 |
+| A message switches a shard's code | 1,964 |
 | Recovery finds a hole | 41 |
 
 Four more need code that misbehaves, and each has a story in `user_code_test.cpp`: a diverged copy, a fault on one copy only,
