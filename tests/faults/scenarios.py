@@ -298,14 +298,28 @@ def lossy_joiner(stage: Stage) -> None:
 
 
 def lossy_box(stage: Stage) -> None:
-    """A box loses packets for 30 s. It is taken out, and is not let back in over and over."""
+    """A box loses packets for 30 s. It alone is taken out, and stays out. A little loss everywhere takes none out."""
+    def expect_failovers(before: int, count: int, cause: str) -> None:
+        stage.settle()
+        failovers = stage.ask("/v1/status")["failovers"] - before
+        stage.expect(failovers == count, f"{cause} caused {failovers} failovers")
+
     Pressure(stage).add_ballast()
     for percent in (20, 30):
         before = stage.ask("/v1/status")["failovers"]
-        faults.lose_packets(stage, stage.chance.choice(stage.boxes), percent, seconds=30)
-        stage.settle()
-        failovers = stage.ask("/v1/status")["failovers"] - before
-        stage.expect(1 <= failovers <= 2, f"a box that lost {percent}% of its packets caused {failovers} failovers")
+        lossy = stage.chance.choice(stage.boxes)
+        witness = stage.boxes[stage.others(lossy)[0]]
+        stage.note(f"lose {percent}% of the packets between {lossy.name} and other boxes")
+        with stage.network.dropping(both_ways([lossy.index], stage.others(lossy)), loss(percent)):
+            time.sleep(30)
+            status = stage.until(f"the status of {witness.name}", partial(stage.ask_box, witness, "/v1/status"))
+        stage.expect(status["boxes"][lossy.index]["state"] == "down", f"{lossy.name} was in after 30 s of loss")
+        expect_failovers(before, 1, f"a box that lost {percent}% of its packets")
+    before = stage.ask("/v1/status")["failovers"]
+    stage.note("lose 3% of the packets between all boxes")
+    with stage.network.dropping(links(stage.others(), stage.others()), loss(3)):
+        time.sleep(15)
+    expect_failovers(before, 0, "a loss of 3% everywhere")
 
 
 def lossy_link(stage: Stage) -> None:
