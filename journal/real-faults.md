@@ -3,8 +3,8 @@
 The simulator runs the cores, but not the threads, sockets, disks, etcd or gateways around them, and it shares its
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
-**In short.** No run has given a wrong answer. For 0.4.0, [all 35 scenarios](#the-check-of-040) passed, with a longest wait of 3.21 s.
-Both runs that had failed the 5 s under 0.3.0 now have cures: [kept seats](etcd-seats.md#a-silent-seat-is-kept) and [lossy boxes](lossy-boxes.md).
+**In short.** No run has given a wrong answer. For 0.4.0, [all 36 scenarios](#the-check-of-040) passed, with a longest wait of 3.24 s.
+Both runs that had failed the 5 s before it now have cures: [kept seats](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly) and [lossy boxes](lossy-boxes.md).
 **Recovery from a blackout with a slow disk is still slow**, at up to 45 s in this check.
 
 ## How a record can prove one execution
@@ -208,56 +208,56 @@ and `rebuild` demand that no sound box is taken down.
 
 ## The check of 0.4.0
 
-These runs are of `dd83edb`, on machines like those of [the checks before](#the-check-repeated-for-030), under Linux 7.3.
+These runs are of `2746f83`, on machines like those of [the checks before](#the-check-repeated-for-030), under Linux 7.3.
 [Seven machines](separate-machines.md#version-040-on-seven-machines) passed too.
 
-### All 35 scenarios
+### All 36 scenarios
 
-**All passed all twelve rules** at the first try, one at a time, over 565,856 inputs and 2,282,519 steps. `overload` pushed back 11,763
+**All passed all twelve rules** at the first try, one at a time, over 592,136 inputs and 2,391,744 steps. `overload` pushed back 12,655
 inputs, and `slow_reader` met a gap. Each has its longest wait in seconds, and its seed, which was drawn at random.
 
 | Scenario | Wait | Scenario | Wait | Scenario | Wait |
 |---|---|---|---|---|---|
-| `bad_disks` | 0.24 (231825928) | `lone_learner` | 0.27 (394869133) | `rolling_restart` | 0.23 (593516584) |
-| `blackouts` | 0.06 (334663319) | `long_idle` | 1.12 (239172619) | `sick_boxes` | 1.16 (790111425) |
-| `bursts` | 3.21 (879936571) | `long_sickness` | 2.09 (389941101) | `slow_disks` | 1.92 (371328829) |
-| `clocks` | 1.09 (71767424) | `lossy_box` | 0.83 (242644412) | `slow_joiner` | 3.17 (786910952) |
-| `confirmed_changes` | 0.04 (631561111) | `lossy_joiner` | 2.13 (710358692) | `slow_reader` | 1.11 (435352733) |
-| `crashes` | 1.07 (210829939) | `lossy_link` | 2.20 (222375210) | `slow_recovery` | 0.06 (592013670) |
-| `deploys` | 2.10 (803372416) | `overload` | 2.31 (412074319) | `split_brain` | 1.10 (381632389) |
-| `exits` | 1.11 (798960911) | `partitions` | 2.15 (858689714) | `steward_links` | 3.12 (217631098) |
-| `few_seats` | 2.10 (62487261) | `pauses` | 1.07 (327715580) | `successors` | 1.08 (671325470) |
-| `first_message` | 1.17 (551417939) | `probation` | 1.11 (847630861) | `three_left` | 1.75 (996184241) |
-| `flapping` | 1.07 (280524446) | `rebuild` | 1.24 (780313071) | `two_sick` | 2.40 (649823477) |
-| `large_state` | 0.86 (192825009) | `recover` | 0.04 (931945335) |  |  |
+| `bad_disks` | 0.25 (463644129) | `large_state` | 0.64 (621099606) | `recover` | 0.05 (870449819) |
+| `blackouts` | 0.06 (713729817) | `lone_learner` | 0.08 (552922257) | `rolling_restart` | 0.23 (568040826) |
+| `bursts` | 3.13 (988567454) | `long_idle` | 1.12 (893295656) | `sick_boxes` | 1.17 (690680293) |
+| `clocks` | 1.10 (203763285) | `long_sickness` | 2.12 (179238312) | `slow_disks` | 1.77 (731490244) |
+| `confirmed_changes` | 0.04 (87955139) | `lossy_box` | 1.00 (587615081) | `slow_joiner` | 3.24 (651253785) |
+| `crashes` | 1.17 (806588816) | `lossy_joiner` | 1.40 (963359180) | `slow_reader` | 1.08 (952396091) |
+| `deploys` | 2.14 (771880767) | `lossy_link` | 3.19 (964261810) | `slow_recovery` | 0.21 (317562166) |
+| `exits` | 2.15 (398454638) | `overload` | 1.10 (900367835) | `split_brain` | 1.15 (815204542) |
+| `few_seats` | 2.27 (804355018) | `partitions` | 2.34 (763832556) | `steward_links` | 3.08 (425609023) |
+| `first_message` | 1.10 (93090390) | `pauses` | 1.12 (791722034) | `successors` | 2.08 (934110599) |
+| `flapping` | 0.41 (848499870) | `probation` | 1.21 (679727091) | `three_left` | 2.10 (137918508) |
+| `healed_cuts` | 2.33 (210087822) | `rebuild` | 1.17 (700490062) | `two_sick` | 2.20 (438161744) |
 
-The waits leave out excused time. The three recoveries of `slow_recovery` took 45, 14 and 37 s, from the restart until the status was healthy and
+The waits leave out excused time. The three recoveries of `slow_recovery` took 13, 12 and 39 s, from the restart until the status was healthy and
 every walker had taken an input. So [that is still open](#two-new-scenarios).
 
 ### How strict the new scenarios are
 
 | Scenario | Finding |
 |---|---|
-| `steward_links` | Sound and strict. It excuses nothing, and kills as soon as the status is healthy, without the half second that the manual allows. It has no one-way cut, and does not check that the leader stayed the same |
-| `lossy_box` | Sound, but **looser than its description**. It demands one or two failovers in the whole cluster, and not whose they are, when they come, or that the box is still out at the end. It has no loss under 20%, and none that is everywhere |
-
-So one more run, with seed 206142, followed the status through 30 s of each loss, in both directions. It passed all twelve rules, at 0.62 s.
-
-| Loss | Taken out after, s | Back in after the loss ended, s |
-|---|---|---|
-| 10% at one box | 20.5 | 3.3 |
-| 15% | 14.9 | 2.8 |
-| 20% | 3.3 | 3.2 |
-| 30% | 1.0 | 3.9 |
-| 3% on every link; 10%, for which the 5 s was excused | Nobody | |
-
-Each time the lossy box alone went, once, and stayed out. It goes only when it holds another up, which can take long.
-
-Another run, with seed 889434, stuck three disks of five one after another, twice. With one or two stuck, a new token was confirmed within 0.05 s.
-With three the answer was 503 and `unknown`, after 8.0 s. Neither run is a scenario.
+| `steward_links`, `healed_cuts` | Sound and strict. They excuse nothing, and kill as soon as the status is healthy, without the half second that the manual allows. Neither has a one-way cut, or limits how soon the status is healthy to less than 120 s |
+| `lossy_box` | **It was looser than its description**: one or two failovers of any box would do. Since `b7c7a20`, as played above, it demands that the lossy box alone goes, once, and is still out after 30 s, and that 3% loss on every link takes none out |
 
 The rules never start fewer than five boxes, and never add one. So a change that is confirmed from two disks, a repeated `box add` and the pacing of
 recoveries are left to `tests/simulation` and `tests/cluster`. Nor does any rule check [how soon](../docs/operating.md#when-a-box-is-taken-down) a box is taken down.
+
+### Earlier runs, at `dd83edb`
+
+That commit had [a fault](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly) that could stop failovers for 13 s, and **none of these runs showed it**.
+`healed_cuts` was written for it afterwards.
+
+| Run | Result |
+|---|---|
+| The 35 scenarios of the time | All passed. The longest waits were 3.21 s in `bursts`, 3.17 in `slow_joiner` and 3.12 in `steward_links`. The slow recoveries took 45, 14 and 37 s |
+| Three soaks: `hurried` with seeds 461208599 and 853238572, and `spaced` with 705092570 | Interrupted after 28 or 29 minutes, with no verdict. No unexcused acknowledgement or read had taken over 3.14 s |
+| One box loses 10, 15, 20 and 30% each way, for 30 s each; seed 206142 | Passed. That box alone was taken out, after 20.5, 14.9, 3.3 and 1.0 s, and came back 3 to 4 s after the loss had ended. It goes only when it holds another up |
+| In the same run, every link loses 3%, and then 10% with the 5 s excused | No box was taken out |
+| Three disks of five stick one after another, twice; seed 889434 | Passed. With one or two stuck, a new token was confirmed within 0.05 s. With three the answer was 503 and `unknown`, after 8.0 s |
+
+The last three rows are not scenarios.
 
 ## The last check of 0.3.0
 
@@ -285,7 +285,7 @@ its last founding, which lasted eight. No database file passed 0.5 MB, and no sn
 
 ### Two deaths just after a lossy link
 
-**[Cured in 0.4.0](etcd-seats.md#a-silent-seat-is-kept).** For 7 s the link between b3 and b1 lost half of its packets. No box was taken out, but b3 removed b1's seat of etcd four times, and kept
+**[Cured in 0.4.0](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly).** For 7 s the link between b3 and b1 lost half of its packets. No box was taken out, but b3 removed b1's seat of etcd four times, and kept
 inviting it back. The link healed, every box said that the cluster was healthy, and 0.2 s after the healing b2 and b3 died silently. The last
 removal was logged about 0.15 s before that. So two of four seats were left (reasoned from the logs), and no failover was made. **Clients got no
 acknowledgement until the two were started again**, 7.3 s later, and etcd was founded afresh. Had they stayed dead, it would have taken an operator (reasoned).

@@ -5,8 +5,8 @@
 **In short.** No run in any round gave a wrong answer, and no audit found an acknowledged input lost.
 
 Version 0.4.0 [kept all twelve rules on seven machines](#version-040-on-seven-machines), through true losses of power, capped disks
-and packet loss, and took out no sound box. Its longest wait was 3.22 s, or 4.74 s from the restart after a blackout. The larger runs were not
-repeated for it or for 0.3.0. In their latest round, for 0.2.0:
+and packet loss, and took out no sound box. Its longest wait was 2.16 s, or 3.41 s from the restart after a blackout. Two runs of an earlier
+commit reached 3.22 and 4.74 s. The larger runs were not repeated for it or for 0.3.0. In their latest round, for 0.2.0:
 
 - [Full size](#full-size) held 2 million messages a second on 25 machines. **Six silent losses cost at most 0.65 s of waiting and
   2.6 s for an acknowledgement, with no needless failover.** That needs several load machines: from one, waits reached 24 s.
@@ -25,42 +25,48 @@ from one run.
 
 ## Version 0.4.0 on seven machines
 
-Two runs of `dd83edb`, in [the same shape as for 0.3.0](#version-030-on-seven-machines), with two cores for the load. **Both records passed all 12
-rules**, and no sound box was taken out. The second was added because a lossy box had stayed in. The table gives the longest wait in seconds.
+The shape is [that of 0.3.0](#version-030-on-seven-machines), with two cores for the load. **All three records passed all 12 rules**, and no sound box
+was taken out. The first column is of the code as released. The others came before [a cure of the seats](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly),
+and the last was added because a lossy box had stayed in. The table gives the longest wait in seconds.
 
-| Fault | Seed 442640512, 570 s | Seed 254463057, 190 s |
-|---|---|---|
-| The coordinator loses power | 1.03 | |
-| Loss of two boxes at once; one returns with an empty disk | 2.35 | |
-| A one-way cut for 8 s | 1.09 | |
-| A pause of 15 s | 1.26 | |
-| Two boxes are cut off for 10 s, but clients reach them | 2.48 | |
-| A disk is capped at 10 operations a second, for 20 s | 1.08 | |
-| A disk is capped at 30 for 35 s, and another box loses power | 3.22 | |
-| Every box loses 3% of what it sends, for 30 s | 1.08 | |
-| One box loses packets and another its power, as below | 1.13, 1.07 | 2.09, 1.14 |
-| All seven lose power; from the last host's start, until which they are excused | **4.74** | 2.90, 2.19 |
-| The same, and two return with empty disks | 2.12 | |
-| Acknowledged inputs, steps, reads | 97,727, 399,431, 14,459 | 32,224, 131,429, 4,748 |
+| Fault | `2746f83`, seed 672789292, 550 s | `dd83edb`, seed 442640512, 570 s | `dd83edb`, seed 254463057, 190 s |
+|---|---|---|---|
+| The coordinator loses power | 1.02 | 1.03 | |
+| Loss of two boxes at once; one returns with an empty disk | 2.16 | 2.35 | |
+| A one-way cut for 8 s | 1.15 | 1.09 | |
+| A pause of 15 s | 1.74 | 1.26 | |
+| Two boxes are cut off for 10 s, but clients reach them | 1.54 | 2.48 | |
+| A disk is capped at 10 operations a second, for 20 s | 0.67 | 1.08 | |
+| A disk is capped at 30 for 35 s, and another box loses power | 1.39 | 3.22 | |
+| Every box loses 3% of what it sends, for 30 s | 1.13 | 1.08 | |
+| One box loses packets and another its power, as below | 1.12, 1.22 | 1.13, 1.07 | 2.09, 1.14 |
+| All seven lose power; from the last host's start, until which they are excused | 3.41 | **4.74** | 2.90, 2.19 |
+| The same, and two return with empty disks | 3.04 | 2.12 | |
+| Acknowledged inputs, steps, reads | 88,585, 364,623, 13,293 | 97,727, 399,431, 14,459 | 32,224, 131,429, 4,748 |
 
 **The 4.74 s is close.** That record was first judged with the excuse ending at the order to restart, 0.35 s sooner, and then broke
 `pauses_are_short` at 5.09 s. No limit is promised after a blackout. The new etcd's first swaps took up to 1.6 s, on a machine of one core.
 
-**A lossy box goes only once it holds another up**, [as intended](lossy-boxes.md#the-rule), so one stayed in. The three that were taken out
-stayed out until 3 s after the loss had ended. With 3% lost at every box, none was taken out.
+**A lossy box goes only once it holds another up**, [as intended](lossy-boxes.md#the-rule), so one stayed in. The five that were taken out
+stayed out until about 3 s after the loss had ended. With 3% lost at every box, none was taken out.
 
-| Loss, for 40 to 45 s | The other box | The lossy box was taken out |
-|---|---|---|
-| 20% of what it sends | Is lost at the same moment | **Never** |
-| The same | Loses power 10 s later | After 10.2 s, together with the other |
-| 20% each way | Is lost at the same moment | Within 1.7 s |
-| 30% of what it sends | Loses power 1 s later | After 1.4 s |
+| Commit | Loss, for 40 to 45 s | The other box | The lossy box was taken out |
+|---|---|---|---|
+| `2746f83` | 20% each way | Is lost at the same moment | Within 1.6 s |
+| | 20% of what it sends | Loses power 2 s later | After 1.3 s |
+| `dd83edb` | 20% of what it sends | Is lost at the same moment | **Never** |
+| | The same | Loses power 10 s later | After 10.2 s, together with the other |
+| | 20% each way | Is lost at the same moment | Within 1.7 s |
+| | 30% of what it sends | Loses power 1 s later | After 1.4 s |
 
-A client created and revoked tokens up to the moment of each blackout in the first run. Every box had kept all 120 confirmed changes, though in the
-second blackout the box that had answered was one of the two wiped.
+In the two long runs, a client created and revoked tokens up to the moment of each blackout. Every box kept the outcome of all 260 confirmed changes,
+also when the box that had answered was one of the two wiped.
 
-Two faults of 0.3.0 **are still open**. Each capped disk was let back in too soon, and taken out four times. And the paused box's seat took 10 s
-to replace, after a learner had been invited 0.3 s before that seat was removed.
+Two faults of 0.3.0 **are still open**:
+
+- In both long runs the paused box's seat took 10 s to replace, after a learner had been invited 0.2 or 0.3 s before that seat was removed.
+- At `dd83edb` each capped disk was let back in too soon, and taken out four times. At `2746f83`, on other machines, neither was taken out at all,
+  and the median acknowledgement rose from 0.02 s to 0.37 and 0.19 s.
 
 ## Version 0.3.0 on seven machines
 
