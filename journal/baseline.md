@@ -15,20 +15,27 @@ On a 32-core machine shared with other work:
 
 ## Side by side
 
-Alternately for three rounds on one 32-core EPYC (family 25). Other tenants took 15% of `baseline`'s first run and 11% of the first at
-2 M/s, and at most 3% of the rest. Times are in milliseconds, and cores include the repair. Each run passed its checks, and none took down a
-sound box.
+Three sets of three alternating rounds, on 32-core EPYCs (family 25). They differ in how much time other tenants took, and that decides more
+than our last commits do: `2746f83` differs from `dd83edb` only in the upkeep of etcd and the status. Times are in milliseconds, and cores include the repair.
+Each run passed its checks, and none took down a sound box.
 
-| `tandem bench --full --fault kill --seconds 12` | p50 | p99 | Longest wait | Repair | Bystanders' p99 | Cores |
+| `tandem bench --full --fault kill --seconds 12` | Stolen, % | p99 | Longest wait | Repair | Bystanders' p99 | Cores |
 |---|---|---|---|---|---|---|
-| `baseline`, `--rate 2e5` | 111, 68, 52 | 205, 111, 82 | 1,183, 348, 404 | 5,526, 5,038, 3,608 | 451, 184, 164 | 21.9, 24.8, 26.3 |
-| `033d21c`, `--rate 2e5` | 35, 35, 35 | 44, 41, 41 | 236, 230, 228 | 1,440, 1,094, 1,158 | 92, 78, 48 | 9.4, 8.7, 8.4 |
-| `033d21c`, 2 M/s | 59, 36, 36 | 102, 48, 48 | 479, 273, 285 | 2,174, 2,052, 1,791 | 262, 115, 94 | 18.6, 17.0, 16.3 |
+| `baseline`, `--rate 2e5` | Under 0.5 | 88, 88, 82 | 531, 304, 408 | 3,797, 2,379, 2,856 | 270, 123, 160 | 26.7, 27.1, 27.0 |
+| `dd83edb`, `--rate 2e5` | Under 0.5 | 42, 40, 41 | 216, 240, 243 | 1,170, 1,167, 1,384 | 56, 57, 60 | 8.6, 8.1, 9.1 |
+| `dd83edb`, 2 M/s | | 48, 47, 49 | 371, 255, 275 | 2,143, 1,171, 1,847 | 184, 111, 92 | 17.4, 16.2, 17.2 |
+| `baseline`, `--rate 2e5` | 8, 3, 2 | 205, 135, 111 | 824, 555, 899 | 7,665, 6,160, 4,749 | 426, 262, 262 | 24.2, 25.7, 26.3 |
+| `2746f83`, `--rate 2e5` | 3, 1, 1 | 46, 45, 46 | 237, 264, 244 | 1,725, 1,550, 1,652 | 100, 88, 90 | 11.6, 11.2, 12.2 |
+| `2746f83`, 2 M/s | | 270, 70, 121 | **1,970**, 400, **673** | 3,705, 2,292, 3,116 | 1,049, 209, 319 | 22.5, 20.9, 21.7 |
+| `baseline`, `--rate 2e5` | 38, 30, 24 | 1,769, 500, 369 | 5,447, 979, 726 | 13,247, 5,870, 5,309 | 1,540, 467, 492 | 15.2, 18.9, 18.2 |
+| `2746f83`, `--rate 2e5` | 36, 23, 20 | 377, 107, 72 | 722, 366, 225 | 3,048, 2,207, 1,185 | 541, 209, 152 | 11.6, 11.1, 9.9 |
+| `2746f83`, 2 M/s | | 1,147, 475, 737 | **4,646, 1,042, 1,999** | 6,768, 3,040, 4,400 | 2,064, 721, 1,278 | 17.5, 17.6, 17.3 |
 
-| `tandem bench --load relay --processes 303300 --seconds 8` | Million messages a second | Thousand a core-second | p99 |
-|---|---|---|---|
-| `baseline` | 3.8, 4.4, 4.3 | 282, 322, 335 | 393, 246, 262 |
-| `033d21c` | 6.3, 7.3, 6.8 | 493, 550, 537 | 90, 80, 113 |
+| `tandem bench --load relay --processes 303300 --seconds 8`, in the same sets | `baseline`, million messages a second | 0.4.0 |
+|---|---|---|
+| Quiet | 4.4, 4.2, 4.3 | 7.1, 7.4, 7.3 |
+| 1 to 8% stolen | 3.3, 3.5, 3.6 | 5.3, 5.5, 5.8 |
+| 20 to 38% stolen | 2.1, 2.0, 2.7 | 2.7, 6.5, 4.4 |
 
 At 2 M/s, in an earlier run, `baseline` took down at least two sound boxes and had not repaired after 60 s. So Tandem now carries ten times the
 load on fewer cores. On the way, at 200,000 a second, `97ece00` had a p99 of 50, waits of 379 and 305, and 15 cores, and its bystanders, at 242 and
@@ -62,3 +69,16 @@ rounds on one EPYC of family 25. They are level: the machine was the cause.
 | Longest wait with a disk stuck for 4 s, ms | 904, 743, 805 | 794, 802, 805 |
 | Cores of 1,000 idle nodes | 0.67, 0.63, 0.64 | 0.66, 0.54, 0.64 |
 | p50 when nearly idle, ms | 3.2, 2.9, 3.1 | 3.2, 2.8, 2.9 |
+
+## 0.3.0 and 0.4.0
+
+The first full-size kill of 0.4.0 cost 1.76 s, on 21.6 cores, with no time stolen. So `a681704` and `dd83edb` ran in turn, with
+`tandem bench --full --fault kill --seconds 9`. The medians are close, though the worst runs on the busy machine were the new code's.
+
+| Longest wait, ms | 0.3.0 | 0.4.0 |
+|---|---|---|
+| That machine, nine rounds, 19 to 22 cores for both | 369 to 906; median 537 | 399 to 1,230; median 538 |
+| A quiet one, five rounds, 16.5 to 17.8 cores | 266 to 377; median 283 | 263 to 356; median 317 |
+
+In the same slow hour, one run at 5 M/s with a kill fell 30 s behind and was ended. A run of 20 kills at `2746f83`, with a quarter of the machine's
+time stolen, was ended after the third: waits reached 7.5 s, one sound box was taken out as `silent`, and a returned box did not get its share within 60 s.
