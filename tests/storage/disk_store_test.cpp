@@ -132,6 +132,7 @@ TEST_F(DiskStoreTest, AnOldJournalIsNotKeptInMemory) {
 }
 
 TEST_F(DiskStoreTest, OldSegmentsAreSortedOnlyIfReadAndGoWithTheirSortedCopies) {
+    stopped = {2};  // With a snapshot of its last entry, its read would rightly need no old segment.
     for (int round = 0; round < 20; ++round) write_round();
     reopen();
     save(1, 20, "joined");
@@ -140,6 +141,7 @@ TEST_F(DiskStoreTest, OldSegmentsAreSortedOnlyIfReadAndGoWithTheirSortedCopies) 
     EXPECT_THAT(sorted_files(), IsEmpty());
     expect_complete(2);
     EXPECT_THAT(sorted_files(), testing::Not(IsEmpty()));
+    stopped.clear();
     for (int round = 0; round < 200; ++round) write_round();
     expect_complete(2);
     EXPECT_THAT(sorted_files(), IsEmpty());
