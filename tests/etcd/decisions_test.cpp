@@ -193,8 +193,10 @@ TEST_F(FiveSeats, OneSilentSeatStaysBrieflyUnlessItHoldsUpADrain) {
     EXPECT_FALSE(removes_within(1250ms, 4));
     EXPECT_TRUE(removes_within(750ms, 4));
     EXPECT_FALSE(removes_within(500ms, 5));
+    EXPECT_FALSE(removes_within(750ms, 4));
     set_state(1, BoxState::draining);
-    EXPECT_TRUE(removes_within(750ms, 4));
+    ASSERT_TRUE(removes_within(500ms, 4));
+    EXPECT_EQ(std::ranges::find(steps, Step::Kind::remove, &Step::kind)->seat.box, 4);
 }
 
 }  // namespace
