@@ -3,7 +3,7 @@
 The simulator runs the cores, but not the threads, sockets, disks, etcd or gateways around them, and it shares its
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
-**In short.** No run has given a wrong answer. For 0.4.0, [all 36 scenarios](#the-check-of-040) passed, with a longest wait of 3.24 s.
+**In short.** No run has given a wrong answer. For 0.4.0, [three soaks of an hour and all 36 scenarios](#the-check-of-040) passed, with a longest wait of 3.24 s.
 Both runs that had failed the 5 s before it now have cures: [kept seats](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly) and [lossy boxes](lossy-boxes.md).
 **Recovery from a blackout with a slow disk is still slow**, at up to 45 s in this check.
 
@@ -210,6 +210,25 @@ and `rebuild` demand that no sound box is taken down.
 
 These runs are of `2746f83`, on machines like those of [the checks before](#the-check-repeated-for-030), under Linux 7.3.
 [Seven machines](separate-machines.md#version-040-on-seven-machines) passed too.
+
+### Three soaks
+
+Each is `run.py soak --seconds 3600 --faults KIND`. **All three passed all twelve rules.** The first has the seed that
+[failed before](#two-deaths-just-after-a-lossy-link), though a seed does not repeat the timing. Memory and disk are megabytes over all five boxes.
+
+| Kind and seed | `hurried`, 461208599 | `hurried`, 853238572 | `spaced`, 705092570 |
+|---|---|---|---|
+| Inputs; steps | 870,279; 3,511,736 | 881,832; 3,553,244 | 914,559; 3,683,691 |
+| Longest wait, s | 2.58, after two silent deaths | 2.59, after two silent deaths | 3.19, with 50% loss on one link |
+| Excused outages, and their seconds in all | 53; 1,025 | 44; 941 | 33; 550 |
+| Memory, by thirds | 864, 890, 886 | 823, 887, 882 | 946, 955, 968 |
+| Hosts | 430, 439, 443 | 411, 451, 434 | 459, 482, 491 |
+| Nodes | 181, 189, 196 | 182, 188, 189 | 211, 210, 208 |
+| etcd | 252, 262, 247 | 230, 248, 260 | 276, 262, 268 |
+| Slope over the last 40 minutes, for each hour: hosts, nodes, etcd | -17, +9, +18 | -49, -1, -43 | +13, -30, -34 |
+| Disk, by thirds | 816, 841, 848 | 783, 829, 848 | 846, 843, 842 |
+
+The last third is within 1.4% of the middle one in memory, and 2.3% in disk. The 5 s went unjudged for 15 to 28% of each hour.
 
 ### All 36 scenarios
 
