@@ -5,7 +5,7 @@ include(cmake/Toolchain.cmake)
 include(cmake/Components.cmake)
 
 # Every folder with a CMakeLists.txt is a component. Each names the components that it depends on.
-tandem_add_folders(src/* examples/* bench packaging)
+tandem_add_folders(src/* src/*/* examples/* bench packaging)
 tandem_product()
 if(TANDEM_TESTS)
     enable_testing()

@@ -6,7 +6,7 @@
 
 #include "bench/figure_format.hpp"
 #include "bench/striker.hpp"
-#include "rest/client.hpp"
+#include "client/rest/client.hpp"
 
 namespace tandem::bench {
 namespace {

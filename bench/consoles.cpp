@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <sys/epoll.h>
 
-#include "os/error.hpp"
+#include "base/os/error.hpp"
 
 namespace tandem::bench {
 

@@ -8,7 +8,7 @@
 
 #include "bench/heartbeats.hpp"
 #include "bench/placement.hpp"
-#include "rest/output_reader.hpp"
+#include "client/rest/output_reader.hpp"
 
 namespace tandem::bench {
 

@@ -6,7 +6,7 @@
 #include "bench/relay/messages.hpp"
 #include "bench/stage.hpp"
 #include "bench/wrong_answer.hpp"
-#include "rest/output_reader.hpp"
+#include "client/rest/output_reader.hpp"
 
 namespace tandem::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <boost/json/array.hpp>
 
 #include "bench/options.hpp"
-#include "config/cluster_file.hpp"
+#include "io/config/cluster_file.hpp"
 
 namespace tandem::bench {
 

@@ -4,8 +4,8 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 
+#include "base/os/error.hpp"
 #include "bench/tools.hpp"
-#include "os/error.hpp"
 
 #include <linux/fs.h>
 

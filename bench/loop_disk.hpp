@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "os/fd.hpp"
+#include "base/os/fd.hpp"
 
 namespace tandem::bench {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "bench/placement.hpp"
-#include "rest/client.hpp"
+#include "client/rest/client.hpp"
 
 namespace tandem::bench {
 

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include "base/os/error.hpp"
 #include "bench/tools.hpp"
-#include "os/error.hpp"
 
 namespace tandem::bench {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/os/file.hpp"
 #include "bench/options.hpp"
-#include "os/file.hpp"
 
 namespace tandem::bench {
 

@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "os/error.hpp"
+#include "base/os/error.hpp"
 
 namespace tandem::bench {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "bench/loop_disk.hpp"
 #include "bench/network.hpp"
-#include "launch/free_ports.hpp"
-#include "launch/local_cluster.hpp"
+#include "tools/launch/free_ports.hpp"
+#include "tools/launch/local_cluster.hpp"
 
 namespace tandem::bench {
 

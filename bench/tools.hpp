@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "os/child.hpp"
+#include "base/os/child.hpp"
 
 namespace tandem::bench {
 

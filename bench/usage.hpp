@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "launch/local_cluster.hpp"
+#include "tools/launch/local_cluster.hpp"
 
 namespace tandem::bench {
 

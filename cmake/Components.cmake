@@ -8,9 +8,16 @@ function(tandem_add_folders)
     endforeach()
 endfunction()
 
-# tandem_library(NAME DEPENDENCY...): the static library tandem_NAME, from this folder's sources.
+# tandem_library(NAME DEPENDENCY...): the static library tandem_NAME, from the sources in this folder and in those of its
+# subfolders that are not components themselves.
 function(tandem_library name)
-    file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+    file(GLOB sources CONFIGURE_DEPENDS *.cpp */*.cpp)
+    file(GLOB components CONFIGURE_DEPENDS */CMakeLists.txt)
+    foreach(component IN LISTS components)
+        cmake_path(GET component PARENT_PATH folder)
+        file(GLOB theirs ${folder}/*.cpp)
+        list(REMOVE_ITEM sources ${theirs})
+    endforeach()
     list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
     add_library(tandem_${name} STATIC ${sources})
     target_include_directories(tandem_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)

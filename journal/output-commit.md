@@ -14,7 +14,7 @@ our general knowledge of that work; nothing in it was measured.
    so it cannot get either wrong.
 3. *The output commit problem.* The outside world cannot be rolled back. Once it has seen an output, every possible
    successor must be able to reach the state that produced it. So the output waits until the backups have the log
-   behind it, and *only* the output waits: the primary runs on. That is `src/replication/gate.hpp`.
+   behind it, and *only* the output waits: the primary runs on. That is `src/replication/log/gate.hpp`.
 4. *Takeover needs an arbiter.* Silence cannot tell a dead primary from a cut-off one. vSphere uses a test-and-set on
    shared storage; Tandem uses a compare-and-swap on the map.
 5. *A slow backup is a long failover.* The primary has to slow down before the lag grows (`Standing::behind`).

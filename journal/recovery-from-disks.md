@@ -11,7 +11,7 @@ damaged without saying so.
 **A disk holds a set of entries, not a log.** The first sketch replayed the journal in order, with a later record at the
 same index cutting what followed. That fights with copying a stopped shard's entries forward, and with a box that holds
 both an old complete copy and a joiner's fresh entries. So each entry names its predecessor's epoch, nothing on disk is
-ever cut, and `src/replication/chain.cpp` finds the furthest position and walks back to a snapshot. Splicing several
+ever cut, and `src/replication/repair/chain.cpp` finds the furthest position and walks back to a snapshot. Splicing several
 disks, ignoring abandoned branches and reloading a crashed node are then the same forty lines.
 
 Each keeper sends all that it has of the shard. Asking for inventories first would move about a third of the bytes, but

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "schema/evolution.hpp"
+#include "module/schema/evolution.hpp"
 
 namespace tandem::client {
 

@@ -6,7 +6,7 @@
 #include <tandem/client.hpp>
 
 #include "client/connection.hpp"
-#include "schema/schema.hpp"
+#include "module/schema/schema.hpp"
 
 namespace tandem::client {
 

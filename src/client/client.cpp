@@ -3,7 +3,7 @@
 #include <tandem/client.hpp>
 
 #include "client/session.hpp"
-#include "config/cluster_file.hpp"
+#include "io/config/cluster_file.hpp"
 
 namespace tandem {
 

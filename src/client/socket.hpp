@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
-#include "os/fd.hpp"
+#include "base/os/fd.hpp"
 
 namespace tandem::client {
 

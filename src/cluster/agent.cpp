@@ -3,13 +3,13 @@
 #include <boost/container/flat_set.hpp>
 
 #include "cluster/cluster_clock.hpp"
-#include "cluster/coordinator.hpp"
-#include "cluster/detector.hpp"
-#include "cluster/map_codec.hpp"
-#include "cluster/map_holder.hpp"
-#include "cluster/reporter.hpp"
-#include "cluster/requester.hpp"
-#include "cluster/roster.hpp"
+#include "cluster/coordinator/coordinator.hpp"
+#include "cluster/coordinator/requester.hpp"
+#include "cluster/liveness/detector.hpp"
+#include "cluster/liveness/reporter.hpp"
+#include "cluster/liveness/roster.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "cluster/map/map_holder.hpp"
 
 namespace tandem {
 namespace {

@@ -10,9 +10,9 @@
 #include <string>
 
 #include "base/buffer.hpp"
-#include "cluster/changes.hpp"
+#include "cluster/coordinator/changes.hpp"
 #include "cluster/lane_report.hpp"
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
 #include "cluster/tuning.hpp"
 
 namespace tandem {

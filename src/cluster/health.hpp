@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
 
 namespace tandem {
 

@@ -8,7 +8,7 @@
 #include "cluster/agent.hpp"
 #include "control/box_search.hpp"
 #include "control/control.hpp"
-#include "etcd/seats.hpp"
+#include "io/etcd/seats.hpp"
 
 namespace tandem {
 

@@ -10,10 +10,10 @@
 #include <string>
 
 #include "base/ids.hpp"
-#include "cluster/changes.hpp"
+#include "cluster/coordinator/changes.hpp"
 #include "cluster/lane_report.hpp"
-#include "cluster/map.hpp"
-#include "config/box_config.hpp"
+#include "cluster/map/map.hpp"
+#include "io/config/box_config.hpp"
 
 namespace tandem {
 

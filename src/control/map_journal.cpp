@@ -4,8 +4,8 @@
 #include <fmt/core.h>
 
 #include "base/hash.hpp"
+#include "base/os/error.hpp"
 #include "base/wire.hpp"
-#include "os/error.hpp"
 
 namespace tandem {
 namespace {

@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <string>
 
-#include "config/box_config.hpp"
-#include "os/file.hpp"
+#include "base/os/file.hpp"
+#include "io/config/box_config.hpp"
 
 namespace tandem {
 

@@ -4,7 +4,7 @@
 
 #include "base/box_ids.hpp"
 #include "base/hash.hpp"
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tandem {
 namespace {

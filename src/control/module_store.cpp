@@ -3,10 +3,10 @@
 #include <poll.h>
 #include <sys/mman.h>
 
+#include "base/os/child.hpp"
+#include "base/os/error.hpp"
+#include "base/os/file.hpp"
 #include "module/module_file.hpp"
-#include "os/child.hpp"
-#include "os/error.hpp"
-#include "os/file.hpp"
 
 namespace tandem {
 namespace {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/box_ids.hpp"
-#include "config/keys.hpp"
+#include "io/config/keys.hpp"
 #include "module/module_file.hpp"
 
 namespace tandem {

@@ -6,13 +6,13 @@
 #include <mutex>
 #include <set>
 
-#include "config/founding_mark.hpp"
 #include "control/change_desk.hpp"
 #include "control/departure.hpp"
 #include "control/errands.hpp"
 #include "control/map_journal.hpp"
 #include "control/thread_probe.hpp"
-#include "etcd/map_store.hpp"
+#include "io/config/founding_mark.hpp"
+#include "io/etcd/map_store.hpp"
 
 namespace tandem {
 

@@ -7,8 +7,8 @@
 #include <functional>
 
 #include "base/wire.hpp"
-#include "etcd/loop.hpp"
-#include "net/links.hpp"
+#include "io/etcd/loop.hpp"
+#include "io/net/links.hpp"
 
 namespace tandem {
 

@@ -6,7 +6,7 @@
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
-#include "config/founding_mark.hpp"
+#include "io/config/founding_mark.hpp"
 
 namespace tandem {
 namespace {

@@ -11,7 +11,7 @@
 
 #include "cluster/lane_report.hpp"
 #include "control/timeline.hpp"
-#include "etcd/seat_frames.hpp"
+#include "io/etcd/seat_frames.hpp"
 
 namespace tandem {
 

@@ -1,7 +1,7 @@
 // Lets one thread see whether another is at work, without its help and without waiting for it.
 #pragma once
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tandem {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
 
 namespace tandem {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
 
 namespace tandem::gateway {
 

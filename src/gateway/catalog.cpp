@@ -4,11 +4,11 @@
 
 #include <charconv>
 
+#include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
-#include "gateway/text.hpp"
-#include "schema/evolution.hpp"
-#include "schema/json.hpp"
+#include "module/schema/evolution.hpp"
+#include "module/schema/json.hpp"
 
 namespace tandem::gateway {
 namespace {

@@ -5,9 +5,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
+#include "module/schema/schema.hpp"
 #include "protocol/requests.hpp"
-#include "schema/schema.hpp"
 
 namespace tandem::gateway {
 

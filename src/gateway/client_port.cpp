@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/os/retransmission.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/socket_connection.hpp"
-#include "os/retransmission.hpp"
 
 namespace tandem::gateway {
 namespace {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/fan_out.hpp"
-#include "gateway/routes.hpp"
-#include "schema/evolution.hpp"
+#include "gateway/http/routes.hpp"
+#include "module/schema/evolution.hpp"
 
 namespace tandem::gateway {
 namespace {

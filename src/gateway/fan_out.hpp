@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "dispatch/calls.hpp"
+#include "gateway/dispatch/calls.hpp"
 
 namespace tandem::gateway {
 

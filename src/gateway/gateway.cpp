@@ -11,7 +11,7 @@
 
 #include "gateway/client_port.hpp"
 #include "gateway/deploy.hpp"
-#include "gateway/metrics.hpp"
+#include "gateway/http/metrics.hpp"
 
 namespace tandem {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "base/buffer.hpp"
-#include "cluster/map.hpp"
-#include "config/box_config.hpp"
+#include "cluster/map/map.hpp"
+#include "io/config/box_config.hpp"
 
 namespace tandem {
 

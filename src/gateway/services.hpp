@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "control/control.hpp"
-#include "dispatch/dispatcher.hpp"
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
+#include "gateway/dispatch/dispatcher.hpp"
 
 namespace tandem::gateway {
 

@@ -2,8 +2,8 @@
 
 #include <boost/asio/write.hpp>
 
-#include "gateway/binary_session.hpp"
-#include "gateway/http_session.hpp"
+#include "gateway/binary/binary_session.hpp"
+#include "gateway/http/http_session.hpp"
 #include "gateway/limits.hpp"
 #include "protocol/client_frames.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "os/worker.hpp"
+#include "base/os/worker.hpp"
 
 namespace tandem {
 

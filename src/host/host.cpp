@@ -9,13 +9,13 @@
 #include <csignal>
 #include <list>
 
+#include "base/os/error.hpp"
+#include "base/os/fd.hpp"
 #include "control/control.hpp"
 #include "host/heap.hpp"
 #include "host/lane_thread.hpp"
 #include "host/scheduling.hpp"
-#include "net/listener.hpp"
-#include "os/error.hpp"
-#include "os/fd.hpp"
+#include "io/net/listener.hpp"
 
 namespace tandem {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "config/box_config.hpp"
+#include "io/config/box_config.hpp"
 
 namespace tandem {
 

@@ -3,9 +3,9 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "os/cpu_clock.hpp"
-#include "os/spill_file.hpp"
-#include "pipe/shelf_memory.hpp"
+#include "base/os/cpu_clock.hpp"
+#include "base/os/spill_file.hpp"
+#include "io/pipe/shelf_memory.hpp"
 #include "protocol/gateway_frames.hpp"
 
 namespace tandem {

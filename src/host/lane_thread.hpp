@@ -4,17 +4,17 @@
 #include <random>
 #include <thread>
 
+#include "base/os/mailbox.hpp"
 #include "control/control.hpp"
 #include "gateway/gateway.hpp"
 #include "host/heap.hpp"
 #include "host/nodes.hpp"
 #include "host/pace.hpp"
 #include "host/scheduling.hpp"
-#include "net/links.hpp"
-#include "os/mailbox.hpp"
-#include "pipe/host_shelf.hpp"
+#include "io/net/links.hpp"
+#include "io/pipe/host_shelf.hpp"
+#include "io/storage/disk_store.hpp"
 #include "replication/lane.hpp"
-#include "storage/disk_store.hpp"
 
 namespace tandem {
 

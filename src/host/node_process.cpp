@@ -2,8 +2,8 @@
 
 #include <fstream>
 
+#include "base/os/cpu_clock.hpp"
 #include "host/scheduling.hpp"
-#include "os/cpu_clock.hpp"
 
 namespace tandem {
 namespace {

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/ids.hpp"
-#include "os/child.hpp"
-#include "pipe/host_pipe.hpp"
+#include "base/os/child.hpp"
+#include "io/pipe/host_pipe.hpp"
 
 namespace tandem {
 

@@ -6,8 +6,8 @@
 #include <array>
 
 #include "base/ids.hpp"
-#include "os/error.hpp"
-#include "os/fd.hpp"
+#include "base/os/error.hpp"
+#include "base/os/fd.hpp"
 
 namespace tandem {
 

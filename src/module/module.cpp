@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "module/module_file.hpp"
-#include "schema/evolution.hpp"
+#include "module/schema/evolution.hpp"
 
 namespace tandem {
 namespace {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <tandem/abi.hpp>
 
-#include "schema/schema.hpp"
+#include "module/schema/schema.hpp"
 
 namespace tandem {
 

@@ -7,10 +7,10 @@
 #include <tandem/abi.hpp>
 
 #include "base/hash.hpp"
+#include "base/os/file.hpp"
 #include "module/elf_file.hpp"
 #include "module/imports.hpp"
 #include "module/instructions.hpp"
-#include "os/file.hpp"
 
 namespace tandem {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "schema/schema.hpp"
+#include "module/schema/schema.hpp"
 
 namespace tandem {
 

@@ -9,13 +9,13 @@
 
 #include "base/fifo.hpp"
 #include "cluster/lane_report.hpp"
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
-#include "replication/copy_pace.hpp"
 #include "replication/frames.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
+#include "replication/repair/copy_pace.hpp"
 #include "replication/tuning.hpp"
 
 namespace tandem {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "replication/context.hpp"
+#include "replication/repair/transfer.hpp"
 #include "replication/seating.hpp"
-#include "replication/transfer.hpp"
 
 namespace tandem {
 

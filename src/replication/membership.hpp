@@ -4,9 +4,9 @@
 #include <memory>
 #include <set>
 
-#include "replication/backup.hpp"
-#include "replication/primary.hpp"
-#include "replication/recovery.hpp"
+#include "replication/log/backup.hpp"
+#include "replication/log/primary.hpp"
+#include "replication/repair/recovery.hpp"
 
 namespace tandem {
 

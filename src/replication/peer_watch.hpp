@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/lane_report.hpp"
-#include "cluster/map.hpp"
+#include "cluster/map/map.hpp"
 
 namespace tandem {
 

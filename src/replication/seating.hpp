@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "cluster/placement.hpp"
+#include "cluster/placement/placement.hpp"
 #include "cluster/tuning.hpp"
 
 namespace tandem {

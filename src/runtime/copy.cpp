@@ -4,9 +4,9 @@
 
 #include "base/prefetch.hpp"
 #include "base/rare.hpp"
-#include "runtime/census.hpp"
-#include "runtime/execution.hpp"
-#include "runtime/snapshot.hpp"
+#include "runtime/execute/execution.hpp"
+#include "runtime/serve/census.hpp"
+#include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
 namespace {

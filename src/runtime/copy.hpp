@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/page.hpp"
-#include "runtime/turn.hpp"
+#include "runtime/execute/turn.hpp"
 
 namespace tandem::runtime {
 

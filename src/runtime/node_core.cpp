@@ -4,7 +4,7 @@
 
 #include "base/rare.hpp"
 #include "runtime/copy.hpp"
-#include "runtime/prefetcher.hpp"
+#include "runtime/execute/prefetcher.hpp"
 
 namespace tandem {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/spill.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
-#include "runtime/activity.hpp"
+#include "runtime/execute/activity.hpp"
 
 namespace tandem {
 

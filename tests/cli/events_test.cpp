@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "rest/output_reader.hpp"
+#include "client/rest/output_reader.hpp"
 
 namespace tandem::rest {
 namespace {

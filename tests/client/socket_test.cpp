@@ -7,7 +7,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
-#include "config/founding.hpp"
+#include "io/config/founding.hpp"
 #include "support/eventually.hpp"
 
 namespace tandem::client {

@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {

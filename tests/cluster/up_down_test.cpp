@@ -1,7 +1,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 

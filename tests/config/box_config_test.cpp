@@ -1,4 +1,4 @@
-#include "config/box_config.hpp"
+#include "io/config/box_config.hpp"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <fstream>
 #include <random>
 
-#include "config/founding.hpp"
-#include "os/file.hpp"
+#include "base/os/file.hpp"
+#include "io/config/founding.hpp"
 #include "support/temp_folder.hpp"
 
 namespace tandem {

@@ -1,4 +1,4 @@
-#include "config/founding_mark.hpp"
+#include "io/config/founding_mark.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "config/founding.hpp"
+#include "io/config/founding.hpp"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "support/temp_folder.hpp"
 
 namespace tandem {

@@ -1,4 +1,4 @@
-#include "config/key_rotation.hpp"
+#include "io/config/key_rotation.hpp"
 
 #include <gmock/gmock.h>
 

@@ -4,10 +4,10 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
-#include "config/keys.hpp"
 #include "fixture.hpp"
-#include "net/hello.hpp"
-#include "net/packet.hpp"
+#include "io/config/keys.hpp"
+#include "io/net/hello.hpp"
+#include "io/net/packet.hpp"
 
 namespace tandem::containment {
 namespace {

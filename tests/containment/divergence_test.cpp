@@ -1,8 +1,8 @@
 // Code that could differ from copy to copy is refused, and what the check cannot see is found while all is well.
 #include <fstream>
 
+#include "base/os/file.hpp"
 #include "fixture.hpp"
-#include "os/file.hpp"
 
 namespace tandem::containment {
 namespace {

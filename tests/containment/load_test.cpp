@@ -1,6 +1,6 @@
 // Too much mail, a reader that stops, a large state to copy, and new code, each while other processes are at work.
+#include "base/os/file.hpp"
 #include "fixture.hpp"
-#include "os/file.hpp"
 
 namespace tandem::containment {
 namespace {

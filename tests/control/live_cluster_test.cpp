@@ -4,7 +4,7 @@
 #include <future>
 #include <thread>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 

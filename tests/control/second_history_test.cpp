@@ -1,7 +1,7 @@
 // The ways in which one cluster could become two: founders that begin again, and boxes wrongly named as gone.
 #include <thread>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "support/eventually.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"

@@ -1,9 +1,9 @@
-#include "cluster/lossy_boxes.hpp"
+#include "cluster/liveness/lossy_boxes.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/box_ids.hpp"
-#include "cluster/detector.hpp"
+#include "cluster/liveness/detector.hpp"
 
 namespace tandem {
 namespace {

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "cluster/agent.hpp"
-#include "cluster/map_codec.hpp"
+#include "cluster/map/map_codec.hpp"
 #include "coordination/placed_map.hpp"
 
 namespace tandem {

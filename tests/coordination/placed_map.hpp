@@ -3,8 +3,8 @@
 
 #include <fmt/core.h>
 
-#include "cluster/changes.hpp"
-#include "cluster/shard_planner.hpp"
+#include "cluster/coordinator/changes.hpp"
+#include "cluster/placement/shard_planner.hpp"
 
 namespace tandem {
 

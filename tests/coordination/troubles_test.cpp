@@ -1,4 +1,4 @@
-#include "cluster/troubles.hpp"
+#include "cluster/liveness/troubles.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "dispatch/call_table.hpp"
+#include "gateway/dispatch/call_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "dispatch/dispatcher.hpp"
+#include "gateway/dispatch/dispatcher.hpp"
 #include "protocol/gateway_frames.hpp"
 
 namespace tandem {

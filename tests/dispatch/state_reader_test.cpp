@@ -1,4 +1,4 @@
-#include "dispatch/state_reader.hpp"
+#include "gateway/dispatch/state_reader.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "etcd/api.hpp"
+#include "io/etcd/api.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // The guards that matter only in races too narrow for random faults to find, stepped by hand.
 #include <gmock/gmock.h>
 
-#include "etcd/seats.hpp"
+#include "io/etcd/seats.hpp"
 
 namespace tandem::etcd {
 namespace {

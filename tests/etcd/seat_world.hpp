@@ -9,9 +9,9 @@
 #include <random>
 
 #include "base/box_ids.hpp"
-#include "cluster/changes.hpp"
-#include "cluster/map_codec.hpp"
-#include "etcd/seats.hpp"
+#include "cluster/coordinator/changes.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "io/etcd/seats.hpp"
 
 namespace tandem::etcd {
 

@@ -1,7 +1,7 @@
 // Users' messages and states: as JSON, in the field encoding, and the descriptions of their types.
 #include <boost/json/parse.hpp>
 
-#include "schema/json_reader.hpp"
+#include "module/schema/json_reader.hpp"
 #include "schema/samples.hpp"
 #include "targets.hpp"
 

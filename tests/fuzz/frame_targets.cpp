@@ -1,16 +1,16 @@
 // What travels between boxes, between a host and its nodes, and on the binary client protocol.
-#include "cluster/changes.hpp"
+#include "cluster/coordinator/changes.hpp"
 #include "cluster/frames.hpp"
 #include "control/errand_frames.hpp"
-#include "etcd/seat_frames.hpp"
-#include "net/hello.hpp"
-#include "net/packet.hpp"
+#include "io/etcd/seat_frames.hpp"
+#include "io/net/hello.hpp"
+#include "io/net/packet.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "replication/frames.hpp"
-#include "runtime/letters.hpp"
+#include "runtime/state/letters.hpp"
 #include "targets.hpp"
 
 namespace tandem::fuzz {

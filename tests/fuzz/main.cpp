@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "targets.hpp"
 
 namespace tandem::fuzz {

@@ -1,16 +1,16 @@
 // What is read back from a disk, and what a node makes of it: journals, snapshots, entries, maps and modules.
 #include <fcntl.h>
 
-#include "cluster/map_codec.hpp"
+#include "base/os/file.hpp"
+#include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "coordination/placed_map.hpp"
+#include "io/storage/block.hpp"
+#include "io/storage/snapshot_files.hpp"
 #include "module/module.hpp"
 #include "module/module_file.hpp"
-#include "os/file.hpp"
-#include "replication/chain.hpp"
+#include "replication/repair/chain.hpp"
 #include "runtime/rig.hpp"
-#include "storage/block.hpp"
-#include "storage/snapshot_files.hpp"
 #include "support/temp_folder.hpp"
 #include "targets.hpp"
 

@@ -1,13 +1,13 @@
 // The pieces of text that Tandem takes apart itself, after or without a library.
 #include <boost/json/parse.hpp>
 
-#include "config/box_config.hpp"
-#include "etcd/api.hpp"
-#include "gateway/json_fields.hpp"
+#include "client/rest/output_reader.hpp"
+#include "gateway/http/json_fields.hpp"
+#include "gateway/http/target.hpp"
+#include "gateway/http/text.hpp"
 #include "gateway/refusal.hpp"
-#include "gateway/target.hpp"
-#include "gateway/text.hpp"
-#include "rest/output_reader.hpp"
+#include "io/config/box_config.hpp"
+#include "io/etcd/api.hpp"
 #include "targets.hpp"
 
 namespace tandem::fuzz {

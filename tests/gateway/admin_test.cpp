@@ -1,7 +1,7 @@
 #include <future>
 
+#include "base/os/file.hpp"
 #include "fixture.hpp"
-#include "os/file.hpp"
 
 namespace tandem {
 namespace {

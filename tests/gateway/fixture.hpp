@@ -8,8 +8,8 @@
 
 #include <array>
 
-#include "os/error.hpp"
-#include "os/fd.hpp"
+#include "base/os/error.hpp"
+#include "base/os/fd.hpp"
 #include "support/eventually.hpp"
 #include "support/test_cluster.hpp"
 

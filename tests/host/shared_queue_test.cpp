@@ -1,4 +1,4 @@
-#include "pipe/shared_queue.hpp"
+#include "io/pipe/shared_queue.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "pipe/host_pipe.hpp"
+#include "io/pipe/host_pipe.hpp"
 
 namespace tandem {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "pipe/host_shelf.hpp"
-#include "pipe/shelf_memory.hpp"
+#include "io/pipe/host_shelf.hpp"
+#include "io/pipe/shelf_memory.hpp"
 #include "support/eventually.hpp"
 
 namespace tandem {

@@ -11,8 +11,8 @@
 #include <string>
 #include <vector>
 
-#include "config/keys.hpp"
-#include "net/links.hpp"
+#include "io/config/keys.hpp"
+#include "io/net/links.hpp"
 
 namespace tandem::net {
 

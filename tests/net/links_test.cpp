@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "net/connection.hpp"
+#include "io/net/connection.hpp"
 #include "net/link_fixture.hpp"
 
 namespace tandem::net {

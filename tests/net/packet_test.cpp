@@ -1,4 +1,4 @@
-#include "net/packet.hpp"
+#include "io/net/packet.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "net/hello.hpp"
+#include "io/net/hello.hpp"
 
 namespace tandem::net {
 namespace {

@@ -5,9 +5,9 @@
 #include <csignal>
 #include <fstream>
 
-#include "os/child.hpp"
-#include "pipe/host_pipe.hpp"
-#include "pipe/node_pipe.hpp"
+#include "base/os/child.hpp"
+#include "io/pipe/host_pipe.hpp"
+#include "io/pipe/node_pipe.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "support/eventually.hpp"

@@ -1,4 +1,4 @@
-#include "os/child.hpp"
+#include "base/os/child.hpp"
 
 #include <gmock/gmock.h>
 #include <poll.h>

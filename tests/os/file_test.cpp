@@ -1,4 +1,4 @@
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

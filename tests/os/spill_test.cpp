@@ -3,8 +3,8 @@
 #include <deque>
 #include <random>
 
+#include "base/os/spill_file.hpp"
 #include "base/spool.hpp"
-#include "os/spill_file.hpp"
 #include "support/temp_folder.hpp"
 
 namespace tandem {

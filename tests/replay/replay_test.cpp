@@ -1,9 +1,9 @@
-#include "replay/replay.hpp"
+#include "tools/replay/replay.hpp"
 
 #include <boost/json/parse.hpp>
 
-#include "replay/changes.hpp"
 #include "runtime/fixture.hpp"
+#include "tools/replay/changes.hpp"
 
 namespace tandem::rig {
 namespace {

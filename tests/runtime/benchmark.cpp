@@ -8,11 +8,11 @@
 #include <random>
 #include <tandem/tandem.hpp>
 
+#include "base/os/cpu_clock.hpp"
 #include "module/module.hpp"
-#include "os/cpu_clock.hpp"
 #include "protocol/heap_shelf.hpp"
-#include "runtime/letters.hpp"
 #include "runtime/node_core.hpp"
+#include "runtime/state/letters.hpp"
 
 namespace tandem {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/process_table.hpp"
+#include "runtime/state/process_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // A shard with enough processes puts its idle ones to rest. None of that may show.
 #include "module/module.hpp"
 #include "runtime/fixture.hpp"
-#include "runtime/process_table.hpp"
+#include "runtime/state/process_table.hpp"
 
 namespace tandem::rig {
 namespace {

@@ -1,8 +1,8 @@
-#include "scaffold/scaffold.hpp"
+#include "tools/scaffold/scaffold.hpp"
 
 #include <gmock/gmock.h>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 #include "support/program.hpp"
 
 namespace tandem {

@@ -1,6 +1,6 @@
 #include <boost/json/parse.hpp>
 
-#include "schema/json_reader.hpp"
+#include "module/schema/json_reader.hpp"
 #include "schema/samples.hpp"
 
 namespace samples {

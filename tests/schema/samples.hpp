@@ -6,8 +6,8 @@
 #include <random>
 #include <tandem/describer.hpp>
 
-#include "schema/evolution.hpp"
-#include "schema/json.hpp"
+#include "module/schema/evolution.hpp"
+#include "module/schema/json.hpp"
 
 namespace samples {
 

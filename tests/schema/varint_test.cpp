@@ -5,7 +5,7 @@
 #include <tandem/varint.hpp>
 
 #include "base/short_bytes.hpp"
-#include "schema/utf8.hpp"
+#include "module/schema/utf8.hpp"
 
 namespace tandem::detail {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/cell.hpp"
 
 #include "base/hash.hpp"
-#include "cluster/ring.hpp"
+#include "cluster/liveness/ring.hpp"
 
 namespace tandem::sim {
 namespace next {

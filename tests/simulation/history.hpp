@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "sim/world.hpp"
 #include "simulation/cell.hpp"
+#include "tools/sim/world.hpp"
 
 namespace tandem::sim {
 

@@ -2,7 +2,7 @@
 #include <numeric>
 
 #include "base/rare.hpp"
-#include "cluster/map_codec.hpp"
+#include "cluster/map/map_codec.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {

@@ -1,7 +1,7 @@
 // One seeded run: a cluster of a random shape and speed, a workload, rounds of faults, and every check.
 #pragma once
 
-#include "sim/options.hpp"
+#include "tools/sim/options.hpp"
 
 namespace tandem::sim {
 

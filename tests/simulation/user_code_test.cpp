@@ -5,7 +5,7 @@
 
 #include "base/rare.hpp"
 #include "module/module.hpp"
-#include "sim/cluster.hpp"
+#include "tools/sim/cluster.hpp"
 
 namespace tandem::sim {
 namespace {

@@ -1,8 +1,8 @@
 // Clients that feed, follow and read cells, and write all of it into a History.
 #pragma once
 
-#include "sim/cluster.hpp"
 #include "simulation/history.hpp"
+#include "tools/sim/cluster.hpp"
 
 namespace tandem::sim {
 

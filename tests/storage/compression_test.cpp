@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "storage/block.hpp"
+#include "io/storage/block.hpp"
 
 namespace tandem::storage {
 namespace {

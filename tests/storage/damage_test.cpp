@@ -5,8 +5,8 @@
 #include <random>
 
 #include "base/hash.hpp"
-#include "storage/block.hpp"
-#include "storage/snapshot_files.hpp"
+#include "io/storage/block.hpp"
+#include "io/storage/snapshot_files.hpp"
 #include "storage/store_fixture.hpp"
 
 namespace tandem::storage {

@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "storage/offline.hpp"
+#include "io/storage/offline.hpp"
 #include "storage/store_fixture.hpp"
 
 namespace tandem::storage {

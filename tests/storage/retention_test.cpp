@@ -1,4 +1,4 @@
-#include "storage/retention.hpp"
+#include "io/storage/retention.hpp"
 
 #include <gtest/gtest.h>
 

@@ -9,9 +9,9 @@
 #include <random>
 #include <set>
 
+#include "io/storage/disk_store.hpp"
+#include "io/storage/folder.hpp"
 #include "protocol/heap_shelf.hpp"
-#include "storage/disk_store.hpp"
-#include "storage/folder.hpp"
 #include "support/temp_folder.hpp"
 
 namespace tandem::storage {

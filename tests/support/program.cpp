@@ -5,9 +5,9 @@
 
 #include <fstream>
 
-#include "launch/installation.hpp"
-#include "os/file.hpp"
-#include "rest/connection.hpp"
+#include "base/os/file.hpp"
+#include "client/rest/connection.hpp"
+#include "tools/launch/installation.hpp"
 
 namespace tandem::support {
 

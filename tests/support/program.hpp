@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "os/child.hpp"
+#include "base/os/child.hpp"
 #include "support/eventually.hpp"
 #include "support/temp_folder.hpp"
 

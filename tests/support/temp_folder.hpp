@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <string>
 
-#include "os/error.hpp"
+#include "base/os/error.hpp"
 
 namespace tandem::support {
 

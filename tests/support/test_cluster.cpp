@@ -4,7 +4,7 @@
 
 #include <iostream>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tandem::support {
 namespace {

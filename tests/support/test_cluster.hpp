@@ -9,11 +9,11 @@
 
 #include <boost/json.hpp>
 
-#include "launch/free_ports.hpp"
-#include "launch/local_cluster.hpp"
-#include "rest/client.hpp"
-#include "rest/output_reader.hpp"
+#include "client/rest/client.hpp"
+#include "client/rest/output_reader.hpp"
 #include "support/program.hpp"
+#include "tools/launch/free_ports.hpp"
+#include "tools/launch/local_cluster.hpp"
 
 namespace tandem::support {
 

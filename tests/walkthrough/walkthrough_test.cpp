@@ -2,9 +2,9 @@
 #include <boost/algorithm/string.hpp>
 #include <fstream>
 
-#include "launch/free_ports.hpp"
-#include "launch/installation.hpp"
 #include "support/outcomes.hpp"
+#include "tools/launch/free_ports.hpp"
+#include "tools/launch/installation.hpp"
 
 namespace tandem::support {
 namespace {

@@ -1,0 +1,64 @@
+#include "client/rest/client.hpp"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+namespace tandem::rest {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration pause_between_rounds = 100ms;
+
+}  // namespace
+
+Client::Client(ClusterFile cluster, Duration patience) : cluster_(std::move(cluster)), patience_(patience) {}
+
+Response Client::call(const Request& request, Duration expected) {
+    const Instant deadline = steady_now() + patience_;
+    const std::size_t endpoints = cluster_.endpoints.size();
+    repeated_ = false;
+    std::string trouble;
+    std::size_t refusals_in_a_row = 0;
+    for (std::size_t tries = 1;; ++tries) {
+        const Instant start = steady_now();
+        const Duration timeout = std::min(expected, deadline - start);
+        try {
+            if (!connection_)
+                connection_ = std::make_unique<Connection>(cluster_, cluster_.endpoints[endpoint_], timeout);
+            Response response = connection_->call(request, timeout);
+            if (response.headers.contains("connection") && response.headers["connection"] == "close")
+                connection_.reset();
+            if (!response.asks_to_retry()) return response;
+            throw Unreachable(fmt::format("{}: {}", cluster_.endpoints[endpoint_], response.problem()));
+        } catch (const Refused& error) {
+            if (trouble.empty()) trouble = error.what();
+            ++refusals_in_a_row;
+        } catch (const Unreachable& error) {
+            // A try that the deadline cut short says less than the one before it.
+            if (trouble.empty() || steady_now() < deadline) trouble = error.what();
+            refusals_in_a_row = 0;
+            repeated_ = true;
+        }
+        move_on();
+        if (refusals_in_a_row == endpoints)
+            throw Unreachable(fmt::format("no box of the cluster is running ({})", trouble));
+        if (steady_now() - start >= timeout) expected = expected * 3 / 2;
+        if (tries % endpoints == 0) std::this_thread::sleep_for(pause_between_rounds);
+        if (steady_now() >= deadline) throw Unreachable(fmt::format("no box could answer in time ({})", trouble));
+    }
+}
+
+void Client::move_on() {
+    connection_.reset();
+    endpoint_ = (endpoint_ + 1) % cluster_.endpoints.size();
+}
+
+boost::json::value Client::ask(const Request& request, Duration expected) {
+    const Response response = call(request, expected);
+    if (!response.ok()) throw std::runtime_error(response.problem());
+    return response.json();
+}
+
+}  // namespace tandem::rest

@@ -1,0 +1,38 @@
+// Asks a cluster, not a box: a request that meets a dead, silent or cut-off box is sent again to the next.
+// So every request given to it must be safe to repeat. For one thread.
+#pragma once
+
+#include <memory>
+
+#include "client/rest/connection.hpp"
+
+namespace tandem::rest {
+
+class Client {
+public:
+    explicit Client(ClusterFile cluster, Duration patience = std::chrono::seconds(30));
+
+    // The first answer that is not "try again" (429 or 503). Throws Unreachable once patience has run out, or at once
+    // if nothing listens on any endpoint. Each try waits longer than the last, starting from `expected`.
+    Response call(const Request& request, Duration expected = std::chrono::seconds(2));
+
+    // The same, but returns the body, and throws std::runtime_error with the cause unless the request succeeded.
+    boost::json::value ask(const Request& request, Duration expected = std::chrono::seconds(2));
+    boost::json::value get(const std::string& target) { return ask({.target = target}); }
+
+    // The next request goes to the next box first.
+    void move_on();
+
+    // Whether the last request was sent more than once, so that an earlier try may have taken effect.
+    [[nodiscard]] bool was_repeated() const { return repeated_; }
+    [[nodiscard]] const ClusterFile& cluster() const { return cluster_; }
+
+private:
+    ClusterFile cluster_;
+    Duration patience_;
+    std::size_t endpoint_ = 0;
+    std::unique_ptr<Connection> connection_;
+    bool repeated_ = false;
+};
+
+}  // namespace tandem::rest

@@ -1,0 +1,87 @@
+#include "client/rest/output_reader.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <thread>
+
+namespace tandem::rest {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds keepalive = 100ms;
+constexpr Duration longest_silence = 2s;
+constexpr Duration pause_before_next_box = 50ms;
+
+void read_field(std::string_view line, Event& event) {
+    const auto colon = std::min(line.find(':'), line.size());
+    const std::string_view field = line.substr(0, colon);
+    std::string_view value = line.substr(std::min(colon + 1, line.size()));
+    if (value.starts_with(' ')) value.remove_prefix(1);
+    if (field == "event") event.name = value;
+    if (field == "data") event.data.append(event.data.empty() ? "" : "\n").append(value);
+    if (std::uint64_t id = 0; field == "id" && std::from_chars(value.begin(), value.end(), id).ec == std::errc{}) {
+        event.id = id;
+    }
+}
+
+}  // namespace
+
+std::optional<Event> take_event(std::string& text) {
+    const auto end = text.find("\n\n");
+    if (end == std::string::npos) return std::nullopt;
+    Event event;
+    for (std::size_t start = 0, stop = 0; start < end; start = stop + 1) {
+        stop = text.find('\n', start);
+        read_field(std::string_view(text).substr(start, stop - start), event);
+    }
+    text.erase(0, end + 2);
+    return event;
+}
+
+OutputReader::OutputReader(ClusterFile cluster, std::string_view process, std::optional<std::uint64_t> after)
+    : cluster_(std::move(cluster)),
+      target_(fmt::format("{}/output?keepalive={}", process_path(process), keepalive.count())),
+      position_(after) {}
+
+std::optional<Event> OutputReader::next(Duration timeout) {
+    const Instant deadline = steady_now() + timeout;
+    for (;;) {
+        while (auto event = take_event(unread_)) {
+            trouble_.clear();
+            if (event->id) position_ = event->id;
+            if (event->name != "alive" && !event->data.empty()) return event;
+        }
+        if (steady_now() >= deadline) return std::nullopt;
+        receive();
+    }
+}
+
+void OutputReader::receive() {
+    try {
+        if (!connection_) connect();
+        if (!connection_->read_some(unread_, longest_silence)) throw Unreachable("the box closed the stream");
+    } catch (const Unreachable& error) {
+        trouble_ = error.what();
+        connection_.reset();
+        unread_.clear();
+        endpoint_ = (endpoint_ + 1) % cluster_.endpoints.size();
+        std::this_thread::sleep_for(pause_before_next_box);
+    }
+}
+
+void OutputReader::connect() {
+    Request request{.target = target_};
+    if (position_) request.headers["Last-Event-ID"] = std::to_string(*position_);
+    auto connection = std::make_unique<Connection>(cluster_, cluster_.endpoints[endpoint_], longest_silence);
+    Response response = connection->open(request, longest_silence);
+    if (!response.ok()) {
+        while (connection->read_some(response.body, longest_silence)) continue;
+        if (response.asks_to_retry()) throw Unreachable(response.problem());
+        throw std::runtime_error(response.problem());
+    }
+    connection_ = std::move(connection);
+}
+
+}  // namespace tandem::rest

@@ -1,0 +1,50 @@
+// Follows one process's output over Server-Sent Events. When its box dies or falls silent it moves to another and
+// resumes after the last record, so the caller sees each record once, in order.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/rest/connection.hpp"
+
+namespace tandem::rest {
+
+struct Event {
+    std::string name;  // Empty for a record; otherwise "alive" or "gap".
+    std::optional<std::uint64_t> id;
+    std::string data;
+};
+
+// Removes the first whole event from `text`, if it holds one.
+std::optional<Event> take_event(std::string& text);
+
+class OutputReader {
+public:
+    // Without `after`, the output is read from when a box first answers.
+    OutputReader(ClusterFile cluster, std::string_view process, std::optional<std::uint64_t> after);
+
+    // The next record or gap, or nothing if none has come by about then. Throws std::runtime_error if the cluster
+    // refuses the stream.
+    std::optional<Event> next(Duration timeout);
+
+    // The number of the last record that has been passed, once it is known.
+    [[nodiscard]] std::optional<std::uint64_t> position() const { return position_; }
+    // Why the last box was left. Empty again once a box is heard.
+    [[nodiscard]] const std::string& trouble() const { return trouble_; }
+
+private:
+    void connect();
+    void receive();
+
+    ClusterFile cluster_;
+    std::string target_;
+    std::optional<std::uint64_t> position_;
+    std::size_t endpoint_ = 0;
+    std::unique_ptr<Connection> connection_;
+    std::string unread_;
+    std::string trouble_;
+};
+
+}  // namespace tandem::rest

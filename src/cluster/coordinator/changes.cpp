@@ -1,0 +1,169 @@
+#include "cluster/coordinator/changes.hpp"
+
+#include <fmt/core.h>
+
+#include <limits>
+#include <utility>
+
+#include "cluster/map/shard_edits.hpp"
+
+namespace tandem {
+namespace {
+
+using Refusal = std::optional<std::string>;
+
+constexpr std::size_t most_tokens = 1000;
+constexpr std::size_t longest_text = 256;  // Every box holds the map, and the store keeps thousands of its versions.
+constexpr int ports_per_box = 4;
+constexpr unsigned founding_shift = 32;
+constexpr std::uint32_t epochs_skipped = 16;
+
+std::string no_such_box(const std::string& name) {
+    return fmt::format("there is no box named {}; `tandem status` lists them", name);
+}
+
+bool holds(const ShardPlan& plan, BoxId box) {
+    return plan.find(box) != nullptr || plan.is_keeper(box);
+}
+
+Refusal make(Map& map, const change::AddBox& add) {
+    if (add.name.empty() || add.address.empty() || std::max(add.name.size(), add.address.size()) > longest_text) {
+        return fmt::format("a box needs a name and an address of 1 to {} bytes", longest_text);
+    }
+    if (const auto known = find_box(map, add.name)) {
+        // A repeat is made like any change, so that it too is confirmed only once the map is saved.
+        if (map.boxes[*known].address == add.address && map.boxes[*known].port == add.port) return std::nullopt;
+        return fmt::format("there is already a box named {}", add.name);
+    }
+    if (map.boxes.size() >= std::numeric_limits<BoxId>::max()) return "the cluster has used up its box numbers";
+    for (const Box& box : map.boxes) {
+        if (box.state != BoxState::removed && box.address == add.address &&
+            std::abs(box.port - add.port) < ports_per_box) {
+            return fmt::format("box {} uses ports {} to {} of that address", box.name, box.port,
+                               box.port + ports_per_box - 1);
+        }
+    }
+    map.boxes.push_back({.name = add.name, .address = add.address, .port = add.port});
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::DrainBox& drain) {
+    const auto id = find_box(map, drain.name);
+    if (!id) return no_such_box(drain.name);
+    Box& box = map.boxes[*id];
+    if (box.state == BoxState::down) return fmt::format("box {} is down, so there is nothing to drain", box.name);
+    if (box.state != BoxState::up) return std::nullopt;
+    if (std::cmp_less_equal(std::ranges::count(map.boxes, BoxState::up, &Box::state), copies_per_shard)) {
+        return fmt::format("draining {} would leave fewer than three boxes up; add a box first", box.name);
+    }
+    box.state = BoxState::draining;
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::RemoveBox& remove) {
+    const auto id = find_box(map, remove.name);
+    if (!id) return no_such_box(remove.name);
+    if (map.boxes[*id].serves()) return fmt::format("box {} still serves; drain it first", remove.name);
+    if (std::ranges::any_of(map.shards, [&](const ShardPlan& plan) { return holds(plan, *id); })) {
+        return fmt::format("shards may still need the disk of {}; wait for their repair, or use `tandem recover`",
+                           remove.name);
+    }
+    map.boxes[*id].state = BoxState::removed;
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::Recover& recover) {
+    std::vector<BoxId> gone;
+    for (const std::string& name : recover.gone) {
+        const auto id = find_box(map, name);
+        if (!id) return no_such_box(name);
+        gone.push_back(*id);
+    }
+    if (gone.empty() && map.lost.empty()) return "no shard is lost, and no box was named as gone";
+    for (const BoxId box : gone) map.boxes[box].state = BoxState::removed;
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+        ShardPlan plan = map.shards[shard];
+        const bool bereft = std::ranges::any_of(gone, [&](BoxId box) { return holds(plan, box); });
+        if (!bereft && !std::ranges::binary_search(map.lost, shard)) continue;
+        for (const BoxId box : gone) {
+            dismiss(plan, box);
+            std::erase(plan.keepers, box);
+        }
+        settle(plan);
+        plan.forced = plan.phase != Phase::unborn;
+        open_epoch(map, shard, std::move(plan));
+    }
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::AddToken& add) {
+    const Token& token = add.token;
+    if (token.name.empty() || std::max({token.name.size(), token.hash.size(), token.prefix.size()}) > longest_text) {
+        return fmt::format("a token needs a name, and its name and prefix may have {} bytes at most", longest_text);
+    }
+    if (token.role > TokenRole::admin) return "a token's role is read, send or admin";
+    if (std::ranges::count(map.tokens, token.name, &Token::name) > 0) {
+        return fmt::format("there is already a token named {}; revoke it first", token.name);
+    }
+    if (map.tokens.size() >= most_tokens)
+        return fmt::format("a cluster holds {} tokens at most; revoke one", most_tokens);
+    map.tokens.push_back(token);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::RevokeToken& revoke) {
+    if (std::erase_if(map.tokens, [&](const Token& token) { return token.name == revoke.name; }) > 0)
+        return std::nullopt;
+    return fmt::format("there is no token named {}", revoke.name);
+}
+
+Refusal make(Map& map, const change::BeginDeploy& begin) {
+    if (begin.module.empty() || begin.module.size() > longest_text) return "a module is named by the hash of its file";
+    if (!map.modules.deploying.empty() && map.modules.deploying != begin.module) {
+        return "another deploy is under way; try again when it has ended";
+    }
+    if (std::ranges::count(map.modules.known, begin.module) == 0) map.modules.known.push_back(begin.module);
+    map.modules.deploying = begin.module;
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::EndDeploy& end) {
+    if (end.module.empty() || map.modules.deploying != end.module) return "that module is not being deployed";
+    if (end.switched) map.modules.current = end.module;
+    map.modules.deploying.clear();
+    return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> apply_change(Map& map, const change::Any& change) {
+    return std::visit([&](const auto& wanted) { return make(map, wanted); }, change);
+}
+
+std::optional<BoxId> find_box(const Map& map, std::string_view name) {
+    const auto found = std::ranges::find_if(
+        map.boxes, [&](const Box& box) { return box.name == name && box.state != BoxState::removed; });
+    if (found == map.boxes.end()) return std::nullopt;
+    return static_cast<BoxId>(found - map.boxes.begin());
+}
+
+Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, const std::string& module) {
+    Map map{.version = 1, .lanes = lanes, .boxes = std::move(founders), .shards = std::vector<ShardPlan>(shards)};
+    map.modules.first = map.modules.current = module;
+    if (!module.empty()) map.modules.known.push_back(module);
+    return map;
+}
+
+Map refounded(Map newest) {
+    ++newest.founding;
+    newest.version = std::uint64_t{newest.founding} << founding_shift;
+    // A map that only a lost disk had may have opened epochs. Using one of them again would give it two primaries.
+    for (ShardPlan& plan : newest.shards) {
+        if (!plan.members.empty() || plan.phase != Phase::unborn)
+            plan.epoch = Epoch{static_cast<std::uint32_t>(plan.epoch) + epochs_skipped};
+    }
+    newest.epoch_version = newest.version;
+    return newest;
+}
+
+}  // namespace tandem

@@ -1,0 +1,73 @@
+// What an operator can change in the map. A change is made whole or refused with a reason.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/map/map.hpp"
+
+namespace tandem {
+
+namespace change {
+
+// The box takes the next BoxId, and is down until its host starts.
+struct AddBox {
+    std::string name;
+    std::string address;
+    std::uint16_t port = 0;
+};
+
+// Moves every copy off the box, which is then `drained` until its host restarts.
+struct DrainBox {
+    std::string name;
+};
+
+// For good. The box must be drained or down, and no shard may still need its disk.
+struct RemoveBox {
+    std::string name;
+};
+
+// Removes boxes whose disks will never return, and lets the shards that wait for them, or are lost, go on without.
+struct Recover {
+    std::vector<std::string> gone;
+};
+
+struct AddToken {
+    Token token;
+};
+
+struct RevokeToken {
+    std::string name;
+};
+
+// Makes the module known and `deploying`, unless another is.
+struct BeginDeploy {
+    std::string module;
+};
+
+// Ends that module's deploy. If `switched`, it becomes the current one.
+struct EndDeploy {
+    std::string module;
+    bool switched = true;
+};
+
+using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy>;
+
+}  // namespace change
+
+// Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
+[[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
+
+// Among the boxes that have not been removed.
+std::optional<BoxId> find_box(const Map& map, std::string_view name);
+
+// What a new cluster's map store starts with: every box down, every shard unborn and not yet placed.
+Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, const std::string& module);
+
+// What a fresh map store starts with, given the newest map that any box has. Its version and epochs are beyond
+// any that the old store can have reached.
+Map refounded(Map newest);
+
+}  // namespace tandem

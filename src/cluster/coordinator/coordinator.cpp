@@ -1,0 +1,223 @@
+#include "cluster/coordinator/coordinator.hpp"
+
+#include "base/box_ids.hpp"
+#include "base/rare.hpp"
+#include "cluster/liveness/ring.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "cluster/placement/box_planner.hpp"
+#include "cluster/placement/shard_planner.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::size_t council_size = faulty_at_once + 1;
+constexpr std::size_t changes_per_swap = 8;
+constexpr std::size_t changes_remembered = 64;
+constexpr std::size_t tries_remembered = 64;
+constexpr Duration plan_gap = std::chrono::milliseconds(2);
+
+}  // namespace
+
+std::vector<BoxId> council_of(const Map& map, const Roster& roster, Instant now) {
+    std::vector<BoxId> council;
+    for (const bool serving : {true, false}) {
+        for (const BoxId box : roster.boxes()) {
+            if (council.size() == council_size) return council;
+            if (map.boxes[box].serves() == serving && roster.hears_of(box, now)) council.push_back(box);
+        }
+    }
+    return council;
+}
+
+Coordinator::Coordinator(const AgentConfig& config, const Roster& roster, Post& post, AgentShell& shell, Instant now)
+    : config_(config),
+      roster_(roster),
+      post_(post),
+      shell_(shell),
+      jury_(config.tuning, roster, copying_),
+      placement_(config.tuning.scatter_width),
+      due_(now),
+      in_touch_since_(now) {
+    jury_.start_afresh(now);
+}
+
+void Coordinator::on_report(BoxId from, agent_frame::Report report, Instant now) {
+    if (jury_.take(from, std::move(report), now) || awaits_roll_) due_ = std::min(due_, planned_ + plan_gap);
+}
+
+void Coordinator::on_request(BoxId from, const agent_frame::RequestChange& request, Instant now) {
+    wire::Reader reader(request.change);
+    wire::read_frame<change::Any>(reader, [&](const auto& change) {
+        Request& known = requests_[request.id];
+        if (request.map_version >= known.map_version) known = {from, request.map_version, change, now};
+        due_ = now;
+    });
+}
+
+void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
+    if (attempt_ && attempt_->notes.contains(map.proposal)) {
+        for (const std::string& line : attempt_->notes[map.proposal]) shell_.note(line);
+    }
+    attempt_.reset();
+    // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
+    if (!requests_.empty()) swapped_ = now;
+    work_since_ = far_ahead;
+    copying_.follow(map, now);
+    jury_.on_new_map(before, map, now);
+    due_ = now;
+}
+
+// What it reads first after a pause may be as old as the pause.
+void Coordinator::on_own_stall(Instant now) {
+    TANDEM_RARE("coordinator: wakes from a pause");
+    jury_.start_afresh(now);
+    quiet_until_ = now + config_.tuning.silence / 2;
+}
+
+Instant Coordinator::tick(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time) {
+    if (now < std::max(due_, quiet_until_)) return std::max(due_, quiet_until_);
+    planned_ = now;
+    due_ = now + 2 * config_.tuning.heartbeat;
+    awaits_roll_ = false;
+    if (!roster_.in_touch(now)) {
+        in_touch_since_ = now;
+        jury_.start_afresh(now);
+    }
+    std::erase_if(requests_, [&](const auto& entry) {
+        return now - entry.second.received > config_.tuning.out_of_touch || entry.second.map_version < map.version;
+    });
+    if (std::ranges::count(council, config_.self) > 0) plan(map, council, now, time);
+    return due_;
+}
+
+void Coordinator::plan(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time) {
+    const std::vector<Standing> standings = jury_.judge(map, now);
+    const auto sound = [&](BoxId box) { return standings[box].fault == BoxFault::none; };
+    const auto ahead = std::count_if(council.begin(), std::ranges::find(council, config_.self), sound);
+    const std::size_t rank = sound(config_.self) ? static_cast<std::size_t>(ahead) : council_size;
+
+    Draft draft(map);
+    if (roster_.in_touch(now)) {
+        plan_boxes(draft, standings, config_.tuning, time);
+        plan_shards(draft, standings, rank == 0, now);
+    }
+    plan_changes(draft, rank == 0, now);
+    // An unanswered swap may have been made. Unless another settles that, it would spring on the next real failover.
+    if (attempt_ && !draft.changed() && roster_.in_touch(now)) {
+        TANDEM_RARE("coordinator: settles a swap that is no longer wanted");
+        draft.edit();
+    }
+    if (!draft.changed()) {
+        work_since_ = far_ahead;
+        return;
+    }
+    if (const Instant earliest = earliest_swap(draft, rank, now); now < earliest) {
+        due_ = std::min(due_, earliest);
+    } else if (draft.map().failovers != map.failovers && !jury_.hears_majority(now)) {
+        call_roll(now);
+    } else {
+        if (rank > 0) TANDEM_RARE("coordinator: another of the council stands in");
+        propose(draft, now);
+    }
+}
+
+void Coordinator::plan_shards(Draft& draft, const std::vector<Standing>& standings, bool leads, Instant now) {
+    std::vector<bool> fit(standings.size());
+    for (const BoxId box : roster_.boxes()) {
+        const Box& listed = draft.map().boxes[box];
+        fit[box] = listed.serves() && standings[box].well && standings[box].report->incarnation == listed.incarnation;
+    }
+    // Placing a new cluster's shards before its last box is up would only mean moving them.
+    const bool all_here = std::ranges::all_of(roster_.boxes(), [&](BoxId box) { return fit[box]; });
+    const bool has_homes = placement_.follow(draft.map());
+    if (!has_homes) due_ = now + plan_gap;
+    ShardPlanner planner(draft, placement_, fit);
+    planner.mend_all(has_homes && (all_here || now - in_touch_since_ > 2 * config_.tuning.out_of_touch));
+    for (const BoxId box : roster_.boxes()) {
+        const agent_frame::Report* report = standings[box].report;
+        if (report == nullptr || report->incarnation != draft.map().boxes[box].incarnation) continue;
+        for (const Petition& petition : report->petitions) {
+            if (petition.kind != Petition::Kind::slow_copy || standings[box].copies_crawl) planner.grant(petition);
+        }
+    }
+    if (leads && has_homes && now - moved_ >= config_.tuning.move_gap &&
+        draft.map().failovers == draft.base().failovers) {
+        std::vector<bool> rested(standings.size());
+        for (const BoxId box : roster_.boxes()) rested[box] = copying_.has_rested(box, standings[box].strained, now);
+        planner.move_some(config_.tuning.moves_per_box, rested);
+    }
+}
+
+void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
+    std::size_t made = 0;
+    for (auto entry = requests_.begin(); entry != requests_.end() && made < changes_per_swap;) {
+        const auto& [id, request] = *entry;
+        if (request.map_version > draft.base().version) {
+            ++entry;
+            continue;
+        }
+        Map trial = draft.map();
+        trial.version = draft.base().version + 1;
+        std::optional<std::string> refusal = objection_to(request.change, trial, now);
+        if (!refusal) refusal = apply_change(trial, request.change);
+        if (refusal) {
+            if (leads) post_.send(request.from, agent_frame::RefuseChange{id, request.map_version, *refusal});
+            entry = requests_.erase(entry);
+            continue;
+        }
+        if (trial.changes_made.size() >= changes_remembered) trial.changes_made.erase(trial.changes_made.begin());
+        trial.changes_made.push_back(id);
+        draft.edit() = std::move(trial);
+        ++made;
+        ++entry;
+    }
+}
+
+// Without a majority, the only change allowed is one that names enough boxes as gone to make one.
+std::optional<std::string> Coordinator::objection_to(const change::Any& change, const Map& map, Instant now) const {
+    std::vector<BoxId> left = roster_.boxes();
+    if (const auto* recover = std::get_if<change::Recover>(&change)) {
+        for (const std::string& name : recover->gone) {
+            const std::optional<BoxId> box = find_box(map, name);
+            if (box && roster_.hears_of(*box, now)) return "box " + name + " is running, so it is not gone";
+            if (box) std::erase(left, *box);
+        }
+    }
+    const auto heard = std::ranges::count_if(left, [&](BoxId box) { return roster_.hears_of(box, now); });
+    if (std::cmp_less_equal(2 * heard, left.size())) return "this box is out of touch with a majority of the boxes";
+    return std::nullopt;
+}
+
+Instant Coordinator::earliest_swap(const Draft& draft, std::size_t rank, Instant now) {
+    const ClusterTuning& tuning = config_.tuning;
+    work_since_ = std::min(work_since_, now);
+    const Instant turn = work_since_ + static_cast<int>(rank) * tuning.stand_in;
+    if (draft.map().failovers > (attempt_ ? attempt_->failovers : draft.base().failovers)) return turn;
+    if (!attempt_) return std::max(turn, swapped_ + tuning.swap_gap);
+    // An election is over within a second. A store that takes longer is down, and need not be pressed.
+    return attempt_->last + (now - attempt_->first < tuning.out_of_touch ? tuning.swap_retry : tuning.report);
+}
+
+void Coordinator::call_roll(Instant now) {
+    awaits_roll_ = true;
+    due_ = std::min(due_, now + config_.tuning.heartbeat);
+    if (now - roll_called_ < config_.tuning.heartbeat) return;
+    roll_called_ = now;
+    for (const BoxId box : roster_.boxes()) post_.send(box, agent_frame::RollCall{});
+}
+
+void Coordinator::propose(Draft& draft, Instant now) {
+    Map& next = draft.edit();
+    next.proposal = mix(config_.incarnation, ++proposals_);
+    if (next.epoch_version == next.version) moved_ = now;
+    swapped_ = now;
+    if (!attempt_) attempt_ = Attempt{.first = now};
+    attempt_->last = now;
+    attempt_->failovers = next.failovers;
+    if (attempt_->notes.size() == tries_remembered) attempt_->notes.clear();
+    attempt_->notes[next.proposal] = draft.notes();
+    due_ = std::min(due_, now + config_.tuning.swap_retry);
+    shell_.try_swap(draft.base().version, next.version, std::make_shared<const std::string>(encode_map(next)));
+}
+
+}  // namespace tandem

@@ -1,0 +1,62 @@
+#include "cluster/coordinator/requester.hpp"
+
+#include "cluster/liveness/ring.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::chrono::seconds patience{8};
+constexpr const char* unmade = "unknown: the map could not be changed in time; see `tandem status`";
+constexpr const char* unsaved = "unknown: the change is made, but too few disks have it yet; see `tandem status`";
+
+}  // namespace
+
+std::uint64_t Requester::request(const change::Any& change, Instant now) {
+    Buffer bytes;
+    std::visit([&](const auto& wanted) { wire::put_frame<change::Any>(bytes, wanted); }, change);
+    const std::uint64_t id = mix(config_.incarnation, ++count_);
+    pending_[id] = {.change = std::string(bytes.view()), .began = now};
+    return id;
+}
+
+void Requester::on_refusal(const agent_frame::RefuseChange& refusal) {
+    const auto found = pending_.find(refusal.id);
+    // The request for a later map may yet be granted.
+    if (found == pending_.end() || found->second.made_in || found->second.map_version != refusal.map_version) return;
+    pending_.erase(found);
+    shell_.on_change_done(refusal.id, std::string(refusal.reason));
+}
+
+void Requester::on_new_map(const Map* before, const Map& map, Instant now) {
+    for (auto& [id, pending] : pending_) {
+        // A founding may start from a map that is older than the change.
+        if (before != nullptr && before->founding != map.founding) pending.made_in.reset();
+        if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0)
+            pending.made_in = SeenMap{map.version, now};
+    }
+}
+
+void Requester::tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now) {
+    for (auto entry = pending_.begin(); entry != pending_.end();) {
+        auto& [id, pending] = *entry;
+        if (pending.made_in && maps_.is_saved(*pending.made_in, neighbours, now)) {
+            shell_.on_change_done(id, std::nullopt);
+        } else if (now - pending.began > patience) {
+            shell_.on_change_done(id, pending.made_in ? unsaved : unmade);
+        } else {
+            if (!pending.made_in) repeat(id, pending, council, now);
+            ++entry;
+            continue;
+        }
+        entry = pending_.erase(entry);
+    }
+}
+
+void Requester::repeat(std::uint64_t id, Pending& pending, const std::vector<BoxId>& council, Instant now) {
+    if (now - pending.sent < config_.tuning.report && pending.map_version == maps_.version()) return;
+    pending.map_version = maps_.version();
+    pending.sent = now;
+    for (const BoxId box : council) post_.send(box, agent_frame::RequestChange{id, maps_.version(), pending.change});
+}
+
+}  // namespace tandem

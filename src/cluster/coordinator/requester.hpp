@@ -1,0 +1,40 @@
+// Carries an operator's changes to the council, and repeats each until the map shows it or it is refused.
+// It confirms a change only once that map is saved, so that a blackout cannot take it back.
+#pragma once
+
+#include <map>
+
+#include "cluster/map/map_holder.hpp"
+
+namespace tandem {
+
+class Requester {
+public:
+    Requester(const AgentConfig& config, const MapHolder& maps, Post& post, AgentShell& shell)
+        : config_(config), maps_(maps), post_(post), shell_(shell) {}
+
+    std::uint64_t request(const change::Any& change, Instant now);
+    void on_refusal(const agent_frame::RefuseChange& refusal);
+    void on_new_map(const Map* before, const Map& map, Instant now);
+    void tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now);
+
+private:
+    struct Pending {
+        std::string change;
+        Instant began;
+        Instant sent = long_ago;
+        std::uint64_t map_version = 0;
+        std::optional<SeenMap> made_in;  // The first version that was seen to have it.
+    };
+
+    void repeat(std::uint64_t id, Pending& pending, const std::vector<BoxId>& council, Instant now);
+
+    AgentConfig config_;
+    const MapHolder& maps_;
+    Post& post_;
+    AgentShell& shell_;
+    std::map<std::uint64_t, Pending> pending_;
+    std::uint64_t count_ = 0;
+};
+
+}  // namespace tandem

@@ -1,0 +1,55 @@
+// Which boxes there are, who watches whom, and when each was last heard of.
+// News of a box travels in heartbeats from neighbour to neighbour, and only over links that work both ways.
+// While all is well its size does not depend on the number of boxes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/frames.hpp"
+#include "cluster/liveness/ripples.hpp"
+#include "cluster/map/map.hpp"
+
+namespace tandem {
+
+class Roster {
+public:
+    Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch);
+
+    // True if neighbours may have changed.
+    bool follow(const Map& map);
+
+    [[nodiscard]] BoxId self() const { return self_; }
+    [[nodiscard]] std::size_t size() const { return heard_.size(); }
+    // Without the removed ones.
+    [[nodiscard]] const std::vector<BoxId>& boxes() const { return boxes_; }
+    [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > boxes_.size(); }
+    // Neighbours watch each other. A box has about six that serve, however large the cluster or its losses.
+    [[nodiscard]] const std::vector<BoxId>& neighbours(BoxId box) const { return neighbours_[box]; }
+
+    // Draws the conclusions from all that has been merged. The result has no `ages`.
+    agent_frame::News digest(Instant now);
+    [[nodiscard]] std::string ages(Instant now) const;
+    // Takes another box's news, which it wrote no earlier than `written` by this box's clock.
+    void merge(BoxId from, const agent_frame::News& news, Instant written);
+
+    [[nodiscard]] bool hears_of(BoxId box, Instant now) const;
+    [[nodiscard]] bool in_touch(Instant now) const;
+
+private:
+    void find_neighbours(std::size_t size);
+    void link_in_rings(const std::vector<BoxId>& boxes);
+    void count_hops();
+
+    BoxId self_;
+    Duration out_of_touch_;
+    std::vector<BoxId> boxes_;
+    std::vector<BoxId> serving_;
+    std::vector<std::vector<BoxId>> neighbours_;
+    std::vector<Instant> heard_;
+    std::vector<std::size_t> hops_;  // From this box, through serving ones. Beyond the ripples' reach for the rest.
+    wire::Fixed64 graph_{};
+    Ripples ripples_;
+};
+
+}  // namespace tandem

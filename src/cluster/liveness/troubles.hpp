@@ -1,0 +1,34 @@
+// What is being waited for in the cluster just now, and the fewest boxes that explain it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/map/map.hpp"
+
+namespace tandem {
+
+// A box waits for another, and either may be to blame. Or it waits for its own disk or lane, and is both ends.
+struct Trouble {
+    BoxId waiting = 0;
+    BoxId awaited = 0;
+    Duration length{};
+    BoxFault fault = BoxFault::unreachable;
+    bool may_blame_waiter = true;  // Not if the awaited box has not reported since, or has a slow disk.
+    bool is_lasting = false;       // It is one of many slow syncs in a row, and so counts although it is short.
+
+    [[nodiscard]] bool is_own() const { return waiting == awaited; }
+    [[nodiscard]] bool involves(BoxId box) const { return waiting == box || awaited == box; }
+};
+
+// The longest trouble that is left, however well `boxes` boxes are chosen to take the blame for the rest.
+Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes);
+
+// The box that may be to blame for trouble with most others, if those are `partners` or more. `past` counts each box's
+// recent troubles: where one link stalls, the end that has had trouble with others too is the likelier culprit.
+std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, std::size_t partners,
+                                       const std::vector<std::size_t>& past, const Map& map);
+
+void forget_troubles_of(BoxId box, std::vector<Trouble>& troubles);
+
+}  // namespace tandem

@@ -1,0 +1,65 @@
+#include "cluster/map/map_codec.hpp"
+
+#include <zstd.h>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "base/wire.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::size_t largest_map = std::size_t{64} << 20U;
+
+struct Envelope {
+    std::uint32_t format = 0;
+    wire::Fixed64 checksum{};
+    ByteView packed;
+};
+
+bool well_formed(const ShardPlan& plan, std::size_t boxes) {
+    const auto listed_once = [&](const Member& member) {
+        return member.box < boxes && plan.find(member.box) == &member;
+    };
+    return plan.phase <= Phase::recovering && std::ranges::all_of(plan.members, listed_once) &&
+           std::ranges::all_of(plan.keepers, [&](BoxId box) { return box < boxes; }) &&
+           (plan.phase != Phase::running || (!plan.members.empty() && plan.members.front().complete));
+}
+
+bool well_formed(const Map& map) {
+    const auto known = [](const Box& box) {
+        return box.state <= BoxState::removed && box.fault <= BoxFault::unreachable;
+    };
+    return map.lanes > 0 && std::ranges::all_of(map.boxes, known) &&
+           std::ranges::all_of(map.shards,
+                               [&](const ShardPlan& plan) { return well_formed(plan, map.boxes.size()); }) &&
+           std::ranges::all_of(map.lost, [&](ShardId shard) { return shard < map.shards.size(); });
+}
+
+}  // namespace
+
+std::string encode_map(const Map& map) {
+    const std::string plain = wire::encode(map);
+    std::string packed(ZSTD_compressBound(plain.size()), '\0');
+    const std::size_t size = ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), 1);
+    TANDEM_CHECK(ZSTD_isError(size) == 0);
+    packed.resize(size);
+    return wire::encode(Envelope{format_version, wire::Fixed64{hash64(packed)}, packed});
+}
+
+MapPtr decode_map(ByteView bytes) {
+    const auto envelope = wire::decode<Envelope>(bytes);
+    if (!envelope || envelope->format != format_version) return nullptr;
+    const ByteView packed = envelope->packed;
+    if (envelope->checksum != wire::Fixed64{hash64(packed)}) return nullptr;
+    const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+    if (size > largest_map) return nullptr;
+    std::string plain(size, '\0');
+    if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) return nullptr;
+    auto map = wire::decode<Map>(plain);
+    if (!map || !well_formed(*map)) return nullptr;
+    return std::make_shared<const Map>(std::move(*map));
+}
+
+}  // namespace tandem

@@ -1,0 +1,65 @@
+// Where each shard would like to be: on its home box and the next two, on one of a few rings of boxes. For one that is
+// not up, half the shards take the next box ahead and half the next behind. So a box has at most `scatter_width`
+// partners, a cluster uses `scatter_width / 4` triples for each box whichever are up, a dead box's copies go to six
+// others on each ring, and they all come home when it returns.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/map/map.hpp"
+
+namespace tandem {
+
+class Placement {
+public:
+    explicit Placement(std::size_t scatter_width);
+
+    // When a box has first joined or been removed, few shards get a new home, but finding them costs shards times
+    // boxes. Each call does about a millisecond of that, and is true once it is done. Until then the old homes, if any,
+    // stand.
+    bool follow(const Map& map);
+
+    // Offers the boxes to `take` in the shard's order of preference, until it returns false.
+    template <class Take>
+    void walk(ShardId shard, Take&& take) const {
+        if (homes_.starts.empty()) return;
+        const Start start = homes_.starts[shard];
+        const std::vector<BoxId>& ring = homes_.rings[start.ring];
+        for (std::size_t step = 0; step < ring.size(); ++step) {
+            const bool behind = start.turns_back && step >= copies_per_shard;
+            const std::size_t ahead = behind ? ring.size() - (step - copies_per_shard + 1) : step;
+            if (!take(ring[(start.place + ahead) % ring.size()])) return;
+        }
+    }
+    [[nodiscard]] BoxId home(ShardId shard) const {
+        return homes_.rings[homes_.starts[shard].ring][homes_.starts[shard].place];
+    }
+
+private:
+    struct Start {
+        std::size_t ring = 0;
+        std::size_t place = 0;
+        bool turns_back = false;
+    };
+
+    struct Homes {
+        std::vector<BoxId> boxes;
+        std::vector<std::vector<BoxId>> rings;
+        std::vector<Start> starts;  // By shard.
+    };
+    struct Unfinished {
+        Homes homes;
+        std::vector<std::size_t> load;                      // By BoxId.
+        std::vector<std::vector<std::size_t>> group_loads;  // Likewise, for each lane's part of each ring.
+    };
+
+    [[nodiscard]] Unfinished begin(std::vector<BoxId> boxes, const Map& map) const;
+    static void assign_next_home(Unfinished& next, const Map& map);
+
+    std::size_t ring_count_;
+    Homes homes_;
+    std::optional<Unfinished> next_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,345 @@
+#include "gateway/binary/binary_session.hpp"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <map>
+
+#include "gateway/dispatch/state_reader.hpp"
+#include "gateway/http/text.hpp"
+#include "gateway/limits.hpp"
+#include "gateway/refusal.hpp"
+#include "protocol/client_frames.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using schema::Schema;
+using to_client::Fault;
+
+Fault fault_of(const Refusal& refusal) {
+    switch (refusal.status()) {
+        case Status::unauthorized:
+        case Status::forbidden:
+            return Fault::unauthorized;
+        case Status::too_many_requests:
+        case Status::service_unavailable:
+            return Fault::busy;
+        default:
+            return Fault::refused;
+    }
+}
+
+class BinarySession final : public Session, public Caller, public std::enable_shared_from_this<BinarySession> {
+public:
+    BinarySession(Connection& connection, Services& services) : Session(connection), services_(services) {}
+
+    void on_input(Buffer& input) override {
+        try {
+            if (!opened_ && !take_preamble(input)) return;
+            while (!leaving_ && take_batch(input)) {
+            }
+        } catch (const Refusal& refusal) {
+            leave(fault_of(refusal), refusal.what());
+        }
+    }
+
+    void on_alarm() override {
+        if (!token_) return leave(Fault::refused, "no Hello came");
+        on_cluster_change();
+        if (leaving_) return;
+        if (connection().unsent_bytes() == 0) send(to_client::Heartbeat{});
+        connection().set_alarm(services_.now() + client_heartbeat_interval);
+    }
+
+    void before_write() override {
+        if (frames_.empty()) return;
+        leave_if_unread();
+        put_batch(connection().output(), frames_.view());
+        if (frames_.size() > limits::message_bytes) frames_ = Buffer();
+        frames_.clear();
+    }
+
+    void on_all_sent() override {
+        if (!std::exchange(was_full_, false)) return;
+        for (auto& [id, subscription] : subscriptions_) services_.feeds().resume(subscription);
+    }
+
+    void on_cluster_change() override {
+        if (!token_) return;
+        if (!services_.is_serving()) return leave(Fault::unknown, not_serving);
+        if (services_.access.is_revoked(*token_)) leave(Fault::unauthorized, "the token has been revoked");
+    }
+
+    [[nodiscard]] bool is_idle() const override { return !token_; }
+
+    void on_answer(std::uint64_t id, const answer::Any& answer) override {
+        std::visit(wire::Overloaded{
+                       [&](const answer::Saved& saved) { send_saved(id, false, saved.reply); },
+                       [&](const answer::Duplicate& duplicate) { send_saved(id, true, duplicate.reply); },
+                       [&](const answer::Gap& gap) {
+                           send(to_client::Gap{id, gap.expected});
+                       },
+                       [&](const answer::Refused& refused) { fail(id, Fault::refused, refused.detail); },
+                       [&](const answer::State& state) { send_state(id, state); },
+                       [&](const answer::NotFound&) { fail(id, Fault::not_found, "the process is not running"); },
+                       [&](const auto&) { fail(id, Fault::unknown, {}); },
+                   },
+                   answer);
+    }
+
+    void on_failure(std::uint64_t id, Failure failure) override {
+        fail(id, failure == Failure::busy ? Fault::busy : Fault::unknown, {});
+    }
+
+    // Copied on this thread it could hold up the heartbeats, and the client would leave to ask elsewhere, for ever.
+    void on_large_state(std::uint64_t id, const std::shared_ptr<const answer::State>& state) override {
+        const Schema* schema = services_.catalog.find(state->module);
+        if (schema == nullptr) return on_failure(id, Failure::busy);
+        const to_client::State frame{id, describe(*schema), state->state};
+        services_.offload([&services = services_, weak = weak_from_this(), state, frame] {
+            Buffer frames;
+            wire::put_frame<to_client::Any>(frames, frame);
+            const auto batch = std::make_shared<Buffer>();
+            put_batch(*batch, frames.view());
+            services.post([weak, batch] {
+                if (const auto session = weak.lock()) session->send_batch(*batch);
+            });
+        });
+    }
+
+private:
+    class Subscription final : public FeedReader {
+    public:
+        Subscription(BinarySession& session, CallId id) : session_(session), id_(id) {}
+
+        void on_start(RecordNumber after) override { session_.send(to_client::Subscribed{id_, after}); }
+        void on_record(RecordNumber number, ByteView message) override {
+            session_.describe_type_of(message);
+            session_.send(to_client::Record{id_, number, message});
+        }
+        void on_missed(RecordNumber first, RecordNumber last) override {
+            session_.send(to_client::Missed{id_, first, last});
+        }
+        [[nodiscard]] bool is_full() const override { return session_.note_if_full(); }
+
+    private:
+        BinarySession& session_;
+        CallId id_;
+    };
+
+    // Passes a read's outcome on to the session, and counts the reads that are pending by being shared among them.
+    class ReadCaller final : public Caller {
+    public:
+        explicit ReadCaller(std::weak_ptr<BinarySession> session) : session_(std::move(session)) {}
+
+        void on_answer(std::uint64_t id, const answer::Any& answer) override {
+            if (const auto session = session_.lock()) session->on_answer(id, answer);
+        }
+        void on_failure(std::uint64_t id, Failure failure) override {
+            if (const auto session = session_.lock()) session->on_failure(id, failure);
+        }
+        void on_large_state(std::uint64_t id, const std::shared_ptr<const answer::State>& state) override {
+            if (const auto session = session_.lock()) session->on_large_state(id, state);
+        }
+
+    private:
+        std::weak_ptr<BinarySession> session_;
+    };
+
+    bool take_preamble(Buffer& input) {
+        opened_ = input.size() >= client_preamble.size();
+        if (!opened_) return false;
+        if (!input.view().starts_with(client_preamble)) {
+            throw Refusal(
+                fmt::format("this box speaks version {} of the client protocol", int{client_preamble.back()}));
+        }
+        input.consume(client_preamble.size());
+        return true;
+    }
+
+    bool take_batch(Buffer& input) {
+        const NextBatch batch = next_batch(input.view(), max_client_batch_bytes);
+        if (batch.state == NextBatch::State::incomplete) return false;
+        if (batch.state == NextBatch::State::damaged) throw Refusal("a batch failed its checksum");
+        if (batch.state == NextBatch::State::too_large) {
+            throw Refusal(fmt::format("a batch may have {} bytes", max_client_batch_bytes));
+        }
+        const auto take = [this](const auto& frame) { this->take_frame(frame); };
+        if (!wire::for_each_frame<from_client::Any>(batch.frames, take).empty()) throw Refusal("a malformed frame");
+        input.consume(batch.bytes_taken());
+        return true;
+    }
+
+    template <class Frame>
+    void take_frame(const Frame& frame) {
+        if (token_.has_value() == std::is_same_v<Frame, from_client::Hello>) {
+            throw Refusal("Hello must be the first frame, and come only once");
+        }
+        try {
+            on_frame(frame);
+        } catch (const Refusal& refusal) {
+            ++services_.figures->refusals;
+            if constexpr (requires { frame.id; }) {
+                fail(frame.id, fault_of(refusal), refusal.what());
+            } else {
+                throw;
+            }
+        }
+    }
+
+    void on_frame(const from_client::Hello& hello) {
+        Token token = services_.access.authenticate(hello.token);
+        if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
+        if (!services_.is_serving()) throw Refusal(std::string(not_serving), Status::service_unavailable);
+        token_ = std::move(token);
+        if (!hello.producer.empty()) producer_ = producer_id(hello.producer);
+        read_caller_ = std::make_shared<ReadCaller>(weak_from_this());
+        const BoxConfig& config = services_.config;
+        send(to_client::Welcome{config.boxes.at(config.self).name, config.shards});
+        connection().set_alarm(services_.now() + client_heartbeat_interval);
+    }
+
+    void on_frame(const from_client::Describe& describe) {
+        described_bytes_ += describe.schema.size();
+        if (described_bytes_ > limits::described_bytes) throw Refusal("too many types were described");
+        try {
+            const Schema& schema = clients_schemas_.emplace_back(describe.schema);
+            for (const schema::Message& message : schema.messages()) clients_types_[message.fingerprint] = &schema;
+        } catch (const std::runtime_error& error) {
+            throw Refusal(error.what());
+        }
+    }
+
+    void on_frame(const from_client::Input& input) {
+        services_.calls().expect_input(input.to);
+        require_role(*token_, TokenRole::send);
+        require_reach(*token_, input.to);
+        if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
+        if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
+        const ByteView message = message_to_log(input);
+        if (!services_.calls().send_input({input.to, *producer_, input.seq, message}, shared_from_this(), input.id)) {
+            on_failure(input.id, Failure::busy);
+        }
+    }
+
+    ByteView message_to_log(const from_client::Input& input) {
+        if (input.message.empty()) {
+            checked_type_of(input.to);
+            return {};
+        }
+        const auto described = clients_types_.find(schema::fingerprint_in(input.message));
+        const Schema* senders = described == clients_types_.end() ? nullptr : described->second;
+        return services_.catalog.input_from_binary(input.to, input.message, senders);
+    }
+
+    void on_frame(const from_client::Subscribe& subscribe) {
+        require_reach(*token_, subscribe.process);
+        checked_type_of(subscribe.process);
+        on_frame(from_client::Unsubscribe{subscribe.id});
+        if (subscriptions_.size() >= limits::subscriptions) {
+            throw Refusal(fmt::format("a connection may have {} subscriptions", limits::subscriptions));
+        }
+        Subscription& added = subscriptions_.try_emplace(subscribe.id, *this, subscribe.id).first->second;
+        services_.feeds().add(added, std::string(subscribe.process), subscribe.after);
+    }
+
+    void on_frame(const from_client::Unsubscribe& unsubscribe) {
+        if (auto removed = subscriptions_.extract(unsubscribe.id)) services_.feeds().remove(removed.mapped());
+    }
+
+    void on_frame(const from_client::Read& read) {
+        require_reach(*token_, read.process);
+        checked_type_of(read.process);
+        if (static_cast<std::size_t>(read_caller_.use_count()) > limits::pending_reads) {
+            return on_failure(read.id, Failure::busy);
+        }
+        read_state(services_.calls(), read.process, read_caller_, read.id);
+    }
+
+    template <class Frame>
+    void send(const Frame& frame) {
+        if (!attached() || leaving_) return;
+        if (frames_.empty()) connection().output();
+        wire::put_frame<to_client::Any>(frames_, frame);
+    }
+
+    void leave_if_unread() {
+        if (connection().unsent_bytes() > limits::most_unsent_bytes) leave(Fault::busy, "answers are not being read");
+    }
+
+    void send_batch(Buffer& batch) {
+        if (!attached() || leaving_) return;
+        leave_if_unread();
+        before_write();  // The description of its type must go first.
+        if (leaving_) return;
+        Buffer& output = connection().output();
+        output.empty() ? output.swap(batch) : output.append(batch.view());
+    }
+
+    void fail(CallId id, Fault fault, ByteView detail) { send(to_client::Failed{id, fault, detail}); }
+
+    void send_saved(CallId id, bool duplicate, ByteView reply) {
+        if (!reply.empty()) describe_type_of(reply);
+        send(to_client::Saved{id, duplicate, reply});
+    }
+
+    void send_state(CallId id, const answer::State& state) {
+        const Schema* schema = services_.catalog.find(state.module);
+        if (schema == nullptr) return on_failure(id, Failure::busy);
+        send(to_client::State{id, describe(*schema), state.state});
+    }
+
+    void describe_type_of(ByteView message) {
+        if (const Schema* schema = services_.catalog.schema_of(message)) describe(*schema);
+    }
+
+    // Returns its place among the schemas that this client has been sent.
+    std::uint32_t describe(const Schema& schema) {
+        const auto place = std::ranges::find(sent_schemas_, &schema) - sent_schemas_.begin();
+        if (place == std::ssize(sent_schemas_)) {
+            sent_schemas_.push_back(&schema);
+            send(to_client::Describe{schema.encoded()});
+        }
+        return static_cast<std::uint32_t>(place);
+    }
+
+    bool note_if_full() {
+        const bool full = reader_is_behind(frames_.size());
+        was_full_ = was_full_ || full;
+        return full;
+    }
+
+    void leave(Fault fault, ByteView detail) {
+        send(to_client::Goodbye{fault, detail});
+        leaving_ = true;
+        connection().finish();
+    }
+
+    void on_detach() override {
+        for (auto& [id, subscription] : subscriptions_) services_.feeds().remove(subscription);
+        subscriptions_.clear();
+    }
+
+    Services& services_;
+    std::optional<Token> token_;
+    std::optional<ProducerId> producer_;
+    std::deque<Schema> clients_schemas_;
+    boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
+    std::size_t described_bytes_ = 0;
+    std::vector<const Schema*> sent_schemas_;
+    std::map<CallId, Subscription> subscriptions_;
+    std::shared_ptr<Caller> read_caller_;
+    Buffer frames_;  // This turn's batch.
+    bool opened_ = false;
+    bool was_full_ = false;
+    bool leaving_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Session> make_binary_session(Connection& connection, Services& services) {
+    return std::make_shared<BinarySession>(connection, services);
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,303 @@
+#include "gateway/dispatch/calls.hpp"
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "protocol/gateway_frames.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t shard_share = 4;
+constexpr unsigned attempt_bits = 3;
+constexpr RequestId attempt_mask = (1U << attempt_bits) - 1;
+constexpr std::uint32_t smallest_retry_window = 64;
+constexpr std::uint32_t largest_retry_window = 65536;
+constexpr Duration retry_interval = 20ms;
+constexpr Duration trim_interval = 1s;
+constexpr std::uint8_t most_doublings = 2;
+// While a shard is short of complete copies its acknowledgements are held on purpose.
+constexpr int repair_timeout_factor = 3;
+
+void encode(Buffer& out, const request::Any& request) {
+    out.clear();
+    std::visit([&](const auto& frame) { wire::put_frame<request::Any>(out, frame); }, request);
+}
+
+}  // namespace
+
+Calls::Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits)
+    : limits_(limits), slots_(first_id >> attempt_bits), shards_(shard_count) {}
+
+bool Calls::in_touch(ShardId shard) const {
+    return has_primary(shard) && shards_[shard].timeouts == 0;
+}
+
+std::optional<BoxId> Calls::primary(ShardId shard) const {
+    return has_primary(shard) ? std::optional(map_->shards[shard].primary()) : std::nullopt;
+}
+
+bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+    const ShardId shard = shard_of(input.process);
+    const Queue& queue = shards_[shard];
+    if (pending() >= limits_.calls || bytes_ >= limits_.bytes || queue.calls * shard_share >= limits_.calls ||
+        queue.bytes * shard_share >= limits_.bytes) {
+        return false;
+    }
+    payload_.clear();
+    wire::put_frame<request::Any>(payload_, input);
+    const Slot slot = enqueue(shard, std::move(caller), tag);
+    Call& call = slots_[slot];
+    call.series = hash64(input.process, static_cast<std::uint64_t>(input.producer)) | 1U;
+    call.seq = input.seq;
+    join_series(slot);
+    if (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred) {
+        defer_from(slot);
+    } else {
+        transmit(call);
+    }
+    return true;
+}
+
+RequestId Calls::call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+    encode(payload_, request);
+    Call& call = slots_[enqueue(shard, std::move(caller), tag)];
+    transmit(call);
+    return call.number << attempt_bits;
+}
+
+void Calls::tell(ShardId shard, const request::Any& request) {
+    if (!has_primary(shard)) return;
+    encode(payload_, request);
+    const RequestId id = slots_.spare_number() << attempt_bits;
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, id, payload_.view()});
+}
+
+Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
+    Queue& queue = shards_[shard];
+    const Slot slot = slots_.add();
+    Call& call = slots_[slot];
+    call.shard = shard;
+    call.in_shard = {queue.newest, no_slot};
+    call.in_series = {};
+    call.attempt = 0;
+    call.unanswered = 0;
+    call.deferred = false;
+    call.series = 0;
+    call.made = now_;
+    call.caller = std::move(caller);
+    call.tag = tag;
+    call.payload.assign(payload_.data(), payload_.data() + payload_.size());
+
+    (queue.newest == no_slot ? queue.oldest : slots_[queue.newest].in_shard.later) = slot;
+    queue.newest = slot;
+    if (queue.calls++ == 0) queue.waiting_since = now_;
+    queue.bytes += call.payload.size();
+    bytes_ += call.payload.size();
+    if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(shard);
+    return slot;
+}
+
+void Calls::join_series(Slot slot) {
+    const auto [newest, is_first] = newest_in_series_.try_emplace(slots_[slot].series, slot);
+    if (is_first) return;
+    slots_[slot].in_series.earlier = newest->second;
+    slots_[newest->second].in_series.later = slot;
+    newest->second = slot;
+}
+
+void Calls::leave_series(const Call& call) {
+    const auto [earlier, later] = call.in_series;
+    if (earlier != no_slot) slots_[earlier].in_series.later = later;
+    if (later != no_slot) {
+        slots_[later].in_series.earlier = earlier;
+    } else if (earlier != no_slot) {
+        newest_in_series_[call.series] = earlier;
+    } else {
+        newest_in_series_.erase(call.series);
+    }
+}
+
+std::shared_ptr<Caller> Calls::release(Slot slot) {
+    Call& call = slots_[slot];
+    Queue& queue = shards_[call.shard];
+    const auto [earlier, later] = call.in_shard;
+    (earlier == no_slot ? queue.oldest : slots_[earlier].in_shard.later) = later;
+    (later == no_slot ? queue.newest : slots_[later].in_shard.earlier) = earlier;
+    if (call.series != 0) leave_series(call);
+    --queue.calls;
+    if (call.deferred) --queue.deferred;
+    queue.bytes -= call.payload.size();
+    bytes_ -= call.payload.size();
+    if (call.payload.size() > Payload::static_capacity) {
+        std::destroy_at(&call.payload);  // Nothing else makes a small_vector give up its heap memory.
+        std::construct_at(&call.payload);
+    }
+    slots_.remove(slot);
+    return std::move(call.caller);
+}
+
+void Calls::transmit(Call& call) {
+    call.sent = now_;
+    if (std::exchange(call.deferred, false)) --shards_[call.shard].deferred;
+    if (!has_primary(call.shard)) return;
+    ++call.unanswered;
+    if (call.series != 0) call.attempt = (call.attempt + 1U) & attempt_mask;
+    const RequestId id = call.number << attempt_bits | call.attempt;
+    const ByteView payload(call.payload.data(), call.payload.size());
+    const bool is_input = wire::Reader(payload).varint() == wire::tag_of<request::Any, request::Input>;
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, id, payload, is_input});
+}
+
+void Calls::expect_answer(RequestId id) {
+    slots_.expect(id >> attempt_bits);
+}
+
+bool Calls::on_answer(RequestId id, const answer::Any& answer) {
+    const Slot slot = slots_.find(id >> attempt_bits);
+    if (slot == no_slot) return false;
+    Call& call = slots_[slot];
+    Queue& queue = shards_[call.shard];
+    queue.timeouts = 0;
+    queue.answered = now_;
+    if (slot == queue.oldest) queue.advanced_at = now_;
+    const auto* gap = std::get_if<answer::Gap>(&answer);
+    if ((gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap)) return true;
+    const std::uint64_t tag = call.tag;
+    const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
+    if (duplicate != nullptr && call.unanswered > 1) {
+        // It repeats our own earlier attempt, whose answer was lost. The client sent it only once.
+        TANDEM_RARE("dispatch: a resent input was already saved");
+        release(slot)->on_answer(tag, answer::Saved{duplicate->reply});
+    } else {
+        release(slot)->on_answer(tag, answer);
+    }
+    return true;
+}
+
+// `gap` is null for Busy. False if the refusal is the client's to hear.
+bool Calls::absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap) {
+    Call& call = slots_[slot];
+    if (call.unanswered > 0) --call.unanswered;
+    if (call.deferred || (id & attempt_mask) != call.attempt) return true;
+    if (gap == nullptr) {
+        shards_[call.shard].turned_away = true;
+        defer_from(slot);
+        return true;
+    }
+    Slot missing = call.in_series.earlier;
+    while (missing != no_slot && slots_[missing].seq > gap->expected) missing = slots_[missing].in_series.earlier;
+    if (missing == no_slot || slots_[missing].seq != gap->expected) return false;
+    TANDEM_RARE("dispatch: an input overtook one that was lost");
+    defer_from(missing);
+    return true;
+}
+
+void Calls::on_busy(RequestId id) {
+    on_answer(id, answer::Busy{});
+}
+
+void Calls::defer_from(Slot first) {
+    Queue& queue = shards_[slots_[first].shard];
+    if (queue.deferred == 0) queue.retry_at = now_ + retry_interval;
+    for (Slot slot = first; slot != no_slot && !slots_[slot].deferred; slot = slots_[slot].in_series.later) {
+        slots_[slot].deferred = true;
+        ++queue.deferred;
+    }
+}
+
+void Calls::set_map(MapPtr map) {
+    map_ = std::move(map);
+    for (ShardId shard = 0; shard < shard_count(); ++shard)
+        shards_[shard].has_primary = map_->shards[shard].has_primary();
+}
+
+void Calls::resend_all(ShardId shard) {
+    for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
+        if (slots_[slot].unanswered > 0) ++resends_;
+        transmit(slots_[slot]);
+    }
+}
+
+void Calls::give_up_inputs() {
+    std::vector<Slot> inputs;
+    for (const ShardId shard : waiting_shards_) {
+        for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
+            if (slots_[slot].series != 0) inputs.push_back(slot);
+        }
+    }
+    for (const Slot slot : inputs) {
+        const std::uint64_t tag = slots_[slot].tag;
+        release(slot)->on_failure(tag, Failure::unknown);
+    }
+}
+
+void Calls::tick() {
+    if (now_ >= next_trim_) {
+        next_trim_ = now_ + trim_interval;
+        slots_.trim();
+    }
+    // By index, because a caller that is told of a failure may make new calls.
+    for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)
+        const ShardId shard = waiting_shards_[place];
+        if (now_ - shards_[shard].waiting_since >= std::min(limits_.busy_patience, limits_.first_timeout)) {
+            expire(shard);
+            resend_if_overdue(shard);
+        }
+        if (Queue& queue = shards_[shard]; queue.deferred > 0 && now_ >= queue.retry_at) retry_deferred(queue);
+    }
+    std::erase_if(waiting_shards_, [&](ShardId shard) {
+        Queue& queue = shards_[shard];
+        queue.listed = queue.calls > 0;
+        return !queue.listed;
+    });
+}
+
+void Calls::expire(ShardId shard) {
+    Slot slot = shards_[shard].oldest;
+    while (slot != no_slot && now_ - slots_[slot].made >= limits_.busy_patience) {
+        const Call& call = slots_[slot];
+        const Slot later = call.in_shard.later;
+        if ((call.deferred && call.unanswered == 0) || now_ - call.made >= limits_.patience) {
+            const std::uint64_t tag = call.tag;
+            const Failure failure = call.deferred && call.unanswered == 0 ? Failure::busy : Failure::unknown;
+            release(slot)->on_failure(tag, failure);
+        } else if (!call.deferred) {
+            return;  // Scanning past it would cost a stopped shard's whole queue on every tick.
+        }
+        slot = later;
+    }
+}
+
+void Calls::resend_if_overdue(ShardId shard) {
+    Queue& queue = shards_[shard];
+    if (queue.oldest == no_slot || !has_primary(shard)) return;
+    Duration timeout = limits_.first_timeout * (1U << std::min(queue.timeouts, most_doublings));
+    if (map_->shards[shard].complete_count() < copies_per_shard) {
+        timeout = std::max(timeout, limits_.first_timeout * repair_timeout_factor);
+    }
+    // A queue whose head is being answered is only slow, and sending it again would make it slower.
+    const Call& oldest = slots_[queue.oldest];
+    if (oldest.deferred || now_ - std::max(oldest.sent, queue.advanced_at) < timeout) return;
+    TANDEM_RARE("dispatch: a request timed out");
+    if (queue.timeouts <= most_doublings) ++queue.timeouts;
+    resend_all(shard);
+}
+
+void Calls::retry_deferred(Queue& queue) {
+    const bool still_busy = std::exchange(queue.turned_away, false);
+    queue.retry_window = std::clamp(still_busy ? queue.retry_window / 2 : queue.retry_window * 2, smallest_retry_window,
+                                    largest_retry_window);
+    queue.retry_at = now_ + retry_interval;
+    std::uint32_t left = std::min(queue.retry_window, queue.deferred);
+    for (Slot slot = queue.oldest; left > 0; slot = slots_[slot].in_shard.later) {
+        if (!slots_[slot].deferred) continue;
+        --left;
+        ++resends_;
+        transmit(slots_[slot]);
+    }
+}
+
+}  // namespace tandem

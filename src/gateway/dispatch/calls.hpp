@@ -1,0 +1,162 @@
+// A gateway's requests to shards. Each ends exactly once, in an answer or a failure. Until then it is sent again
+// whenever it may have been lost, and always in the order in which its shard's requests were made. Does no I/O.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "cluster/map/map.hpp"
+#include "gateway/dispatch/call_table.hpp"
+#include "protocol/requests.hpp"
+
+namespace tandem {
+
+using RequestId = std::uint64_t;
+
+enum class Failure : std::uint8_t {
+    busy,     // Every attempt was turned away, so it had no effect.
+    unknown,  // Some attempt was never answered.
+};
+
+// Either function may make further calls. `tag` is the caller's own, to tell its calls apart.
+class Caller {
+public:
+    virtual ~Caller() = default;
+
+    // Never answer::Busy. Views in the answer last until this returns.
+    virtual void on_answer(std::uint64_t tag, const answer::Any& answer) = 0;
+    virtual void on_failure(std::uint64_t tag, Failure failure) = 0;
+    // For a state that came in parts, which a caller may keep without copying it.
+    virtual void on_large_state(std::uint64_t tag, const std::shared_ptr<const answer::State>& state) {
+        on_answer(tag, *state);
+    }
+};
+
+struct CallLimits {
+    // One shard may take a quarter of either, so that a stopped shard holds up only those who talk to it.
+    std::size_t calls = std::size_t{1} << 19U;
+    std::size_t bytes = std::size_t{256} << 20U;
+    Duration patience = std::chrono::seconds(10);      // Twice the longest failover.
+    Duration busy_patience = std::chrono::seconds(2);  // For a call that has only ever been turned away.
+    Duration first_timeout = std::chrono::seconds(1);  // Doubles while a shard stays silent.
+};
+
+class Calls {
+public:
+    // Answers meant for an earlier run can still arrive, so `first_id` must be random.
+    Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits = {});
+
+    [[nodiscard]] ShardId shard_of(ByteView process) const { return tandem::shard_of(process, shard_count()); }
+    [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
+    [[nodiscard]] std::size_t pending() const { return slots_.size(); }
+    // Ticks are wanted for it even when nothing is pending.
+    [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
+    [[nodiscard]] std::uint64_t resends() const { return resends_; }
+    [[nodiscard]] Instant now() const { return now_; }
+    // The shard has a primary, and has not let a request time out since it last answered.
+    [[nodiscard]] bool in_touch(ShardId shard) const;
+    [[nodiscard]] std::optional<BoxId> primary(ShardId shard) const;
+    [[nodiscard]] Instant last_answer(ShardId shard) const { return shards_[shard].answered; }
+
+    // False, with nothing sent, if the limits are reached.
+    [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag);
+    // Not subject to the limits, so that overload cannot lock out readers and operators: the caller bounds these.
+    RequestId call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag = 0);
+    // Sent once, and never answered.
+    void tell(ShardId shard, const request::Any& request);
+
+    // Hints that save waiting for memory: an input to the process, or an answer with the id, is about to come.
+    void expect_input(ByteView process) const { prefetch_bytes(&shards_[shard_of(process)]); }
+    void expect_answer(RequestId id);
+
+    // False if no call has that id.
+    bool on_answer(RequestId id, const answer::Any& answer);
+    void on_busy(RequestId id);
+    void set_map(MapPtr map);
+    // Whatever was on its way to or from the shard may be lost.
+    void resend_all(ShardId shard);
+    // Fails every pending input as unknown, so that its client can try another box without waiting.
+    void give_up_inputs();
+    void set_time(Instant now) { now_ = now; }
+    // Acts on timeouts. Call it about every 20 ms while anything is pending.
+    void tick();
+
+    // Frames of from_gateway::Any, for the owner to take.
+    Buffer& outbox() { return outbox_; }
+
+private:
+    using Slot = CallSlot;
+    using Payload = boost::container::small_vector<char, 80>;
+
+    struct Links {
+        Slot earlier = no_slot;
+        Slot later = no_slot;
+    };
+
+    // One producer's inputs to one process form a series. An input that overtook another of its series would only be
+    // answered with a gap, so whenever one is deferred, all the later ones are too.
+    struct alignas(64) Call {
+        std::uint64_t number = 0;
+        Links in_shard;
+        Links in_series;
+        std::uint64_t series = 0;  // Zero unless it is an input.
+        std::uint64_t seq = 0;
+        ShardId shard = 0;
+        // Goes into the low bits of an input's id, to tell a refusal of the latest attempt from that of an earlier one.
+        std::uint8_t attempt = 0;
+        std::uint16_t unanswered = 0;  // Attempts that may have taken effect.
+        bool deferred = false;         // Waiting for its shard's next retry.
+        Instant made;
+        Instant sent;
+        std::shared_ptr<Caller> caller;
+        std::uint64_t tag = 0;
+        Payload payload;
+    };
+
+    struct alignas(64) Queue {
+        Slot oldest = no_slot;
+        Slot newest = no_slot;
+        std::uint32_t calls = 0;
+        std::uint32_t deferred = 0;
+        std::size_t bytes = 0;
+        Instant answered;
+        std::uint8_t timeouts = 0;  // Since the shard last answered.
+        bool has_primary = false;
+        bool listed = false;  // In `waiting_shards_`.
+        // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
+        bool turned_away = false;  // Since the last retry.
+        std::uint32_t retry_window = 4096;
+        Instant advanced_at;  // When the oldest call was last answered.
+        Instant retry_at;
+        Instant waiting_since;  // No pending call is older.
+    };
+
+    Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
+    void join_series(Slot slot);
+    void leave_series(const Call& call);
+    std::shared_ptr<Caller> release(Slot slot);
+    [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].has_primary; }
+    void transmit(Call& call);
+    void defer_from(Slot first);
+    bool absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap);
+    void expire(ShardId shard);
+    void retry_deferred(Queue& queue);
+    void resend_if_overdue(ShardId shard);
+
+    CallLimits limits_;
+    MapPtr map_;
+    Instant now_;
+    Instant next_trim_;
+    CallTable<Call> slots_;
+    boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
+    std::vector<Queue> shards_;
+    std::vector<ShardId> waiting_shards_;
+    std::size_t bytes_ = 0;
+    std::uint64_t resends_ = 0;
+    Buffer payload_;
+    Buffer outbox_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,66 @@
+#include "gateway/dispatch/dispatcher.hpp"
+
+#include "protocol/gateway_frames.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool same_primary(const ShardPlan& before, const ShardPlan& after) {
+    return before.has_primary() && before.reign == after.reign && before.primary() == after.primary();
+}
+
+}  // namespace
+
+void Dispatcher::deliver(ByteView frames) {
+    wire::for_each_frame<to_gateway::Any>(
+        frames,
+        wire::Overloaded{[&](const to_gateway::Answer& frame) { calls_.expect_answer(frame.id); }, [](const auto&) {}});
+    const auto on_answer = [&](const to_gateway::Answer& frame) {
+        wire::for_each_frame<answer::Any>(frame.payload, [&]<class Kind>(const Kind& kind) {
+            // These share their id with the Subscribe, but do not answer it.
+            constexpr bool streamed = std::is_same_v<Kind, answer::Records> || std::is_same_v<Kind, answer::Reminder>;
+            const answer::Any answer = kind;
+            if (streamed || !calls_.on_answer(frame.id, answer)) feeds_.on_answer(frame.id, answer);
+        });
+    };
+    const auto on_busy = [&](const to_gateway::Busy& frame) { calls_.on_busy(frame.id); };
+    const auto on_link_broke = [&](const to_gateway::LinkBroke& frame) {
+        for (ShardId shard = 0; map_ && shard < map_->shards.size(); ++shard) {
+            const ShardPlan& plan = map_->shards[shard];
+            if (plan.has_primary() && plan.primary() == frame.box) recover(shard);
+        }
+    };
+    const auto on_reloaded = [&](const to_gateway::Reloaded& frame) {
+        if (map_ && frame.shard < map_->shards.size()) recover(frame.shard);
+    };
+    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_reloaded});
+}
+
+void Dispatcher::set_map(MapPtr map) {
+    const MapPtr before = std::exchange(map_, std::move(map));
+    calls_.set_map(map_);
+    for (ShardId shard = 0; shard < map_->shards.size(); ++shard) {
+        const ShardPlan& plan = map_->shards[shard];
+        if (plan.has_primary() && !(before && same_primary(before->shards[shard], plan))) recover(shard);
+    }
+}
+
+void Dispatcher::recover(ShardId shard) {
+    calls_.resend_all(shard);
+    feeds_.resubscribe_all(shard);
+}
+
+void Dispatcher::tick() {
+    calls_.tick();
+    feeds_.tick();
+}
+
+std::optional<Duration> Dispatcher::tick_interval() const {
+    if (calls_.pending() > 0) return 20ms;
+    if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free()) return 250ms;
+    return std::nullopt;
+}
+
+}  // namespace tandem

@@ -1,0 +1,40 @@
+// A gateway without its sockets: it hides failovers from the calls and feeds that clients make. Frames, maps and the
+// time go in; frames for the lane come out. The daemon and the simulator run this same code.
+#pragma once
+
+#include "gateway/dispatch/calls.hpp"
+#include "gateway/dispatch/feeds.hpp"
+
+namespace tandem {
+
+class Dispatcher {
+public:
+    // `first_id` must be random, and under 2^35 so that ids stay short in the log.
+    Dispatcher(std::uint32_t shard_count, RequestId first_id, CallLimits limits = {})
+        : calls_(shard_count, first_id, limits), feeds_(calls_) {}
+
+    Calls& calls() { return calls_; }
+    Feeds& feeds() { return feeds_; }
+    [[nodiscard]] const MapPtr& map() const { return map_; }  // Null until the first.
+    // Frames of from_gateway::Any. The owner takes them and clears the buffer.
+    Buffer& outbox() { return calls_.outbox(); }
+
+    // Before anything else in each turn.
+    void set_time(Instant now) { calls_.set_time(now); }
+    // Frames of to_gateway::Any.
+    void deliver(ByteView frames);
+    void set_map(MapPtr map);
+    // Acts on timeouts and renews leases.
+    void tick();
+    // How soon `tick` is next wanted. Empty while there is nothing to wait for.
+    [[nodiscard]] std::optional<Duration> tick_interval() const;
+
+private:
+    void recover(ShardId shard);
+
+    MapPtr map_;
+    Calls calls_;
+    Feeds feeds_;
+};
+
+}  // namespace tandem

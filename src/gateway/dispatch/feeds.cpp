@@ -1,0 +1,266 @@
+#include "gateway/dispatch/feeds.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/rare.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr Duration renewal_check_interval = std::chrono::milliseconds(250);
+
+}  // namespace
+
+// The tag is the feed's key. A feed is closed only while no Subscribe of its own is pending.
+class Feeds::SubscribeCaller : public Caller {
+public:
+    explicit SubscribeCaller(Feeds& owner) : owner_(owner) {}
+
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override {
+        const auto* subscribed = std::get_if<answer::Subscribed>(&answer);
+        if (subscribed == nullptr) return on_failure(tag, Failure::unknown);
+        owner_.on_subscribed(owner_.feeds_.at(tag), *subscribed);
+    }
+    void on_failure(std::uint64_t tag, Failure /*failure*/) override {
+        Feed& feed = owner_.feeds_.at(tag);
+        if (feed.readers.empty()) return owner_.close(feed);
+        owner_.unsubscribe(feed);
+        owner_.subscribe(feed);
+    }
+
+private:
+    Feeds& owner_;
+};
+
+// The tag is the shard.
+class Feeds::RenewCaller : public Caller {
+public:
+    explicit RenewCaller(Feeds& owner) : owner_(owner) {}
+
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override {
+        on_failure(tag, Failure::unknown);
+        const auto* renewed = std::get_if<answer::Renewed>(&answer);
+        if (renewed != nullptr) owner_.on_renewed(static_cast<ShardId>(tag), *renewed);
+    }
+    void on_failure(std::uint64_t tag, Failure /*failure*/) override {
+        const auto found = owner_.shards_.find(static_cast<ShardId>(tag));
+        if (found != owner_.shards_.end()) found->second.renewing = false;
+    }
+
+private:
+    Feeds& owner_;
+};
+
+Feeds::Feeds(Calls& calls)
+    : calls_(calls),
+      subscribe_caller_(std::make_shared<SubscribeCaller>(*this)),
+      renew_caller_(std::make_shared<RenewCaller>(*this)) {}
+
+Feeds::~Feeds() = default;
+
+void Feeds::add(FeedReader& reader, std::string process, std::optional<RecordNumber> after) {
+    reader.process_ = std::move(process);
+    reader.position_ = after;
+    reader.started_ = false;
+    open(reader);
+}
+
+void Feeds::resume(FeedReader& reader) {
+    if (!reader.feed_ && reader.started_) open(reader);
+}
+
+void Feeds::remove(FeedReader& reader) {
+    reader.started_ = false;
+    if (!reader.feed_) return;
+    Feed& feed = feeds_.at(*reader.feed_);
+    reader.feed_.reset();
+    std::erase(feed.readers, &reader);
+    if (feed.readers.empty() && feed.live) close(feed);
+}
+
+bool Feeds::in_touch(const FeedReader& reader) const {
+    const ShardId shard = calls_.shard_of(reader.process_);
+    const std::optional<BoxId> primary = calls_.primary(shard);
+    if (!reader.started_ || !primary || !calls_.in_touch(shard)) return false;
+    const auto box = box_answered_.find(*primary);
+    const Instant answered = std::max(calls_.last_answer(shard), box == box_answered_.end() ? Instant() : box->second);
+    return calls_.now() - answered < longest_quiet;
+}
+
+// Even a reader that could share a feed starts with its own, because "now" must come through the shard's gate.
+void Feeds::open(FeedReader& reader) {
+    const FeedKey key = next_key_++;
+    Feed& feed = feeds_[key];
+    feed.key = key;
+    feed.process = reader.process_;
+    feed.shard = calls_.shard_of(feed.process);
+    feed.position = reader.position_;
+    feed.readers.push_back(&reader);
+    reader.feed_ = key;
+
+    const auto [shard, is_first] = shards_.try_emplace(feed.shard);
+    // Spread out, so that the readers who all arrived after one failover do not renew together for ever after.
+    if (is_first) shard->second.renew_at = calls_.now() + renewal_interval * (16 + feed.shard % 16) / 32;
+    shard->second.feeds.emplace(feed.process, key);
+    subscribe(feed);
+}
+
+void Feeds::close(Feed& feed) {
+    unsubscribe(feed);
+    auto& siblings = shards_.at(feed.shard).feeds;
+    const auto [first, last] = siblings.equal_range(feed.process);
+    siblings.erase(std::find_if(first, last, [&](const auto& sibling) { return sibling.second == feed.key; }));
+    if (siblings.empty()) shards_.erase(feed.shard);
+    feeds_.erase(FeedKey{feed.key});
+}
+
+void Feeds::subscribe(Feed& feed) {
+    if (feed.live) unsubscribe(feed);
+    const request::Subscribe request{feed.process, feed.position};
+    feed.subscription = calls_.call(feed.shard, request, subscribe_caller_, feed.key);
+}
+
+void Feeds::unsubscribe(Feed& feed) {
+    calls_.tell(feed.shard, request::Unsubscribe{feed.subscription});
+    live_.erase(feed.subscription);
+    feed.live = false;
+}
+
+void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
+    const RecordNumber asked = feed.position.value_or(subscribed.after);
+    for (FeedReader* reader : feed.readers) {
+        if (!std::exchange(reader->started_, true)) reader->on_start(asked);
+        if (subscribed.after > asked) reader->on_missed(asked + 1, subscribed.after);
+    }
+    feed.position = std::max(asked, subscribed.after);
+    pass_on(feed, subscribed.after + 1, subscribed.records);
+    if (!pause_full_readers(feed)) return;
+    if (subscribed.more) return subscribe(feed);
+    feed.live = true;
+    live_.emplace(feed.subscription, &feed);
+    merge_if_level(feed);
+}
+
+void Feeds::on_answer(RequestId id, const answer::Any& answer) {
+    const auto found = live_.find(id);
+    if (found == live_.end()) return;
+    Feed& feed = *found->second;
+    if (const auto* records = std::get_if<answer::Records>(&answer)) {
+        on_records(feed, records->first, records->records);
+    } else if (const auto* reminder = std::get_if<answer::Reminder>(&answer)) {
+        if (reminder->latest > feed.position) subscribe(feed);
+    } else if (const auto* again = std::get_if<answer::Subscribed>(&answer)) {
+        TANDEM_RARE("dispatch: a resent subscription was answered twice");
+        if (again->more) return subscribe(feed);
+        on_records(feed, again->after + 1, again->records);
+    }
+}
+
+void Feeds::on_records(Feed& feed, RecordNumber first, ByteView records) {
+    if (first - 1 > feed.position) {
+        TANDEM_RARE("dispatch: a hole in a subscription");
+        return subscribe(feed);
+    }
+    pass_on(feed, first, records);
+    if (pause_full_readers(feed)) merge_if_level(feed);
+}
+
+void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records) {
+    wire::Reader list(records);
+    for (RecordNumber number = first; !list.done(); ++number) {
+        const auto message = list.get<ByteView>();
+        if (!list.ok() || number <= feed.position) continue;
+        feed.position = number;
+        for (FeedReader* reader : feed.readers) reader->on_record(number, message);
+    }
+}
+
+// False if that leaves no reader, in which case the feed is gone.
+bool Feeds::pause_full_readers(Feed& feed) {
+    std::erase_if(feed.readers, [&](FeedReader* reader) {
+        if (!reader->is_full()) return false;
+        reader->position_ = feed.position;
+        reader->feed_.reset();
+        return true;
+    });
+    if (!feed.readers.empty()) return true;
+    close(feed);
+    return false;
+}
+
+void Feeds::merge_if_level(Feed& feed) {
+    const auto [first, last] = shards_.at(feed.shard).feeds.equal_range(feed.process);
+    for (auto sibling = first; sibling != last; ++sibling) {
+        if (sibling->second == feed.key) continue;
+        Feed& other = feeds_.at(sibling->second);
+        if (!other.live || other.position != feed.position) continue;
+        for (FeedReader* reader : feed.readers) reader->feed_ = other.key;
+        other.readers.insert(other.readers.end(), feed.readers.begin(), feed.readers.end());
+        return close(feed);
+    }
+}
+
+std::vector<Feeds::FeedKey> Feeds::live_feeds(ShardId shard) const {
+    std::vector<FeedKey> keys;
+    if (const auto found = shards_.find(shard); found != shards_.end()) {
+        for (const auto& [process, key] : found->second.feeds) {
+            if (feeds_.at(key).live) keys.push_back(key);
+        }
+    }
+    return keys;
+}
+
+void Feeds::resubscribe_all(ShardId shard) {
+    for (const FeedKey key : live_feeds(shard)) subscribe(feeds_.at(key));
+}
+
+void Feeds::tick() {
+    if (calls_.now() < next_renewal_check_) return;
+    next_renewal_check_ = calls_.now() + renewal_check_interval;
+    for (auto& [id, shard] : shards_) {
+        if (!shard.renewing && calls_.now() >= shard.renew_at) renew(id, shard);
+    }
+    probe_quiet_boxes();
+}
+
+void Feeds::renew(ShardId id, Shard& shard) {
+    shard.renewing = true;
+    shard.renew_at = calls_.now() + renewal_interval;
+    calls_.call(id, request::Renew{}, renew_caller_, id);
+}
+
+// A probe is a log entry, so there is one for each box and not for each shard. One that stays unanswered is followed by
+// another shard's, in case only the first shard has stopped.
+void Feeds::probe_quiet_boxes() {
+    for (const auto& [id, shard] : shards_) {
+        if (const auto box = calls_.primary(id))
+            box_answered_[*box] = std::max(box_answered_[*box], calls_.last_answer(id));
+    }
+    std::set<BoxId> probed;
+    for (auto& [id, shard] : shards_) {
+        const auto box = calls_.primary(id);
+        if (!box || shard.renewing || calls_.now() - box_answered_[*box] < quiet_before_probe) continue;
+        // Otherwise a Subscribe is on its way, which asks as much.
+        const bool subscribed = feeds_.at(shard.feeds.begin()->second).live;
+        if (subscribed && probed.insert(*box).second) renew(id, shard);
+    }
+}
+
+void Feeds::on_renewed(ShardId shard, const answer::Renewed& renewed) {
+    std::map<RequestId, RecordNumber> unclaimed;
+    for (const auto& subscription : renewed.subscriptions) unclaimed.emplace(subscription.id, subscription.latest);
+    if (const auto found = shards_.find(shard); found != shards_.end()) {
+        for (const auto& [process, key] : found->second.feeds) {
+            Feed& feed = feeds_.at(key);
+            const auto listed = unclaimed.extract(feed.subscription);
+            if (!feed.live || (listed && listed.mapped() <= feed.position)) continue;
+            TANDEM_RARE("dispatch: a renewal found a subscription missing or behind");
+            subscribe(feed);
+        }
+    }
+    // Left by an earlier run or a lost Unsubscribe. Our renewals would keep them for ever.
+    for (const auto& [id, latest] : unclaimed) calls_.tell(shard, request::Unsubscribe{id});
+}
+
+}  // namespace tandem

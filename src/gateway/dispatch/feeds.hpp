@@ -1,0 +1,115 @@
+// Brings processes' output records to a gateway's readers: in order, with no repeat and no unannounced skip, through
+// failovers and lost frames. Readers that are level with each other share one subscription. Nothing is buffered here: a
+// reader that falls behind is paused, and later caught up from what the shard has kept. Does no I/O.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/dispatch/calls.hpp"
+
+namespace tandem {
+
+// None of these functions may call into Feeds.
+class FeedReader {
+public:
+    virtual ~FeedReader() = default;
+
+    // Once, before anything else: records follow `after`.
+    virtual void on_start(RecordNumber after) = 0;
+    virtual void on_record(RecordNumber number, ByteView message) = 0;
+    // These records are no longer kept.
+    virtual void on_missed(RecordNumber first, RecordNumber last) = 0;
+    // Asked after each answer's records. If true, the reader gets no more until Feeds::resume.
+    [[nodiscard]] virtual bool is_full() const = 0;
+
+private:
+    friend class Feeds;
+    std::string process_;
+    std::optional<RecordNumber> position_;  // Kept up only while the reader has no feed.
+    bool started_ = false;
+    std::optional<std::uint64_t> feed_;
+};
+
+class Feeds {
+public:
+    // Only a renewal shows that the latest record was lost, so it must come well within the promised pause.
+    static constexpr Duration renewal_interval = subscription_lease / 10;
+    // A box with subscriptions that has answered nothing for this long is asked to, and after that is out of touch.
+    static constexpr Duration quiet_before_probe = std::chrono::milliseconds(750);
+    static constexpr Duration longest_quiet = std::chrono::milliseconds(1500);
+
+    explicit Feeds(Calls& calls);
+    ~Feeds();
+    Feeds(const Feeds&) = delete;
+    Feeds& operator=(const Feeds&) = delete;
+
+    // With no `after`, starts now. The reader must be removed before it is destroyed.
+    void add(FeedReader& reader, std::string process, std::optional<RecordNumber> after);
+    void remove(FeedReader& reader);
+    // Does nothing unless the reader was paused.
+    void resume(FeedReader& reader);
+    // As far as this gateway can tell, a record emitted now would reach the reader.
+    [[nodiscard]] bool in_touch(const FeedReader& reader) const;
+    [[nodiscard]] std::size_t subscriptions() const { return feeds_.size(); }
+
+    // Takes an answer that no pending call has claimed.
+    void on_answer(RequestId id, const answer::Any& answer);
+    // Records of the shard may have been lost.
+    void resubscribe_all(ShardId shard);
+    // Renews leases. Call it four times a second while there are subscriptions.
+    void tick();
+
+private:
+    using FeedKey = std::uint64_t;
+
+    // One subscription, and the readers that have had every record through `position`.
+    struct Feed {
+        FeedKey key = 0;
+        std::string process;
+        ShardId shard = 0;
+        // Each Subscribe has a new id, so that a late answer to an earlier one cannot be mistaken for a gap.
+        RequestId subscription = 0;
+        bool live = false;  // The Subscribe has been answered.
+        std::optional<RecordNumber> position;
+        std::vector<FeedReader*> readers;
+    };
+
+    struct Shard {
+        std::multimap<std::string_view, FeedKey> feeds;  // By process.
+        Instant renew_at;
+        bool renewing = false;
+    };
+
+    class SubscribeCaller;
+    class RenewCaller;
+
+    void open(FeedReader& reader);
+    void close(Feed& feed);
+    void subscribe(Feed& feed);
+    void unsubscribe(Feed& feed);
+    void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);
+    void on_records(Feed& feed, RecordNumber first, ByteView records);
+    void renew(ShardId id, Shard& shard);
+    void probe_quiet_boxes();
+    void on_renewed(ShardId shard, const answer::Renewed& renewed);
+    static void pass_on(Feed& feed, RecordNumber first, ByteView records);
+    [[nodiscard]] bool pause_full_readers(Feed& feed);
+    void merge_if_level(Feed& feed);
+    [[nodiscard]] std::vector<FeedKey> live_feeds(ShardId shard) const;
+
+    Calls& calls_;
+    FeedKey next_key_ = 0;
+    std::map<FeedKey, Feed> feeds_;
+    boost::unordered_flat_map<RequestId, Feed*> live_;
+    std::map<ShardId, Shard> shards_;
+    std::map<BoxId, Instant> box_answered_;  // For any shard that has feeds. As of the last check.
+    Instant next_renewal_check_;
+    std::shared_ptr<Caller> subscribe_caller_;
+    std::shared_ptr<Caller> renew_caller_;
+};
+
+}  // namespace tandem

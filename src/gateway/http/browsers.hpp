@@ -1,0 +1,27 @@
+// What browsers need: the token cookie, and rules for pages from other origins.
+//
+// Any page may call a box with a bearer token, since it then has the token anyway. The cookie, which a browser sends by
+// itself, counts only for GET, and only pages served by the cluster's own boxes may read what it fetches.
+#pragma once
+
+#include <string>
+
+#include "cluster/map/map.hpp"
+
+namespace tandem::gateway {
+
+// Whole header lines. `map` may be null.
+std::string cross_origin_headers(std::string_view origin, const Map* map);
+std::string token_cookie_header(std::string_view secret, bool over_tls);
+
+constexpr std::string_view preflight_headers =
+    "Access-Control-Allow-Methods: GET, POST, DELETE\r\n"
+    "Access-Control-Allow-Headers: Authorization, Content-Type, Cache-Control, Last-Event-ID, Idempotency-Key, "
+    "Tandem-Producer, Tandem-Seq\r\n"
+    "Access-Control-Max-Age: 7200\r\n";
+
+// Each is empty if the header holds no token.
+std::string_view token_in_cookies(std::string_view cookies);
+std::string_view token_in_authorization(std::string_view authorization);
+
+}  // namespace tandem::gateway

@@ -1,0 +1,80 @@
+#include "gateway/http/exchange.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+class ReplyingCaller final : public Caller {
+public:
+    ReplyingCaller(Reply reply, std::function<void(const answer::Any&)> on_answer)
+        : reply_(std::move(reply)), on_answer_(std::move(on_answer)) {}
+
+    void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override { on_answer_(answer); }
+    void on_failure(std::uint64_t /*tag*/, Failure failure) override { reply_.failure(failure); }
+
+private:
+    Reply reply_;
+    std::function<void(const answer::Any&)> on_answer_;
+};
+
+}  // namespace
+
+void Reply::send(const Response& response) const {
+    if (const auto responder = responder_.lock()) responder->respond(response);
+}
+
+void Reply::json(std::string body) const {
+    body += '\n';
+    send({.body = body});
+}
+
+void Reply::done(std::string_view word) const {
+    json(fmt::format(R"({{"status":"{}"}})", word));
+}
+
+void Reply::problem(Status status, std::string_view detail, std::string_view members, std::string_view headers) const {
+    const std::string_view title = boost::beast::http::obsolete_reason(status);
+    const std::string body = fmt::format(R"({{"status":{},"title":"{}","detail":{}{}}})"
+                                         "\n",
+                                         static_cast<int>(status), title, json_string(detail), members);
+    std::string all_headers(headers);
+    if (status == Status::unauthorized) all_headers += "WWW-Authenticate: Bearer\r\n";
+    if (status == Status::too_many_requests) all_headers += "Retry-After: 1\r\n";
+    send({status, body, "application/problem+json", all_headers});
+}
+
+void Reply::failure(Failure failure) const {
+    if (failure == Failure::busy) {
+        return problem(Status::too_many_requests, "overloaded, so nothing was applied: send it again shortly");
+    }
+    problem(Status::service_unavailable, "the outcome is unknown: send it again, to any box");
+}
+
+std::optional<std::string_view> Exchange::header(std::string_view name) const {
+    const auto [first, last] = headers.equal_range(name);
+    if (first == last) return std::nullopt;
+    if (std::next(first) != last) throw Refusal(fmt::format("the header {} is given twice", name));
+    return first->value();
+}
+
+std::string Exchange::process() const {
+    const std::string& type = target.segments().at(2);
+    std::string name = type + '/' + target.segments().at(3);
+    if (checked_type_of(name) != type) throw Refusal("write the slash after the process's type as it is, not as %2F");
+    require_reach(token, name);
+    return name;
+}
+
+void Exchange::ask(std::string_view process, const request::Any& request,
+                   std::function<void(const answer::Any&)> on_answer) const {
+    services.calls().call(services.calls().shard_of(process), request, caller_for(reply, std::move(on_answer)));
+}
+
+std::shared_ptr<Caller> caller_for(Reply reply, std::function<void(const answer::Any&)> on_answer) {
+    return std::make_shared<ReplyingCaller>(std::move(reply), std::move(on_answer));
+}
+
+}  // namespace tandem::gateway

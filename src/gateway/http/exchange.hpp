@@ -1,0 +1,77 @@
+// One HTTP request and the means to answer it, as a route's handler sees them.
+#pragma once
+
+#include <boost/beast/http/fields.hpp>
+
+#include "gateway/http/target.hpp"
+#include "gateway/refusal.hpp"
+#include "gateway/services.hpp"
+#include "gateway/session.hpp"
+
+namespace tandem::gateway {
+
+struct Response {
+    Status status = Status::ok;
+    ByteView body;
+    std::string_view content_type = "application/json";
+    std::string_view headers;  // Whole lines, each ending in CRLF.
+};
+
+// What a session needs to take the connection over for an endless response.
+struct Takeover {
+    Connection& connection;
+    std::string head;  // The status line and the common headers, without the blank line.
+    bool chunked = true;
+};
+
+class Responder {
+public:
+    virtual ~Responder() = default;
+
+    virtual void respond(const Response& response) = 0;
+    virtual Takeover take_over() = 0;
+};
+
+// Answers one request, now or later, exactly once. If the client has gone, answering does nothing.
+// It may be copied and destroyed on any thread.
+class Reply {
+public:
+    explicit Reply(std::weak_ptr<Responder> responder) : responder_(std::move(responder)) {}
+
+    void send(const Response& response) const;
+    void json(std::string body) const;
+    // {"status":"WORD"}
+    void done(std::string_view word) const;
+    // `members` are further members of the problem, each with a comma before it.
+    void problem(Status status, std::string_view detail, std::string_view members = {},
+                 std::string_view headers = {}) const;
+    void failure(Failure failure) const;
+    // Only from within the handler.
+    [[nodiscard]] Takeover take_over() const { return responder_.lock()->take_over(); }
+
+private:
+    std::weak_ptr<Responder> responder_;
+};
+
+// Lasts until the handler returns. A handler either sees to it that the reply is used, or throws a Refusal.
+struct Exchange {
+    Services& services;
+    const Token& token;
+    const Target& target;
+    const boost::beast::http::fields& headers;
+    std::string& body;
+    Reply reply;
+
+    // Null if it is absent. Throws a Refusal if it is repeated.
+    [[nodiscard]] std::optional<std::string_view> header(std::string_view name) const;
+    // The process in /v1/processes/TYPE/KEY. Throws a Refusal unless the name is sound and the token reaches it.
+    [[nodiscard]] std::string process() const;
+    // Asks the process's shard, and answers the client itself if that fails.
+    void ask(std::string_view process, const request::Any& request,
+             std::function<void(const answer::Any&)> on_answer) const;
+};
+
+// A caller for one call, whose failure is the reply.
+std::shared_ptr<Caller> caller_for(Reply reply, std::function<void(const answer::Any&)> on_answer);
+
+}  // namespace tandem::gateway

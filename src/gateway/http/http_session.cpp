@@ -1,0 +1,243 @@
+#include "gateway/http/http_session.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "gateway/http/browsers.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace http = boost::beast::http;
+
+const std::string& http_date() {
+    thread_local std::time_t formatted = 0;
+    thread_local std::string text;
+    if (const std::time_t now = std::time(nullptr); std::exchange(formatted, now) != now) {
+        text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
+    }
+    return text;
+}
+
+class HttpSession final : public Session, public Responder, public std::enable_shared_from_this<HttpSession> {
+public:
+    HttpSession(Connection& connection, Services& services) : Session(connection), services_(services) {}
+
+    void on_input(Buffer& input) override {
+        try {
+            while (!input.empty() && stage_ < Stage::answering && parse(input)) {
+                if (stage_ == Stage::headers && parser_->is_header_done()) on_headers();
+                if (stage_ == Stage::body && parser_->is_done()) handle();
+            }
+        } catch (const Refusal& refusal) {
+            refuse(refusal);
+        }
+    }
+
+    void on_alarm() override {
+        if (stage_ == Stage::answering) return;
+        if (stage_ == Stage::idle || stage_ == Stage::answered) return connection().finish();
+        refuse(Refusal("the request took too long to arrive", Status::request_timeout));
+    }
+
+    void on_all_sent() override {
+        if (stage_ == Stage::answered) stage_ = Stage::idle;
+    }
+
+    [[nodiscard]] bool owes_answer() const override { return stage_ == Stage::answering; }
+    [[nodiscard]] bool is_idle() const override { return stage_ <= Stage::headers; }
+
+    void respond(const Response& response) override {
+        if (!attached()) return;
+        // Whatever is left of a refused request could not be told from the start of the next.
+        const bool keep_alive =
+            parser_->is_done() && parser_->keep_alive() && !unframed_ && !connection().is_over_limit();
+        Buffer& out = connection().output();
+        out.append(head(response.status));
+        if (response.status != Status::no_content) {
+            out.append(
+                fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", response.content_type, response.body.size()));
+        }
+        out.append(response.headers);
+        if (!keep_alive) out.append("Connection: close\r\n");
+        if (keep_alive && is_http_1_0()) out.append("Connection: keep-alive\r\n");
+        out.append("\r\n");
+        if (parser_->get().method() != http::verb::head) out.append(response.body);
+
+        stage_ = Stage::answered;
+        release_body();
+        if (!keep_alive) return connection().finish();
+        connection().set_alarm(services_.now() + limits::idle_time);
+    }
+
+    Takeover take_over() override { return {connection(), head(Status::ok), !is_http_1_0()}; }
+
+private:
+    enum class Stage : std::uint8_t { idle, headers, body, answering, answered };
+
+    // False if it needs more input.
+    bool parse(Buffer& input) {
+        if (stage_ == Stage::idle && !begin_request(input)) return false;
+        boost::system::error_code error;
+        // Beast bounds neither a chunk's size line nor the trailers, and throws at a field of 64 KiB.
+        const bool is_in_chunks = stage_ == Stage::body && parser_->chunked();
+        const ByteView offered = is_in_chunks ? input.view().substr(0, limits::header_bytes) : input.view();
+        const std::size_t taken = parser_->put(boost::asio::buffer(offered), error);
+        if (error == http::error::need_more && offered.size() < input.size()) error = http::error::header_limit;
+        input.consume(taken);
+        if (stage_ == Stage::body) count_body(taken);
+        if (!error || error == http::error::need_more) return !error;
+        if (error == http::error::body_limit) refuse_as_too_large();
+        if (error == http::error::header_limit) {
+            throw Refusal(fmt::format("a request's headers or trailers may have {} bytes", limits::header_bytes),
+                          Status::request_header_fields_too_large);
+        }
+        throw Refusal(fmt::format("this is not valid HTTP/1.1: {}", error.message()));
+    }
+
+    bool begin_request(Buffer& input) {
+        // RFC 9112 asks a server to ignore the line break that some clients add after a body.
+        input.consume(std::min(input.view().find_first_not_of("\r\n"), input.size()));
+        if (input.empty()) return false;
+        parser_.emplace();
+        head_of_chunks_.reset();
+        parser_->header_limit(limits::header_bytes);
+        parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
+        stage_ = Stage::headers;
+        connection().set_alarm(services_.now() + limits::greeting_time);
+        return true;
+    }
+
+    void on_headers() {
+        const auto& request = parser_->get();
+        check_framing();
+        if (request.method() == http::verb::options) {
+            return respond({.status = Status::no_content, .headers = preflight_headers});
+        }
+        target_ = Target(request.target());
+        route_ = find_route(request.method(), target_);
+        if (route_ == nullptr || route_->role) token_ = services_.access.authenticate(secret());
+        if (route_ == nullptr) return refuse_unrouted();
+        if (route_->role) authorize();
+        if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
+        if (parser_->content_length().value_or(0) > route_->body_bytes) refuse_as_too_large();
+
+        check_coding();
+        parser_->body_limit(route_->body_bytes);
+        stage_ = Stage::body;
+        if (parser_->is_done()) return;
+        if (parser_->chunked()) head_of_chunks_ = std::make_unique<http::request_header<>>(request);
+        connection().set_alarm(services_.now() + limits::transfer_time);
+        if (boost::beast::iequals(request[http::field::expect], "100-continue") && !is_http_1_0()) {
+            connection().output().append("HTTP/1.1 100 Continue\r\n\r\n");
+        }
+    }
+
+    // Beast takes any other coding for "no body", and would then read the body as the next request.
+    void check_framing() {
+        const auto& request = parser_->get();
+        const std::size_t codings = request.count(http::field::transfer_encoding);
+        if (codings == 0) return;
+        const bool is_chunked =
+            codings == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked");
+        unframed_ = !is_chunked || is_http_1_0();  // A proxy that speaks HTTP/1.0 may not have seen the chunks.
+        if (!is_chunked) throw Refusal("the only Transfer-Encoding allowed is chunked");
+    }
+
+    void check_coding() const {
+        const std::string_view coding = parser_->get()[http::field::content_encoding];
+        if (coding.empty() || boost::beast::iequals(coding, "identity")) return;
+        throw Refusal("send the body uncompressed, with no Content-Encoding", Status::unsupported_media_type);
+    }
+
+    [[nodiscard]] std::string_view secret() const {
+        const auto& request = parser_->get();
+        const bool only_reads = request.method() == http::verb::get || request.method() == http::verb::head;
+        if (only_reads && request.count(http::field::authorization) == 0) {
+            return token_in_cookies(request[http::field::cookie]);
+        }
+        return token_in_authorization(request[http::field::authorization]);
+    }
+
+    void authorize() const {
+        require_role(token_, route_->role.value_or(TokenRole::admin));
+        if (route_->scope == Route::Scope::whole_cluster) require_reach(token_, "");
+        target_.allow_only(route_->parameters);
+    }
+
+    void handle() {
+        stage_ = Stage::answering;
+        if (!route_->works_out_of_touch && !services_.is_serving()) {
+            throw Refusal(std::string(not_serving), Status::service_unavailable);
+        }
+        auto& request = parser_->get();
+        if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);
+        std::string body = std::move(request.body());
+        release_body();
+        Exchange exchange{services_, token_, target_, request, body, reply()};
+        route_->handle(exchange);
+    }
+
+    void count_body(std::size_t bytes) {
+        body_bytes_ += bytes;
+        services_.arriving_body_bytes += bytes;
+        // Small requests are spared, so that a crowd of slow uploads cannot stop single inputs.
+        if (services_.arriving_body_bytes > limits::arriving_body_bytes && body_bytes_ > limits::command_bytes) {
+            throw Refusal("too many large requests are arriving at once", Status::too_many_requests);
+        }
+    }
+
+    void release_body() { services_.arriving_body_bytes -= std::exchange(body_bytes_, 0); }
+
+    [[noreturn]] void refuse_as_too_large() const {
+        throw Refusal(fmt::format("the body is too large: the limit for this request is {} bytes", route_->body_bytes),
+                      Status::payload_too_large);
+    }
+
+    void refuse_unrouted() {
+        const std::string methods = methods_for(target_);
+        if (methods.empty()) {
+            throw Refusal("there is no such path; a slash within a process's key is written %2F", Status::not_found);
+        }
+        reply().problem(Status::method_not_allowed, "this path takes " + methods, {}, "Allow: " + methods + "\r\n");
+    }
+
+    void refuse(const Refusal& refusal) {
+        ++services_.figures->refusals;
+        reply().problem(refusal.status(), refusal.what());
+    }
+
+    [[nodiscard]] std::string head(Status status) const {
+        return fmt::format(
+            "HTTP/1.1 {} {}\r\nDate: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}",
+            static_cast<int>(status), std::string_view(http::obsolete_reason(status)), http_date(),
+            cross_origin_headers(parser_->get()[http::field::origin], services_.dispatcher.map().get()));
+    }
+
+    [[nodiscard]] bool is_http_1_0() const { return parser_->get().version() == 10; }
+    Reply reply() { return Reply(weak_from_this()); }
+    void on_detach() override { release_body(); }
+
+    Services& services_;
+    Stage stage_ = Stage::idle;
+    std::optional<http::request_parser<http::string_body>> parser_;
+    std::unique_ptr<http::request_header<>> head_of_chunks_;  // As it was before Beast mixed the trailers in.
+    Target target_;
+    const Route* route_ = nullptr;
+    Token token_;
+    bool unframed_ = false;
+    std::size_t body_bytes_ = 0;  // This request's share of Services::arriving_body_bytes.
+};
+
+}  // namespace
+
+std::shared_ptr<Session> make_http_session(Connection& connection, Services& services) {
+    return std::make_shared<HttpSession>(connection, services);
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,210 @@
+// Inputs over HTTP, singly and in batches.
+#include <fmt/format.h>
+
+#include "gateway/http/json_fields.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+ProducerId checked_producer(std::string_view name, std::string_view what) {
+    if (name.empty()) throw Refusal(fmt::format("{}: must not be empty", what));
+    return producer_id(name);
+}
+
+std::uint64_t checked_seq(std::uint64_t seq, std::string_view what) {
+    if (seq == 0) throw Refusal(fmt::format("{}: a producer numbers its inputs from 1", what));
+    return seq;
+}
+
+void identify(const Exchange& exchange, request::Input& input) {
+    const auto producer = exchange.header("Tandem-Producer");
+    const auto seq = exchange.header("Tandem-Seq");
+    const auto key = exchange.header("Idempotency-Key");
+    if (key && !producer && !seq) {
+        input.producer = checked_producer(*key, "Idempotency-Key");
+    } else if (!key && producer && seq) {
+        input.producer = checked_producer(*producer, "Tandem-Producer");
+        input.seq = checked_seq(parse_count(*seq, "Tandem-Seq"), "Tandem-Seq");
+    } else {
+        throw Refusal(
+            "give either the headers Tandem-Producer and Tandem-Seq, or Idempotency-Key, so that a retry "
+            "cannot count twice");
+    }
+}
+
+// Appends the line for an input that has been applied. False for any other answer.
+bool append_applied(const Catalog& catalog, const answer::Any& answer, Buffer& out) {
+    if (const auto* saved = std::get_if<answer::Saved>(&answer)) {
+        out.append(R"({"status":"saved")");
+        catalog.append_reply(saved->reply, out);
+    } else if (const auto* duplicate = std::get_if<answer::Duplicate>(&answer)) {
+        out.append(R"({"status":"duplicate")");
+        catalog.append_reply(duplicate->reply, out);
+    } else {
+        return false;
+    }
+    out.append("}\n");
+    return true;
+}
+
+void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any& answer) {
+    if (Buffer line; append_applied(catalog, answer, line)) return reply.send({.body = line.view()});
+    if (const auto* gap = std::get_if<answer::Gap>(&answer)) {
+        return reply.problem(Status::conflict,
+                             fmt::format("an earlier input is missing: send from number {}", gap->expected),
+                             fmt::format(R"(,"expected":{})", gap->expected));
+    }
+    if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+        return reply.problem(Status::bad_request, refused->detail);
+    }
+    reply.failure(Failure::unknown);
+}
+
+// Gathers the answers to a batch's lines, which come in any order, and replies once it has them all.
+class Batch final : public Caller {
+public:
+    Batch(const Catalog& catalog, Reply reply, std::size_t lines)
+        : catalog_(catalog), reply_(std::move(reply)), spans_(lines), missing_(lines) {}
+
+    void on_answer(std::uint64_t line, const answer::Any& answer) override {
+        const std::size_t start = text_.size();
+        if (append_applied(catalog_, answer, text_)) return answered(line, start);
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) return refuse(line, refused->detail);
+        const auto* gap = std::get_if<answer::Gap>(&answer);
+        if (gap == nullptr) return on_failure(line, Failure::unknown);
+        answer_with(line, fmt::format(R"({{"status":"gap","expected":{}}})", gap->expected));
+    }
+
+    void on_failure(std::uint64_t line, Failure /*failure*/) override { answer_with(line, R"({"status":"unknown"})"); }
+
+    void refuse(std::size_t line, std::string_view detail) {
+        answer_with(line, fmt::format(R"({{"status":"refused","detail":{}}})", json_string(detail)));
+    }
+
+    void reply_if_complete() const {
+        if (missing_ > 0) return;
+        Buffer body;
+        for (const auto& [start, size] : spans_) body.append(text_.view().substr(start, size));
+        reply_.send({.body = body.view(), .content_type = "application/x-ndjson"});
+    }
+
+private:
+    void answer_with(std::size_t line, std::string_view json) {
+        const std::size_t start = text_.size();
+        text_.append(json);
+        text_.append("\n");
+        answered(line, start);
+    }
+
+    void answered(std::size_t line, std::size_t start) {
+        spans_[line] = {start, text_.size() - start};
+        --missing_;
+        reply_if_complete();
+    }
+
+    const Catalog& catalog_;
+    Reply reply_;
+    Buffer text_;                                             // The answers, in the order in which they came.
+    std::vector<std::pair<std::size_t, std::size_t>> spans_;  // Where each line's answer is.
+    std::size_t missing_;
+};
+
+std::vector<std::string_view> lines_of(std::string_view body) {
+    constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+    std::vector<std::string_view> lines;
+    while (!body.empty()) {
+        std::string_view line = take_until(body, '\n');
+        if (line.starts_with(byte_order_mark)) line.remove_prefix(byte_order_mark.size());
+        if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
+        if (lines.size() == limits::batch_lines) {
+            throw Refusal(fmt::format("a batch may have {} lines: split it", limits::batch_lines),
+                          Status::payload_too_large);
+        }
+        lines.push_back(line);
+    }
+    return lines;
+}
+
+// Kept from line to line, so that its strings are allocated once.
+struct BatchLine {
+    std::string to;
+    std::string type;
+    std::string producer;
+
+    // The input's views last until the next line is read.
+    request::Input read(std::string_view text, const Token& token, Catalog& catalog) {
+        if (text.starts_with('['))
+            throw Refusal("a batch is JSON Lines: one object on each line, and no array around them");
+        RawJson body;
+        std::uint64_t seq = 0;
+        read_json_fields(
+            text, {{"to", &to}, {"type", &type}, {"body", &body, false}, {"producer", &producer}, {"seq", &seq}});
+        require_reach(token, to);
+        return {to, checked_producer(producer, "producer"), checked_seq(seq, "seq"),
+                catalog.input_from_json(to, type, body.text)};
+    }
+};
+
+// Sends a batch's lines on in order, a turn's worth at a time.
+class Intake : public std::enable_shared_from_this<Intake> {
+public:
+    explicit Intake(Exchange& exchange)
+        : services_(exchange.services),
+          token_(exchange.token),
+          body_(std::move(exchange.body)),
+          lines_(lines_of(body_)),
+          batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size())) {
+        batch_->reply_if_complete();
+    }
+
+    void take_some() {
+        for (std::size_t bytes = 0; next_ < lines_.size() && bytes < limits::turn_bytes; ++next_) {
+            bytes += lines_[next_].size();
+            take(next_);
+        }
+        if (next_ < lines_.size()) services_.post([self = shared_from_this()] { self->take_some(); });
+    }
+
+private:
+    void take(std::size_t place) {
+        try {
+            const request::Input input = line_.read(lines_[place], token_, services_.catalog);
+            if (!services_.calls().send_input(input, batch_, place)) batch_->on_failure(place, Failure::busy);
+        } catch (const Refusal& refusal) {
+            ++services_.figures->refusals;
+            batch_->refuse(place, refusal.what());
+        }
+    }
+
+    Services& services_;
+    Token token_;
+    std::string body_;
+    std::vector<std::string_view> lines_;
+    std::shared_ptr<Batch> batch_;
+    BatchLine line_;
+    std::size_t next_ = 0;
+};
+
+}  // namespace
+
+void post_input(Exchange& exchange) {
+    Catalog& catalog = exchange.services.catalog;
+    const std::string process = exchange.process();
+    request::Input input{process};
+    identify(exchange, input);
+    input.message = catalog.input_from_json(process, exchange.target.segments().at(5), exchange.body);
+    auto caller = caller_for(exchange.reply, [&catalog, reply = exchange.reply](const answer::Any& answer) {
+        answer_single(catalog, reply, answer);
+    });
+    if (exchange.services.calls().send_input(input, std::move(caller), 0)) return;
+    throw Refusal("this box holds too many unanswered inputs, so this one was not taken: send it again later",
+                  Status::too_many_requests);
+}
+
+void post_inputs(Exchange& exchange) {
+    std::make_shared<Intake>(exchange)->take_some();
+}
+
+}  // namespace tandem::gateway

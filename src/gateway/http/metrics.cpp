@@ -1,0 +1,190 @@
+#include "gateway/http/metrics.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/json/parse.hpp>
+#include <mutex>
+
+#include "gateway/http/routes.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace json = boost::json;
+
+class Registry {
+public:
+    std::shared_ptr<Figures> add() {
+        const std::lock_guard lock(mutex_);
+        auto figures = std::make_shared<Figures>();
+        all_.push_back(figures);
+        return figures;
+    }
+
+    std::uint64_t total(std::atomic<std::uint64_t> Figures::*figure) {
+        const std::lock_guard lock(mutex_);
+        std::uint64_t sum = 0;
+        for (const auto& entry : all_) {
+            if (const auto figures = entry.lock()) sum += (*figures).*figure;
+        }
+        return sum;
+    }
+
+private:
+    std::mutex mutex_;
+    std::vector<std::weak_ptr<Figures>> all_;
+};
+
+Registry& registry() {
+    static Registry of_this_host;
+    return of_this_host;
+}
+
+std::string label(std::string_view name, std::string_view value) {
+    std::string escaped(value);
+    boost::replace_all(escaped, "\\", "\\\\");
+    boost::replace_all(escaped, "\"", "\\\"");
+    boost::replace_all(escaped, "\n", "\\n");
+    return fmt::format("{}=\"{}\"", name, escaped);
+}
+
+class Exposition {
+public:
+    // By Prometheus's convention, a name that ends in _total is a counter's.
+    void begin(std::string_view name, std::string_view help) {
+        name_ = name;
+        text_ += fmt::format("# HELP tandem_{0} {1}\n# TYPE tandem_{0} {2}\n", name, help,
+                             name.ends_with("_total") ? "counter" : "gauge");
+    }
+    void add(double value, std::string_view labels = {}) {
+        text_ += labels.empty() ? fmt::format("tandem_{} {}\n", name_, value)
+                                : fmt::format("tandem_{}{{{}}} {}\n", name_, labels, value);
+    }
+    [[nodiscard]] const std::string& text() const { return text_; }
+
+private:
+    std::string_view name_;
+    std::string text_;
+};
+
+// A metric whose value is in the status, at a JSON pointer.
+struct Metric {
+    std::string_view name;
+    std::string_view pointer;
+    std::string_view help;
+};
+
+constexpr auto cluster_metrics = std::to_array<Metric>({
+    {"healthy", "/healthy", "1 if every shard has three complete copies and etcd has its seats."},
+    {"in_touch", "/in_touch", "1 if the scraped box hears a majority of boxes."},
+    {"boxes_can_lose", "/can_lose", "How many more boxes may fail at once with no loss and no operator."},
+    {"failovers_total", "/failovers", "Times that a box has been taken down."},
+    {"map_version", "/map_version", "The version of the scraped box's map."},
+    {"etcd_quorum", "/etcd/quorum", "1 if etcd has a quorum."},
+    {"shards_moving", "/shards/moving", "Shards that are being copied to a fourth box."},
+});
+
+constexpr auto type_metrics = std::to_array<Metric>({
+    {"processes", "/processes", "Running processes."},
+    {"processes_parked", "/parked", "Processes stopped by a fault in their code."},
+    {"inputs_total", "/inputs", "Clients' inputs handled."},
+    {"messages_total", "/messages", "Messages between processes handled."},
+    {"records_total", "/records", "Output records emitted."},
+});
+
+constexpr auto box_metrics = std::to_array<Metric>({
+    {"box_reachable", "/reachable", "1 if the box has been heard of in the last second."},
+    {"box_primaries", "/primaries", "Shards that the box leads."},
+    {"box_backups", "/backups", "Other shards of which the box has a copy."},
+    {"box_uptime_seconds", "/figures/uptime_ms", "Time since the host started."},
+    {"box_events_logged_total", "/figures/events_logged", "Events put in order by the box's primaries."},
+    {"box_messages_taken_total", "/figures/messages_taken", "Messages taken from other shards."},
+    {"box_requests_refused_total", "/figures/requests_refused", "Requests turned away by overloaded primaries."},
+    {"box_frames_dropped_total", "/figures/frames_dropped", "Stale or malformed frames from other boxes."},
+    {"box_journal_bytes_total", "/figures/journal_bytes", "Bytes written to the journal."},
+    {"box_snapshots_saved_total", "/figures/snapshots_saved", "Snapshots written."},
+    {"box_copied_bytes_total", "/figures/bytes_copied", "Bytes of state copied to joiners."},
+    {"box_divergences_total", "/figures/divergences", "Copies found to differ from their primary."},
+    {"box_longest_commit_seconds", "/figures/longest_commit_ms", "The slowest commit of the last second."},
+    {"box_longest_turn_seconds", "/figures/longest_turn_ms", "The longest turn of a lane in the last second."},
+});
+
+void add_if_present(Exposition& out, const Metric& metric, const json::value& from, std::string_view labels = {}) {
+    json::error_code missing;
+    const json::value* value = from.find_pointer(metric.pointer, missing);
+    if (value == nullptr) return;
+    const double number = value->is_bool() ? static_cast<double>(value->get_bool()) : value->to_number<double>();
+    out.add(metric.pointer.ends_with("_ms") ? number / 1000 : number, labels);
+}
+
+std::string box_label(const json::value& box) {
+    return label("box", box.at("name").as_string());
+}
+
+void add_cluster_figures(Exposition& out, const json::value& status) {
+    for (const Metric& metric : cluster_metrics) {
+        out.begin(metric.name, metric.help);
+        add_if_present(out, metric, status);
+    }
+    out.begin("shards", "Shards, by how they are doing.");
+    for (const std::string_view state : {"safe", "degraded", "stopped", "lost"}) {
+        out.add(status.at("shards").at(state).to_number<double>(), label("state", state));
+    }
+    for (const Metric& metric : type_metrics) {
+        out.begin(metric.name, metric.help);
+        for (const json::value& type : status.at("types").as_array()) {
+            add_if_present(out, metric, type, label("type", type.at("type").as_string()));
+        }
+    }
+}
+
+void add_box_figures(Exposition& out, const json::array& boxes) {
+    out.begin("box_state", "1 for the state that the box is in.");
+    for (const json::value& box : boxes) out.add(1, box_label(box) + "," + label("state", box.at("state").as_string()));
+    for (const Metric& metric : box_metrics) {
+        out.begin(metric.name, metric.help);
+        for (const json::value& box : boxes) add_if_present(out, metric, box, box_label(box));
+    }
+    out.begin("box_node_restarts_total", "Times that the host has restarted one of its nodes.");
+    for (const json::value& box : boxes) {
+        const json::value* nodes = box.as_object().if_contains("nodes");
+        if (nodes == nullptr) continue;
+        double restarts = 0;
+        for (const json::value& node : nodes->as_array()) restarts += node.at("restarts").to_number<double>();
+        out.add(restarts, box_label(box));
+    }
+}
+
+void add_gateway_figures(Exposition& out, std::string_view box) {
+    const auto add = [&](std::string_view name, std::string_view help, std::atomic<std::uint64_t> Figures::*figure) {
+        out.begin(name, help);
+        out.add(static_cast<double>(registry().total(figure)), label("box", box));
+    };
+    add("gateway_connections", "Open client connections.", &Figures::connections);
+    add("gateway_subscriptions", "Subscriptions to outputs, each shared by its readers.", &Figures::subscriptions);
+    add("gateway_pending_requests", "Requests that no shard has answered yet.", &Figures::pending_calls);
+    add("gateway_resends_total", "Requests sent to a shard again.", &Figures::resends);
+    add("gateway_refusals_total", "Client requests and inputs turned down by the gateway.", &Figures::refusals);
+}
+
+}  // namespace
+
+std::shared_ptr<Figures> register_figures() {
+    return registry().add();
+}
+
+void get_metrics(Exchange& exchange) {
+    Services& services = exchange.services;
+    const auto on_status = [&config = services.config, reply = exchange.reply](const std::string& text) {
+        const json::value status = json::parse(text, {}, {.allow_invalid_utf8 = true});
+        Exposition out;
+        add_cluster_figures(out, status);
+        add_box_figures(out, status.at("boxes").as_array());
+        add_gateway_figures(out, config.boxes.at(config.self).name);
+        reply.send({.body = out.text(), .content_type = "text/plain; version=0.0.4; charset=utf-8"});
+    };
+    services.control.status(services.back_here<std::string>(on_status));
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,38 @@
+#include "gateway/http/process_json.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+void append_parking(const Catalog& catalog, const Parking& parking, Buffer& out) {
+    out.append(fmt::format(R"({{"reason":{},"sender":{},"since_us":{},"waiting":{},"event":)",
+                           json_string(parking.reason), json_string(parking.sender),
+                           parking.since.time_since_epoch().count(), parking.kept));
+    if (parking.message.empty()) {
+        out.append(fmt::format(R"({{"type":{}}})", json_string(parking.message_type)));
+    } else {
+        catalog.append_json(parking.message, out);
+    }
+    out.append("}");
+}
+
+}  // namespace
+
+void append_process_members(const Services& services, const ProcessSummary& process, Buffer& out) {
+    const Map& map = services.map();
+    const ShardId shard = shard_of(process.name, services.config.shards);
+    std::vector<std::string> boxes;
+    for (const Member& member : map.shards[shard].members) boxes.push_back(json_string(map.boxes[member.box].name));
+    out.append(fmt::format(
+        R"("name":{},"box":{},"boxes":[{}],"shard":{},"events":{},"events_per_second":{},"records":{},"timers":{},)"
+        R"("pressed":{},"parked":)",
+        json_string(process.name), boxes.empty() ? "null" : boxes.front(), fmt::join(boxes, ","), shard, process.events,
+        process.events_per_second, process.records, process.timers, process.pressed));
+    if (process.parked) return append_parking(services.catalog, *process.parked, out);
+    out.append("false");
+}
+
+}  // namespace tandem::gateway

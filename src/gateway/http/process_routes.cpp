@@ -1,0 +1,124 @@
+// Reading and commanding one process, and forgetting a producer.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "gateway/dispatch/state_reader.hpp"
+#include "gateway/fan_out.hpp"
+#include "gateway/http/json_fields.hpp"
+#include "gateway/http/process_json.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+#include "module/schema/json.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+// Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
+ProducerId once_for(const Exchange& exchange) {
+    if (const auto key = exchange.header("Idempotency-Key")) return producer_id(*key);
+    std::random_device random;
+    return ProducerId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+void reply_not_running(const Reply& reply, std::string_view process) {
+    reply.problem(Status::not_found, fmt::format("{} is not running", process));
+}
+
+// A process's JSON while it is being made. `add_state` may run on any thread.
+struct Inspection {
+    Buffer body;
+    const schema::Schema* schema = nullptr;
+    const schema::Process* type = nullptr;
+    std::string state;
+    schema::Problem problem;
+
+    void add_state() {
+        body.append(R"(,"state":)");
+        problem = schema::value_to_json(*schema, type->state, state, body);
+    }
+
+    void send(const Reply& reply) {
+        if (problem) return reply.problem(Status::service_unavailable, *problem);
+        body.append("}\n");
+        reply.send({.body = body.view()});
+    }
+};
+
+void reply_with_state(Services& services, const Reply& reply, const answer::State& state, bool with_state) {
+    const auto inspection = std::make_shared<Inspection>();
+    inspection->body.append("{");
+    append_process_members(services, state.process, inspection->body);
+    if (!with_state) return inspection->send(reply);
+
+    const std::string_view name = state.process.name;
+    inspection->schema = services.catalog.find(state.module);
+    if (inspection->schema != nullptr)
+        inspection->type = inspection->schema->find_process(name.substr(0, name.find('/')));
+    if (inspection->type == nullptr) {
+        return reply.problem(Status::service_unavailable,
+                             "this box has not yet heard of the process's module: try again");
+    }
+    inspection->state = state.state;
+    if (state.state.size() <= limits::turn_bytes) {
+        inspection->add_state();
+        return inspection->send(reply);
+    }
+    services.offload([&services, inspection, reply] {
+        inspection->add_state();
+        services.post([inspection, reply] { inspection->send(reply); });
+    });
+}
+
+void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {
+    exchange.ask(process, request, [reply = exchange.reply, process, done](const answer::Any& answer) {
+        if (std::holds_alternative<answer::Done>(answer)) return reply.done(done);
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+            return reply.problem(Status::conflict, refused->detail);
+        }
+        reply_not_running(reply, process);
+    });
+}
+
+}  // namespace
+
+void get_process(Exchange& exchange) {
+    const std::string process = exchange.process();
+    const bool with_state = exchange.target.flag("state").value_or(true);
+    const auto on_answer = [&services = exchange.services, reply = exchange.reply, process,
+                            with_state](const answer::Any& answer) {
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+            return reply.problem(Status::payload_too_large, refused->detail);
+        }
+        const auto* state = std::get_if<answer::State>(&answer);
+        if (state == nullptr) return reply_not_running(reply, process);
+        reply_with_state(services, reply, *state, with_state);
+    };
+    if (!with_state) return exchange.ask(process, request::Read{process, false}, on_answer);
+    read_state(exchange.services.calls(), process, caller_for(exchange.reply, on_answer));
+}
+
+void kill_process(Exchange& exchange) {
+    const std::string process = exchange.process();
+    command(exchange, process, request::Kill{process, once_for(exchange)}, "killed");
+}
+
+void resume_process(Exchange& exchange) {
+    const std::string process = exchange.process();
+    bool skip = false;
+    read_json_fields(exchange.body, {{"skip", &skip, false}});
+    command(exchange, process, request::Resume{process, skip, once_for(exchange)}, "resumed");
+}
+
+void forget_producer(Exchange& exchange) {
+    Calls& calls = exchange.services.calls();
+    ask_shards(
+        calls, every_shard(calls), request::ForgetProducer{producer_id(exchange.target.segments().at(2))},
+        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
+        [reply = exchange.reply](const std::vector<ShardId>& silent) {
+            if (!silent.empty()) return reply.failure(Failure::unknown);
+            reply.done("forgotten");
+        });
+}
+
+}  // namespace tandem::gateway

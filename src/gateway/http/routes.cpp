@@ -1,0 +1,73 @@
+#include "gateway/http/routes.hpp"
+
+#include <array>
+
+namespace tandem::gateway {
+namespace {
+
+using boost::beast::http::verb;
+using enum TokenRole;
+using enum Route::Scope;
+constexpr std::optional<TokenRole> anyone;
+
+constexpr Route even_out_of_touch(Route route) {
+    route.works_out_of_touch = true;
+    return route;
+}
+
+constexpr auto routes = std::to_array<Route>({
+    {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
+    {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
+    {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state"},
+    even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after keepalive"}),
+    {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
+    {verb::get, "/v1/schema", get_schema, read},
+    even_out_of_touch({verb::post, "/v1/session", post_session, read}),
+
+    even_out_of_touch({verb::get, "/v1/status", get_status, read, whole_cluster}),
+    even_out_of_touch({verb::get, "/metrics", get_metrics, read, whole_cluster}),
+    {verb::get, "/v1/ping", get_ping, anyone},
+    {verb::get, "/v1/map", get_map, read, whole_cluster},
+    {verb::get, "/v1/shards", get_shards, read, whole_cluster},
+
+    {verb::delete_, "/v1/processes/*/*", kill_process, admin},
+    {verb::post, "/v1/processes/*/*/resume", resume_process, admin},
+    {verb::delete_, "/v1/producers/*", forget_producer, admin, whole_cluster},
+    {verb::post, "/v1/deploy", post_deploy, admin, whole_cluster, "", limits::module_bytes},
+    {verb::post, "/v1/boxes", add_box, admin, whole_cluster},
+    {verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster},
+    {verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster},
+    even_out_of_touch({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),
+    {verb::post, "/v1/tokens", add_token, admin, whole_cluster},
+    {verb::get, "/v1/tokens", list_tokens, admin, whole_cluster},
+    {verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster},
+
+    even_out_of_touch({verb::get, "/", get_dashboard_file, anyone}),
+    even_out_of_touch({verb::get, "/dashboard/*", get_dashboard_file, anyone}),
+});
+
+// HEAD is GET without the body, but a stream has no end from which to tell its length.
+bool takes(const Route& route, verb method) {
+    return route.method == method || (method == verb::head && route.method == verb::get && route.handle != get_output);
+}
+
+}  // namespace
+
+const Route* find_route(verb method, const Target& target) {
+    const auto* found = std::ranges::find_if(
+        routes, [&](const Route& route) { return takes(route, method) && target.matches(route.pattern); });
+    return found == routes.end() ? nullptr : found;
+}
+
+std::string methods_for(const Target& target) {
+    std::string methods;
+    for (const Route& route : routes) {
+        if (!target.matches(route.pattern)) continue;
+        if (!methods.empty()) methods += ", ";
+        methods += to_string(route.method);
+        if (takes(route, verb::head)) methods += ", HEAD";
+    }
+    return methods;
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,55 @@
+// Every HTTP endpoint, with what it takes to be let in. docs/http.md describes them.
+#pragma once
+
+#include <boost/beast/http/verb.hpp>
+
+#include "gateway/http/exchange.hpp"
+#include "gateway/limits.hpp"
+
+namespace tandem::gateway {
+
+struct Route {
+    // Whose processes the route concerns. A token with a prefix cannot use those that concern the whole cluster.
+    enum class Scope : std::uint8_t { some_processes, whole_cluster };
+
+    boost::beast::http::verb method;
+    std::string_view pattern;
+    void (*handle)(Exchange&);
+    std::optional<TokenRole> role;  // Empty if it needs no token, and so must reveal nothing.
+    Scope scope = Scope::some_processes;
+    std::string_view parameters;
+    std::size_t body_bytes = limits::command_bytes;
+    bool works_out_of_touch = false;
+};
+
+// Null if there is none.
+const Route* find_route(boost::beast::http::verb method, const Target& target);
+// For an Allow header. Empty if no route has that path.
+std::string methods_for(const Target& target);
+
+void post_input(Exchange& exchange);
+void post_inputs(Exchange& exchange);
+void get_process(Exchange& exchange);
+void get_output(Exchange& exchange);
+void list_processes(Exchange& exchange);
+void kill_process(Exchange& exchange);
+void resume_process(Exchange& exchange);
+void forget_producer(Exchange& exchange);
+void get_status(Exchange& exchange);
+void get_ping(Exchange& exchange);
+void get_map(Exchange& exchange);
+void get_shards(Exchange& exchange);
+void get_schema(Exchange& exchange);
+void get_metrics(Exchange& exchange);
+void get_dashboard_file(Exchange& exchange);
+void post_session(Exchange& exchange);
+void post_deploy(Exchange& exchange);
+void add_box(Exchange& exchange);
+void drain_box(Exchange& exchange);
+void remove_box(Exchange& exchange);
+void post_recover(Exchange& exchange);
+void add_token(Exchange& exchange);
+void list_tokens(Exchange& exchange);
+void revoke_token(Exchange& exchange);
+
+}  // namespace tandem::gateway

@@ -1,0 +1,90 @@
+// Shows the deployed module's types, for people and for tools that write clients.
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+#include "gateway/http/routes.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace json = boost::json;
+using schema::Kind;
+
+// Spells types as in C++, and gathers the fields of each struct that it meets.
+class TypeSpeller {
+public:
+    explicit TypeSpeller(const schema::Schema& schema) : schema_(schema) {}
+
+    json::object take_structs() { return std::move(structs_); }
+
+    std::string spell(schema::TypeId id) {
+        const schema::Type& type = schema_.type(id);
+        const auto part = [&](std::size_t place) { return spell(type.parts.at(place).type); };
+        switch (type.kind) {
+            case Kind::boolean:
+                return "bool";
+            case Kind::signed_integer:
+                return spell_number("int", type);
+            case Kind::unsigned_integer:
+                return spell_number("uint", type);
+            case Kind::floating:
+                return spell_number("float", type);
+            case Kind::text:
+                return "string";
+            case Kind::array:
+                return fmt::format("array<{}, {}>", part(0), type.size);
+            case Kind::list:
+                return fmt::format("list<{}>", part(0));
+            case Kind::set:
+                return fmt::format("set<{}>", part(0));
+            case Kind::map:
+                return fmt::format("map<{}, {}>", part(0), part(1));
+            case Kind::optional:
+                return fmt::format("optional<{}>", part(0));
+            case Kind::pair:
+                return fmt::format("pair<{}, {}>", part(0), part(1));
+            case Kind::structure:
+                break;
+        }
+        note_struct(type);
+        return type.name;
+    }
+
+private:
+    static std::string spell_number(std::string_view kind, const schema::Type& type) {
+        return fmt::format("{}{}{}", kind, 8 * type.size, type.name.empty() ? "" : " (" + type.name + ")");
+    }
+
+    void note_struct(const schema::Type& type) {
+        if (!structs_.emplace(type.name, nullptr).second) return;  // It may hold itself.
+        json::object fields;
+        for (const auto& part : type.parts) fields[part.name] = spell(part.type);
+        structs_[type.name] = std::move(fields);
+    }
+
+    const schema::Schema& schema_;
+    json::object structs_;
+};
+
+}  // namespace
+
+void get_schema(Exchange& exchange) {
+    const schema::Schema* schema = exchange.services.catalog.current();
+    if (schema == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE", Status::not_found);
+    TypeSpeller speller(*schema);
+    json::object processes;
+    for (const schema::Process& process : schema->processes()) {
+        json::array accepts;
+        for (const schema::Message& message : process.accepts) accepts.emplace_back(message.name);
+        processes[process.name] =
+            json::object{{"state", speller.spell(process.state)}, {"accepts", std::move(accepts)}};
+    }
+    for (const schema::Message& message : schema->messages()) speller.spell(message.type);
+    exchange.reply.json(json::serialize(json::object{{"module", exchange.services.map().modules.current},
+                                                     {"processes", std::move(processes)},
+                                                     {"structs", speller.take_structs()}}));
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,66 @@
+#include "host/node/node.hpp"
+
+#include <malloc.h>
+#include <sys/prctl.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "base/os/spill_file.hpp"
+#include "host/node/guard.hpp"
+#include "io/pipe/node_pipe.hpp"
+#include "io/pipe/shelf_memory.hpp"
+#include "runtime/deploy/module_folder.hpp"
+
+namespace tandem {
+namespace {
+
+// Long enough that a backlog costs few system calls, and short enough that other shards' entries do not wait.
+constexpr Duration longest_burst{500};
+
+[[noreturn]] void serve_host(NodeCore& core, NodePipe& pipe) {
+    for (;;) {
+        pipe.receive(/*wait=*/!core.has_backlog());
+        pipe.consume(core.receive(pipe.inbox(), pipe.outbox()));
+        if (core.has_backlog()) {
+            const Instant until = steady_now() + longest_burst;
+            while (core.has_backlog() && steady_now() < until) core.work(pipe.outbox());
+        }
+        pipe.flush();
+        // Or the node would stay as large as it has ever been. A shard is dropped after a move, never in a failover.
+        if (!core.has_backlog() && core.take_dropped()) ::malloc_trim(0);
+    }
+}
+
+}  // namespace
+
+int run_node(int argc, char** argv) {
+    NodeOptions options;
+    std::filesystem::path modules;
+    std::filesystem::path spill;
+    std::string first_module;
+    {
+        CLI::App app("Runs processes for the host that started it");
+        app.add_option("--shards", options.shard_count, "How many shards the cluster has")->required();
+        app.add_option("--modules", modules, "The folder of module files")->required();
+        app.add_option("--spill", spill, "The folder on whose disk backlogs wait")->required();
+        app.add_option("--first-module", first_module, "The hash of the module that shards begin with")->expected(0, 1);
+        app.add_option("--distrust", options.distrusted, "The id of a chore in which an earlier node died");
+        CLI11_PARSE(app, argc, argv);
+    }
+    options.first_module = parse_module_hash(first_module);
+    options.modules = modules_in(modules);
+    options.spill.file = os::spill_file_in(spill);
+    options.clock = steady_now;
+    InheritedShelf shelf;
+    options.shelf = &shelf;
+
+    std::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and the host needs its nodes to drain.
+    ::prctl(PR_SET_NAME, "tandem-node");
+    NodeCore core(options);
+    NodePipe pipe;
+    guard_user_code(core.activity(), pipe);
+    serve_host(core, pipe);
+}
+
+}  // namespace tandem

@@ -1,0 +1,92 @@
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <cstdlib>
+#include <limits>
+#include <stdexcept>
+
+#include "io/config/box_config.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::size_t longest_name = 63;
+constexpr std::size_t longest_host_name = 253;
+constexpr int highest_port = std::numeric_limits<std::uint16_t>::max() - (ports_per_box - 1);
+
+// Names end up in file names, certificates, metric labels and etcd's flags, so they are kept plain.
+bool is_plain(std::string_view text, std::string_view punctuation, std::size_t longest) {
+    const auto is_alphanumeric = [](char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0; };
+    const auto is_allowed = [&](char c) { return is_alphanumeric(c) || punctuation.find(c) != std::string_view::npos; };
+    return !text.empty() && text.size() <= longest && is_alphanumeric(text.front()) &&
+           std::ranges::all_of(text, is_allowed);
+}
+
+void check_box(const BoxAddress& box) {
+    if (!is_plain(box.name, "-_", longest_name)) {
+        throw std::runtime_error(
+            fmt::format("'{}' cannot name a box: use up to {} letters, digits, '-' and '_'", box.name, longest_name));
+    }
+    if (!is_ip_address(box.address) && !is_plain(box.address, "-.", longest_host_name)) {
+        throw std::runtime_error(fmt::format("box {}: '{}' is no IP address or host name", box.name, box.address));
+    }
+    if (box.address == "0.0.0.0" || box.address == "::") {
+        throw std::runtime_error(fmt::format("box {}: give the address at which other boxes reach it", box.name));
+    }
+    if (box.port == 0 || box.port > highest_port) {
+        throw std::runtime_error(fmt::format("box {}: the port must be from 1 to {}", box.name, highest_port));
+    }
+}
+
+void check_apart(const BoxAddress& one, const BoxAddress& other) {
+    if (one.name == other.name) throw std::runtime_error(fmt::format("two boxes are named {}", one.name));
+    if (one.address == other.address && std::abs(one.port - other.port) < ports_per_box) {
+        throw std::runtime_error(fmt::format("boxes {} and {} share ports on {}: each box uses {} ports in a row",
+                                             one.name, other.name, one.address, ports_per_box));
+    }
+}
+
+}  // namespace
+
+bool is_ip_address(const std::string& address) {
+    in6_addr parsed{};
+    return inet_pton(AF_INET, address.c_str(), &parsed) == 1 || inet_pton(AF_INET6, address.c_str(), &parsed) == 1;
+}
+
+bool is_loopback(const std::string& address) {
+    in_addr v4{};
+    if (inet_pton(AF_INET, address.c_str(), &v4) == 1) return ntohl(v4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+    in6_addr v6{};
+    if (inet_pton(AF_INET6, address.c_str(), &v6) == 1) return IN6_IS_ADDR_LOOPBACK(&v6);
+    return address == "localhost";
+}
+
+BoxAddress parse_box_address(std::string_view text) {
+    const auto malformed = [&] {
+        return std::runtime_error(fmt::format("'{}' is not NAME=ADDRESS:PORT, such as b0=10.0.0.1:7400", text));
+    };
+    const auto equals = text.find('=');
+    const auto colon = text.rfind(':');
+    if (equals == std::string_view::npos || colon == std::string_view::npos || colon < equals) throw malformed();
+
+    std::string_view address = text.substr(equals + 1, colon - equals - 1);
+    if (address.starts_with('[') && address.ends_with(']')) address = address.substr(1, address.size() - 2);
+    BoxAddress box{std::string(text.substr(0, equals)), std::string(address)};
+    const char* end = text.data() + text.size();
+    const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, box.port);
+    if (error != std::errc{} || stop != end) throw malformed();
+    check_box(box);
+    return box;
+}
+
+void check_boxes(const std::vector<BoxAddress>& boxes) {
+    for (auto box = boxes.begin(); box != boxes.end(); ++box) {
+        check_box(*box);
+        for (auto earlier = boxes.begin(); earlier != box; ++earlier) check_apart(*earlier, *box);
+    }
+}
+
+}  // namespace tandem

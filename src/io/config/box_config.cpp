@@ -1,0 +1,211 @@
+#include "io/config/box_config.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+#include <set>
+#include <sstream>
+
+#include "io/config/keys.hpp"
+#include "io/config/text_file.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::int64_t config_format = 1;
+constexpr std::size_t shortest_token = 16;
+
+[[noreturn]] void refuse(const toml::source_region& place, std::string_view problem) {
+    throw std::runtime_error(fmt::format("{}:{}: {}", *place.path, place.begin.line, problem));
+}
+
+template <typename Number>
+Number number_in(const toml::node& node, std::string_view key, std::int64_t least, std::int64_t most) {
+    const auto value = node.value_exact<std::int64_t>();
+    if (!value || *value < least || *value > most) {
+        refuse(node.source(), fmt::format("'{}' must be a whole number from {} to {}", key, least, most));
+    }
+    return static_cast<Number>(*value);
+}
+
+// A table in which every key is known, so that a misspelt setting is never ignored.
+class Section {
+public:
+    Section(const toml::node& node, const std::set<std::string_view>& known) : table_(node.as_table()) {
+        if (table_ == nullptr) refuse(node.source(), fmt::format("expected a table of {}", fmt::join(known, ", ")));
+        for (const auto& [key, value] : *table_) {
+            if (known.contains(key.str())) continue;
+            refuse(value.source(), fmt::format("unknown key '{}'; known here: {}", key.str(), fmt::join(known, ", ")));
+        }
+    }
+
+    [[nodiscard]] bool has(std::string_view key) const { return table_->contains(key); }
+
+    [[nodiscard]] const toml::node& at(std::string_view key) const {
+        const toml::node* node = table_->get(key);
+        if (node == nullptr) refuse(table_->source(), fmt::format("'{}' is missing", key));
+        return *node;
+    }
+
+    [[nodiscard]] std::string text(std::string_view key) const {
+        if (!at(key).is_string()) refuse(at(key).source(), fmt::format("'{}' must be text in quotes", key));
+        return at(key).as_string()->get();
+    }
+
+    [[nodiscard]] const toml::array& list(std::string_view key) const {
+        if (!at(key).is_array()) refuse(at(key).source(), fmt::format("'{}' must be a list in brackets", key));
+        return *at(key).as_array();
+    }
+
+    template <typename Number>
+    [[nodiscard]] Number number(std::string_view key, std::int64_t least,
+                                std::int64_t most = std::numeric_limits<Number>::max()) const {
+        return number_in<Number>(at(key), key, least, most);
+    }
+
+    // Runs a check that knows nothing of files, and blames the key's line if it throws.
+    template <typename Check>
+    void check(std::string_view key, Check check) const {
+        try {
+            check();
+        } catch (const std::runtime_error& error) {
+            refuse(at(key).source(), error.what());
+        }
+    }
+
+private:
+    const toml::table* table_;
+};
+
+void read_cluster(const Section& cluster, BoxConfig& config) {
+    const std::string id = cluster.text("id");
+    const auto [stop, error] = std::from_chars(id.data(), id.data() + id.size(), config.cluster_id, 16);
+    if (error != std::errc{} || stop != id.data() + id.size()) {
+        refuse(cluster.at("id").source(), "'id' must be the cluster's 16 hexadecimal digits");
+    }
+    for (const toml::node& node : cluster.list("boxes")) {
+        const Section box(node, {"name", "address", "port"});
+        config.boxes.push_back({box.text("name"), box.text("address"), box.number<std::uint16_t>("port", 1)});
+    }
+    // One by one, because a later box may reuse the name or the ports of one that was removed.
+    for (const BoxAddress& box : config.boxes) cluster.check("boxes", [&] { check_boxes({box}); });
+    config.founders = cluster.number<std::uint16_t>("founders", 1, std::ssize(config.boxes));
+    config.lanes = cluster.number<LaneId>("lanes", 1, most_lanes);
+    config.shards = cluster.number<std::uint32_t>("shards", config.lanes, most_shards);
+}
+
+void read_secrets(const Section& secrets, BoxConfig& config) {
+    config.admin_token = secrets.text("admin_token");
+    if (config.admin_token.size() < shortest_token) {
+        refuse(secrets.at("admin_token").source(),
+               fmt::format("'admin_token' must have at least {} characters", shortest_token));
+    }
+    config.keys = {secrets.text("ca"), secrets.text("certificate"), secrets.text("private_key")};
+    secrets.check("certificate", [&] { check_keys(config.keys, config.boxes[config.self]); });
+}
+
+void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
+    const std::string name = top.text("name");
+    const auto self = std::ranges::find(config.boxes.rbegin(), config.boxes.rend(), name, &BoxAddress::name);
+    if (self == config.boxes.rend()) refuse(top.at("name").source(), fmt::format("'{}' is not in cluster.boxes", name));
+    config.self = static_cast<BoxId>(config.boxes.rend() - self - 1);
+    config.nodes = top.number<std::uint16_t>("nodes", config.lanes, most_nodes);
+    if (top.has("module")) config.module = (folder / top.text("module")).lexically_normal();
+    if (top.has("journal_bytes")) {
+        config.journal_bytes = top.number<std::uint64_t>("journal_bytes", 1, std::numeric_limits<std::int64_t>::max());
+    }
+    if (!top.has("cpus")) return;
+    for (const toml::node& cpu : top.list("cpus"))
+        config.cpus.push_back(number_in<int>(cpu, "cpus", 0, CPU_SETSIZE - 1));
+}
+
+toml::table parse_toml(const std::filesystem::path& file) {
+    try {
+        return toml::parse(read_text_file(file), file.string());
+    } catch (const toml::parse_error& error) {
+        refuse(error.source(), error.description());
+    }
+}
+
+std::string in_quotes(const std::string& text) {
+    std::ostringstream out;
+    out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+    return std::move(out).str();
+}
+
+std::string optional_settings(const BoxConfig& config, const std::filesystem::path& folder) {
+    std::string text = fmt::format("journal_bytes = {}\n", config.journal_bytes);
+    if (!config.cpus.empty()) text += fmt::format("cpus = [{}]\n", fmt::join(config.cpus, ", "));
+    if (config.module.empty()) return text;
+    const auto module = std::filesystem::absolute(config.module).lexically_normal();
+    return text + fmt::format("module = {}\n", in_quotes(module.parent_path() == folder ? module.filename() : module));
+}
+
+std::filesystem::path folder_of(const std::filesystem::path& file) {
+    return std::filesystem::absolute(file).lexically_normal().parent_path();
+}
+
+// Written from a template, and not by the library, to keep the order and the comments.
+constexpr std::string_view layout = R"(# One box of a Tandem cluster. This file holds the box's keys: keep it private.
+format = {format}
+name = {name}
+nodes = {nodes}
+{optional}
+# The same on every box. Never edit this part; `tandem box` changes a running cluster.
+[cluster]
+id = "{id:016x}"
+shards = {shards}
+lanes = {lanes}
+founders = {founders}
+boxes = [
+{boxes}]
+
+[secrets]
+admin_token = {token}
+ca = """
+{ca}"""
+certificate = """
+{certificate}"""
+private_key = """
+{key}"""
+)";
+
+}  // namespace
+
+BoxConfig load_box_config(const std::filesystem::path& file) {
+    const toml::table table = parse_toml(file);
+    // Before the keys are checked, since a later format will have keys that this one does not know.
+    if (const toml::node* format = table.get("format");
+        format != nullptr && format->value_exact<std::int64_t>() != config_format) {
+        refuse(format->source(), fmt::format("this version of Tandem reads only format = {}{}", config_format,
+                                             format->is_string() ? ", without quotes" : ""));
+    }
+    const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "cluster", "secrets"});
+    BoxConfig config;
+    read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "founders", "boxes"}), config);
+    read_box(top, folder_of(file), config);
+    read_secrets(Section(top.at("secrets"), {"admin_token", "ca", "certificate", "private_key"}), config);
+    return config;
+}
+
+void save_box_config(const BoxConfig& config, const std::filesystem::path& file) {
+    std::string boxes;
+    for (const BoxAddress& box : config.boxes) {
+        boxes += fmt::format("    {{ name = {}, address = {}, port = {} }},\n", in_quotes(box.name),
+                             in_quotes(box.address), box.port);
+    }
+    using fmt::arg;
+    os::replace_file(
+        file, fmt::format(layout, arg("format", config_format),
+                          arg("name", in_quotes(config.boxes.at(config.self).name)), arg("nodes", config.nodes),
+                          arg("optional", optional_settings(config, folder_of(file))), arg("id", config.cluster_id),
+                          arg("shards", config.shards), arg("lanes", config.lanes), arg("founders", config.founders),
+                          arg("boxes", boxes), arg("token", in_quotes(config.admin_token)), arg("ca", config.keys.ca),
+                          arg("certificate", config.keys.certificate), arg("key", config.keys.private_key)));
+}
+
+}  // namespace tandem

@@ -1,0 +1,47 @@
+#include "io/config/key_rotation.hpp"
+
+#include <algorithm>
+
+#include "io/config/text_file.hpp"
+
+namespace tandem {
+namespace {
+
+Authority find_or_make_authority(const std::filesystem::path& file) {
+    if (!std::filesystem::exists(file)) {
+        const Authority made = make_authority();
+        os::replace_file(file, made.certificate + made.private_key);
+    }
+    return parse_authority(read_text_file(file));
+}
+
+}  // namespace
+
+RotationStep rotate_keys(const ClusterFolder& folder) {
+    std::vector<BoxConfig> configs = folder.load_configs();
+    ClusterFile cluster = load_cluster_file(folder.cluster_file());
+    const std::filesystem::path next_file = folder.path() / "authority.next";
+    const Authority next = find_or_make_authority(next_file);
+    const auto trusts_next = [&](const std::string& ca) { return is_signed_by(next.certificate, ca); };
+    const auto uses_next = [&](const BoxConfig& box) { return is_signed_by(box.keys.certificate, next.certificate); };
+    // The cluster file is written last, so it shows whether the first step was finished.
+    const RotationStep step = !trusts_next(cluster.ca)                  ? RotationStep::trust_new
+                              : std::ranges::all_of(configs, uses_next) ? RotationStep::drop_old
+                                                                        : RotationStep::use_new;
+    for (BoxConfig& box : configs) {
+        const std::string ca = trusts_next(box.keys.ca) ? box.keys.ca : box.keys.ca + "\n" + next.certificate;
+        if (step == RotationStep::use_new && !uses_next(box))
+            box.keys = issue_keys(next, box.boxes[box.self], box.self);
+        cluster.ca = box.keys.ca = step == RotationStep::drop_old ? next.certificate : ca;
+        folder.save_config(box);
+    }
+    save_cluster_file(cluster, folder.cluster_file());
+    if (step == RotationStep::drop_old) {
+        os::replace_file(folder.authority_key(), next.private_key);
+        std::filesystem::remove(next_file);
+        os::sync_folder(next_file.parent_path());
+    }
+    return step;
+}
+
+}  // namespace tandem

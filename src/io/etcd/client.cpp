@@ -1,0 +1,141 @@
+#include "io/etcd/client.hpp"
+
+#include <fmt/core.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/json/parse.hpp>
+#include <map>
+
+#include "io/etcd/loop.hpp"
+
+namespace tandem::etcd {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::system::error_code;
+using Connection = asio::ssl::stream<tcp::socket>;
+
+struct Client::Pool {
+    asio::io_context& context;
+    asio::ssl::context tls{asio::ssl::context::tls_client};
+    std::multimap<std::pair<std::string, std::uint16_t>, std::unique_ptr<Connection>> idle;
+};
+
+class Client::Call : public std::enable_shared_from_this<Call> {
+public:
+    Call(Pool& pool, const BoxAddress& seat, std::function<void(Reply)> done)
+        : pool_(pool),
+          seat_(seat.address, seat.port + etcd_client_port),
+          done_(std::move(done)),
+          resolver_(pool.context),
+          deadline_(pool.context) {}
+
+    void start(const Request& request, Duration limit) {
+        body_ = request.body;
+        request_ = {http::verb::post, std::string(request.path), 11};
+        request_.set(http::field::host, "etcd");
+        // Without this, etcd holds on to a call that it passed to a frozen leader for over five seconds.
+        request_.set("Grpc-Timeout", fmt::format("{}u", limit.count()));
+        request_.body() = {body_->data(), body_->size()};
+        request_.prepare_payload();
+        run_after(deadline_, limit, [self = shared_from_this()] { self->finish(std::nullopt); });
+        const auto warm = pool_.idle.find(seat_);
+        if (warm == pool_.idle.end()) return dial();
+        connection_ = std::move(pool_.idle.extract(warm).mapped());
+        reused_ = true;
+        write();
+    }
+
+private:
+    // Goes on to `next` unless the operation failed or the call has run out of time.
+    auto then(auto next) {
+        return [self = shared_from_this(), next](error_code error, const auto&... results) {
+            if (!self->done_) return;
+            if (error) return self->fail();
+            next(results...);
+        };
+    }
+
+    void dial() {
+        connection_ = std::make_unique<Connection>(pool_.context, pool_.tls);
+        connection_->set_verify_callback(asio::ssl::host_name_verification(seat_.first));
+        resolver_.async_resolve(seat_.first, std::to_string(seat_.second),
+                                then([this](const auto& found) { connect(found); }));
+    }
+
+    void connect(const tcp::resolver::results_type& endpoints) {
+        asio::async_connect(connection_->next_layer(), endpoints, then([this](const auto&) { shake_hands(); }));
+    }
+
+    void shake_hands() {
+        error_code ignored;
+        connection_->next_layer().set_option(tcp::no_delay(true), ignored);
+        connection_->async_handshake(Connection::client, then([this] { write(); }));
+    }
+
+    void write() {
+        http::async_write(*connection_, request_, then([this](std::size_t) {
+            http::async_read(*connection_, unread_, response_, then([this](std::size_t) { take_response(); }));
+        }));
+    }
+
+    void take_response() {
+        if (response_.keep_alive()) pool_.idle.emplace(seat_, std::move(connection_));
+        error_code error;
+        boost::json::value reply = boost::json::parse(response_.body(), error);
+        if (response_.result() != http::status::ok || error) return finish(std::nullopt);
+        finish(std::move(reply));
+    }
+
+    // A kept connection may lead to a seat that has since been replaced.
+    void fail() {
+        if (!std::exchange(reused_, false)) return finish(std::nullopt);
+        unread_.clear();
+        response_ = {};
+        dial();
+    }
+
+    void finish(Reply reply) {
+        if (!done_) return;
+        deadline_.cancel();
+        error_code ignored;
+        if (connection_) connection_->next_layer().close(ignored);
+        std::exchange(done_, nullptr)(std::move(reply));
+    }
+
+    Pool& pool_;
+    std::pair<std::string, std::uint16_t> seat_;
+    std::function<void(Reply)> done_;
+    tcp::resolver resolver_;
+    asio::steady_timer deadline_;
+    std::unique_ptr<Connection> connection_;
+    bool reused_ = false;
+    Blob body_;
+    http::request<http::span_body<const char>> request_;
+    boost::beast::flat_buffer unread_;
+    http::response<http::string_body> response_;
+};
+
+Client::Client(asio::io_context& context, const Keys& keys) : pool_(std::make_unique<Pool>(context)) {
+    pool_->tls.add_certificate_authority(asio::buffer(keys.ca));
+    pool_->tls.use_certificate_chain(asio::buffer(keys.certificate));
+    pool_->tls.use_private_key(asio::buffer(keys.private_key), asio::ssl::context::pem);
+    pool_->tls.set_verify_mode(asio::ssl::verify_peer);
+}
+
+Client::~Client() = default;
+
+void Client::call(const BoxAddress& seat, const Request& request, Duration limit, std::function<void(Reply)> done) {
+    std::make_shared<Call>(*pool_, seat, std::move(done))->start(request, limit);
+}
+
+void Client::close_idle_connections() {
+    pool_->idle.clear();
+}
+
+}  // namespace tandem::etcd

@@ -1,0 +1,31 @@
+// Calls etcd's JSON gateway over mutual TLS, and keeps its connections open for the next call.
+// Every call ends by its time limit. A call without a reply may still have taken effect.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <memory>
+
+#include "io/config/box_config.hpp"
+#include "io/etcd/api.hpp"
+
+namespace tandem::etcd {
+
+// For use on the context's thread. Stop that thread before destroying this.
+class Client {
+public:
+    Client(boost::asio::io_context& context, const Keys& keys);
+    Client(const Client&) = delete;
+    Client& operator=(const Client&) = delete;
+    ~Client();
+
+    void call(const BoxAddress& seat, const Request& request, Duration limit, std::function<void(Reply)> done);
+    void close_idle_connections();
+
+private:
+    struct Pool;
+    class Call;
+    std::unique_ptr<Pool> pool_;
+};
+
+}  // namespace tandem::etcd

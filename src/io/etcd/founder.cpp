@@ -1,0 +1,100 @@
+#include "io/etcd/founder.hpp"
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+
+namespace tandem::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration poll_gap = 100ms;
+constexpr Duration fence_gap = 10ms;
+constexpr Duration longest_round = 2s;  // Older answers are too stale to stop seats by.
+
+}  // namespace
+
+void Founder::on_vote(BoxId from, const frame::Vote& vote) {
+    if (vote.round == round_) votes_[from] = vote.standing;
+}
+
+std::optional<Founding> Founder::tick(const Survey& survey, Instant now) {
+    if (now >= round_end_) begin_round(now);
+    if (missing(survey).empty()) {
+        std::erase_if(votes_, [&](const auto& vote) { return !std::ranges::binary_search(survey.boxes, vote.first); });
+        if (!is_fencing()) {
+            ballot_ = choose_ballot(survey);
+        } else if (check_fence(survey)) {
+            const Founding founding = ballot_;
+            give_up();
+            return founding;
+        }
+        begin_round(now);
+        next_poll_ = now + (is_fencing() ? fence_gap : poll_gap);
+    }
+    if (now >= next_poll_) {
+        next_poll_ = now + poll_gap;
+        for (const BoxId box : missing(survey)) {
+            shell_.send(box, frame::Poll{.round = round_, .founding = ballot_, .map = survey.map});
+        }
+    }
+    return std::nullopt;
+}
+
+void Founder::give_up() {
+    ballot_ = 0;
+    votes_.clear();
+    fenced_.clear();
+    round_end_ = {};
+}
+
+// A round is named by the time, so that a late answer to an earlier run of this host is not taken for a new one.
+void Founder::begin_round(Instant now) {
+    round_ = std::max(round_ + 1, static_cast<std::uint64_t>(now.time_since_epoch().count()));
+    round_end_ = now + longest_round;
+    votes_.clear();
+}
+
+std::vector<BoxId> Founder::missing(const Survey& survey) const {
+    std::vector<BoxId> boxes = survey.boxes;
+    std::erase_if(boxes, [&](BoxId box) { return votes_.contains(box); });
+    return boxes;
+}
+
+// Zero if things are better left as they are. This is a matter of speed only: the fence is what makes a founding safe.
+Founding Founder::choose_ballot(const Survey& survey) const {
+    const Founding latest = std::max(survey.latest, survey.map.founding);
+    Founding promised = 0;
+    bool led = false;
+    for (const auto& [box, standing] : votes_) {
+        // The newer map may name boxes that have not been asked.
+        if (standing.map > survey.map) return 0;
+        if (standing.had_map && survey.map == MapAge{}) return 0;
+        promised = std::max(promised, standing.promised.founding);
+        led = led || standing.led;
+    }
+    // A box that promised a founding which never came is deaf to the present etcd, and only a new one can free it.
+    if (led && promised <= latest && !survey.ordered) return 0;
+    return std::max(latest, promised) + 1;
+}
+
+bool Founder::check_fence(const Survey& survey) {
+    const Ballot mine{.founding = ballot_, .founder = self_};
+    bool fenced = true;
+    bool steady = true;
+    for (const auto& [box, standing] : votes_) {
+        if (standing.promised != mine || standing.map.founding >= ballot_) {
+            TANDEM_RARE("etcd founder outbid");
+            give_up();
+            return false;
+        }
+        fenced = fenced && standing.seat == SeatState::none && standing.map <= survey.map;
+        const auto before = fenced_.find(box);
+        steady = steady && before != fenced_.end() && before->second.incarnation == standing.incarnation;
+    }
+    fenced_ = fenced ? votes_ : Votes{};
+    return fenced && steady;
+}
+
+}  // namespace tandem::etcd

@@ -1,0 +1,140 @@
+#include "io/etcd/local_seat.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "base/os/file.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "io/etcd/seat_command.hpp"
+
+namespace tandem::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration starting_gap = 15ms;
+constexpr Duration starting_limit = 15s;
+constexpr Duration watch_gap = 200ms;
+constexpr Duration watch_limit = 500ms;
+constexpr Duration step_limit = 1s;
+constexpr Duration rest_after_failure = 1s;
+constexpr unsigned misses_until_hung = 3;
+constexpr unsigned failed_starts_until_rest = 4;
+
+}  // namespace
+
+LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, Callbacks callbacks)
+    : config_(config),
+      folder_(data / "etcd"),
+      log_(data / "etcd.log"),
+      callbacks_(std::move(callbacks)),
+      client_(loop_.context(), config.keys) {
+    loop_.post([this] { end(); });
+}
+
+void LocalSeat::shut_down() {
+    loop_.stop();
+    end();
+}
+
+void LocalSeat::start(SeatStart start) {
+    loop_.post([this, start = std::move(start)] {
+        status_ = {.state = SeatState::starting};
+        try {
+            launch(start);
+        } catch (const std::exception& error) {
+            give_up(fmt::format("{}; is Debian's etcd-server installed?", error.what()));
+        }
+    });
+}
+
+void LocalSeat::stop() {
+    loop_.post([this] {
+        end();
+        publish({});
+    });
+}
+
+void LocalSeat::take_step(Step step) {
+    loop_.post([this, step = std::move(step)] {
+        if (step.kind == Step::Kind::list) return list_members();
+        client_.call(config_.boxes[config_.self], step_request(step), step_limit,
+                     [this](const Reply&) { list_members(); });
+    });
+}
+
+void LocalSeat::launch(const SeatStart& start) {
+    os::Command command = prepare_seat(config_, start, folder_);
+    const os::File log(log_, O_WRONLY | O_CREAT | O_TRUNC);
+    command.descriptors = {{log.fd(), STDOUT_FILENO}, {log.fd(), STDERR_FILENO}};
+    process_.emplace(command);
+    first_map_ = start.first_map;
+    launched_ = steady_now();
+    misses_ = 0;
+    run_after(timer_, starting_gap, [this] { watch(); });
+}
+
+void LocalSeat::end() {
+    ++run_;
+    timer_.expires_at({});
+    process_.reset();
+    std::error_code ignored;
+    std::filesystem::remove_all(folder_, ignored);
+}
+
+// Seats that keep ending before they serve count as hung for a while, so that the next is not started at once.
+void LocalSeat::give_up(std::string_view why) {
+    spdlog::warn("etcd: {}", why);
+    end();
+    if (status_.state != SeatState::starting || ++failed_starts_ < failed_starts_until_rest) return publish({});
+    publish({.state = SeatState::hung});
+    run_after(timer_, rest_after_failure, [this] { publish({}); });
+}
+
+void LocalSeat::watch() {
+    if (const auto exit = process_ ? process_->try_wait() : std::nullopt) {
+        return give_up(fmt::format("this box's seat ended with {}; see {}", os::describe_exit(*exit), log_.string()));
+    }
+    ask(status_request(), [this](const Reply& reply) { on_watched(reply); });
+}
+
+void LocalSeat::on_watched(const Reply& reply) {
+    if (reply && first_map_) return store_first_map();
+    if (reply) {
+        misses_ = 0;
+        failed_starts_ = 0;
+        publish(read_status(*reply));
+    } else if (status_.state == SeatState::starting ? steady_now() > launched_ + starting_limit
+                                                    : ++misses_ >= misses_until_hung) {
+        publish({.state = SeatState::hung});
+    }
+    run_after(timer_, status_.state == SeatState::starting ? starting_gap : watch_gap, [this] { watch(); });
+}
+
+// Nobody else knows of this etcd yet, so any reply means that the map is in it.
+void LocalSeat::store_first_map() {
+    ask(swap_request(std::nullopt, decode_map(*first_map_)->version, *first_map_), [this](const Reply& reply) {
+        if (reply) callbacks_.on_stored(std::exchange(first_map_, nullptr));
+        watch();
+    });
+}
+
+void LocalSeat::publish(const SeatStatus& status) {
+    if (status != status_) callbacks_.on_status(status_ = status);
+}
+
+void LocalSeat::list_members() {
+    client_.call(config_.boxes[config_.self], step_request({}), step_limit, [this](const Reply& reply) {
+        std::vector<ListedMember> members = reply ? read_members(*reply) : std::vector<ListedMember>();
+        callbacks_.on_members(members.empty() ? std::nullopt : std::optional(std::move(members)));
+    });
+}
+
+void LocalSeat::ask(const Request& request, std::function<void(const Reply&)> done) {
+    client_.call(config_.boxes[config_.self], request, watch_limit,
+                 [this, run = run_, done = std::move(done)](const Reply& reply) {
+                     if (run == run_) done(reply);
+                 });
+}
+
+}  // namespace tandem::etcd

@@ -1,0 +1,51 @@
+// The store behind the agent's swaps: joins the logic of the seats to a real etcd process and to the agent.
+// For the control thread, which it never makes wait.
+#pragma once
+
+#include "cluster/agent.hpp"
+#include "io/etcd/local_seat.hpp"
+#include "io/etcd/seats.hpp"
+#include "io/etcd/swapper.hpp"
+
+namespace tandem::etcd {
+
+class MapStore : private SeatShell {
+public:
+    struct Wiring {
+        std::function<void(BoxId, ByteView)> send;
+        std::function<void(std::function<void()>)> post;  // From any thread, to the control thread, which then ticks.
+    };
+
+    MapStore(const BoxConfig& config, const std::filesystem::path& data, SeatsConfig seats, Agent& agent,
+             Wiring wiring);
+    void stop();
+
+    void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
+    Instant tick(Instant now);
+    Seats& seats() { return seats_; }
+
+private:
+    void send_frame(BoxId to, ByteView frame) override { wiring_.send(to, frame); }
+    void start_seat(const SeatStart& start) override { seat_.start(start); }
+    void stop_seat() override { seat_.stop(); }
+    void take_step(const Step& step) override { seat_.take_step(step); }
+    void use_roster(const Roster& roster) override { swapper_.use_roster(roster, warm_); }
+    [[nodiscard]] const MapPtr& newest() const override { return agent_.newest(); }
+    void on_map(ByteView bytes) override { agent_.on_map(bytes, steady_now()); }
+    void fence(Founding founding) override { agent_.fence(founding); }
+    void note(std::string_view line) override;
+
+    LocalSeat::Callbacks seat_callbacks();
+    void on_stored(const Blob& map);
+    [[nodiscard]] bool may_coordinate() const;
+
+    BoxId self_;
+    Agent& agent_;
+    Wiring wiring_;
+    Seats seats_;
+    LocalSeat seat_;
+    Swapper swapper_;
+    bool warm_ = false;
+};
+
+}  // namespace tandem::etcd

@@ -1,0 +1,112 @@
+// What boxes tell each other about etcd's seats. Every frame may be lost or repeated.
+#pragma once
+
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "io/config/box_config.hpp"
+
+namespace tandem::etcd {
+
+using MemberId = std::uint64_t;  // etcd's name for one run of one seat. Never zero.
+using Founding = std::uint32_t;  // Counts the etcd clusters that have held the map, as `Map::founding` does.
+
+constexpr std::size_t most_seats = 5;
+
+struct Seat {
+    BoxId box = 0;
+    BoxAddress address;
+    MemberId member = 0;
+    bool learner = false;
+    std::uint64_t invited = 0;  // The incarnation that may start this learner. No other may, nor that one twice.
+    friend bool operator==(const Seat&, const Seat&) = default;
+};
+
+// etcd's members, as listed by the steward: the host beside etcd's leader.
+struct Roster {
+    Founding founding = 0;
+    std::uint64_t term = 0;
+    std::uint64_t serial = 0;  // Within the term.
+    BoxId steward = 0;
+    std::vector<Seat> seats;
+    std::vector<BoxId> unheard;  // Those with a seat that have stopped answering the steward.
+
+    [[nodiscard]] auto age() const { return std::tuple(founding, term, serial); }
+};
+
+// A founder's claim to found an etcd. A box that has promised one stays away from every earlier etcd.
+struct Ballot {
+    Founding founding = 0;
+    BoxId founder = 0;
+    friend bool operator==(const Ballot&, const Ballot&) = default;
+};
+
+// Orders maps. All zero for a box that has none.
+struct MapAge {
+    Founding founding = 0;
+    std::uint64_t version = 0;
+    friend auto operator<=>(const MapAge&, const MapAge&) = default;
+};
+
+enum class SeatState : std::uint8_t { none, starting, serving, hung };
+
+// A seat that caught up from a snapshot votes at once, but is `starting`, and mute to clients, for five seconds more.
+constexpr bool is_alive(SeatState state) {
+    return state == SeatState::starting || state == SeatState::serving;
+}
+
+// How things stand on one box.
+struct Standing {
+    std::uint64_t incarnation = 0;
+    Ballot promised;
+    MapAge map;
+    bool had_map = false;  // The cluster is not new: this box has had a map, or knows of an added box.
+    MemberId member = 0;   // The seat that it started last.
+    SeatState seat = SeatState::none;
+    bool led = false;  // Its seat has known a leader within the last second.
+};
+
+namespace frame {
+
+// From the steward. Answered by Present.
+struct Announce {
+    Roster roster;
+};
+struct Present {
+    Standing standing;
+};
+
+// From a box that hears no steward, or whose seat has no leader. Answered by News and by a newer map.
+struct Hello {
+    Standing standing;
+};
+struct News {
+    Roster roster;
+};
+struct MapCopy {
+    ByteView bytes;
+};
+
+// From the founder. Answered by a newer map, if there is one, and then by Vote.
+struct Poll {
+    std::uint64_t round = 0;
+    Founding founding = 0;  // Asks for a promise, unless zero.
+    MapAge map;
+};
+struct Vote {
+    std::uint64_t round = 0;
+    Standing standing;
+};
+
+// To the founder: an operator says that these boxes will never return.
+struct Gone {
+    std::vector<BoxId> boxes;
+};
+
+using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone>;
+
+}  // namespace frame
+}  // namespace tandem::etcd

@@ -1,0 +1,97 @@
+// One box's share of keeping etcd alive, with no I/O. It runs a seat when invited, is the steward while that seat
+// leads, and is the founder when it is the first box and etcd has no quorum. At no time can two etcds take swaps,
+// unless an operator names a box as gone that is not.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/etcd/founder.hpp"
+#include "io/etcd/steward.hpp"
+
+namespace tandem::etcd {
+
+struct SeatsConfig {
+    BoxId self = 0;
+    std::uint64_t incarnation = 0;
+    Map first_map;         // What the cluster starts with if no box has a map.
+    bool had_map = false;  // As in Standing.
+};
+
+class Seats {
+public:
+    Seats(SeatsConfig config, SeatShell& shell)
+        : config_(std::move(config)), shell_(shell), founder_(config_.self, shell) {}
+
+    void on_frame(BoxId from, ByteView frame, Instant now);
+    void on_seat_status(const SeatStatus& status, Instant now);
+    void on_members(const std::optional<std::vector<ListedMember>>& members, Instant now);
+    // Has a fresh etcd founded from a map without these boxes. Lapses unless it is repeated within a second.
+    void name_gone(const std::vector<BoxId>& boxes, Instant now);
+    // A box that was added has been heard, so this cluster has run before and must not be founded from nothing.
+    void on_added_box_heard() { config_.had_map = true; }
+    // Call after any of the above, and again no later than the time that it returns.
+    Instant tick(Instant now);
+
+    [[nodiscard]] const Roster& roster() const { return roster_; }
+    [[nodiscard]] bool has_quorum(Instant now) const;
+    [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
+    [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
+    // Zero unless this box has a seat that is alive, and has not missed an election.
+    [[nodiscard]] MemberId live_member() const;
+    // The boxes of the newest map, or those that a new cluster starts with.
+    [[nodiscard]] const std::vector<Box>& boxes() const;
+
+private:
+    void on_roster(const Roster& roster, Instant now);
+    void on_announce(BoxId from, const Roster& roster, Instant now);
+    void on_hello(BoxId from, const Standing& other, Instant now);
+    void on_poll(BoxId from, const frame::Poll& poll, Instant now);
+    void on_map_copy(ByteView bytes);
+    void offer_map(BoxId to, MapAge theirs);
+
+    void keep_seat(Instant now);
+    void start_seat(const SeatStart& start, MemberId member, Instant now);
+    void stop_seat();
+    void keep_office();
+    Instant seek_steward(Instant now);
+    Instant act_as_founder(Instant now);
+    void found(Founding founding, Instant now);
+
+    [[nodiscard]] const MapPtr& newest() const;
+    [[nodiscard]] Founding latest_founding() const;
+    [[nodiscard]] std::vector<BoxId> electorate() const;
+    [[nodiscard]] bool knows_leader(Instant now) const;
+    [[nodiscard]] Standing standing(Instant now) const;
+
+    SeatsConfig config_;
+    SeatShell& shell_;
+    Founder founder_;
+    std::optional<Steward> steward_;
+    bool stepping_ = false;  // A step is under way, perhaps an earlier steward's.
+    bool step_is_stale_ = false;
+
+    Roster roster_;
+    Instant steward_heard_until_;
+    Ballot promised_;
+    bool fenced_ = false;
+    MapPtr copy_;  // The newest that other boxes have sent. A fenced agent does not take it, but a founder needs it.
+
+    SeatStatus seat_;
+    Founding seat_founding_ = 0;
+    bool stopping_ = false;
+    Instant led_until_;
+    Instant founding_until_;
+    Instant listening_until_ = Instant::max();  // Before this, a box with no map founds nothing.
+
+    std::set<BoxId> gone_;
+    Instant gone_until_;
+    Instant alarmed_until_;
+    Instant told_of_past_until_;  // Never passed on, so that it ends with the box that said so.
+    Instant next_hello_;
+    std::size_t hellos_ = 0;
+};
+
+}  // namespace tandem::etcd

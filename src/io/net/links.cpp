@@ -1,0 +1,259 @@
+#include "io/net/links.hpp"
+
+#include <sys/epoll.h>
+
+#include <array>
+
+#include "base/os/packet_loss.hpp"
+#include "base/wire.hpp"
+#include "io/net/switchboard.hpp"
+
+namespace tandem::net {
+namespace {
+
+struct Peer {
+    Endpoint endpoint;
+    Buffer outbox;
+    Shrinker shrinker;
+    std::unique_ptr<Connection> connection;
+    std::uint64_t connections_seen = 0;
+    bool awaiting_room = false;        // The socket is full, and is polled for writing.
+    std::vector<std::string> waiting;  // Flushed while there is no connection. Not empty means that we have dialled.
+    std::size_t waiting_bytes = 0;
+};
+
+std::size_t backlog_of(const Peer& peer) {
+    return peer.connection ? peer.connection->unsent() : peer.waiting_bytes;
+}
+
+std::vector<std::string> take_waiting(Peer& peer) {
+    peer.waiting_bytes = 0;
+    return std::exchange(peer.waiting, {});
+}
+
+}  // namespace
+
+class Links::Peers {
+public:
+    Peers(Switchboard& switchboard, Line line, std::size_t backlog_limit)
+        : switchboard_(switchboard), line_(line), self_{switchboard.self(), line.lane}, backlog_limit_(backlog_limit) {
+        watch(EPOLL_CTL_ADD, inbox_->fd(), EPOLLIN, nullptr);
+        switchboard_.attach(line_, inbox_);
+    }
+
+    [[nodiscard]] int fd() const { return epoll_.get(); }
+    [[nodiscard]] const LinkCounters& counters() const { return counters_; }
+
+    [[nodiscard]] const Peer* find(Endpoint endpoint) const {
+        const std::size_t place = place_of(endpoint);
+        return place < peers_.size() ? peers_[place].get() : nullptr;
+    }
+
+    Buffer& open_outbox(Endpoint to, std::vector<Buffer*>& open_outboxes) {
+        Peer& peer = peer_at(to);
+        open_outboxes.resize(peers_.size());
+        open_outboxes[place_of(to)] = &peer.outbox;
+        opened_.push_back(&peer);
+        return peer.outbox;
+    }
+
+    void flush(std::vector<Buffer*>& open_outboxes) {
+        for (Peer* const peer : opened_) {
+            open_outboxes[place_of(peer->endpoint)] = nullptr;
+            send_outbox(*peer);
+        }
+        opened_.clear();
+    }
+
+    void flush(std::span<const Endpoint> only) {
+        for (const Endpoint to : only) send_outbox(peer_at(to));
+    }
+
+    void shrink_buffers() {
+        for (const auto& peer : peers_) {
+            if (peer) peer->shrinker.shrink(peer->outbox);
+            if (peer && peer->connection) peer->connection->shrink_buffers();
+        }
+    }
+
+    void poll(LinkHandler& handler) {
+        const int count = ::epoll_wait(fd(), ready_.data(), static_cast<int>(ready_.size()), 0);
+        for (const epoll_event& event : std::span(ready_).first(static_cast<std::size_t>(std::max(count, 0)))) {
+            if (auto* const peer = static_cast<Peer*>(event.data.ptr); peer == nullptr) {
+                take_notices(handler);
+            } else if (peer->connection) {
+                serve(*peer, event.events, handler);
+            }
+        }
+    }
+
+private:
+    static constexpr std::size_t scratch_bytes = std::size_t{2} << 20U;
+    using Scratch = std::array<char, scratch_bytes>;
+
+    [[nodiscard]] std::size_t place_of(Endpoint endpoint) const {
+        return std::size_t{endpoint.box} * lanes_ + endpoint.lane;
+    }
+
+    Peer& peer_at(Endpoint endpoint) {
+        const std::size_t place = place_of(endpoint);
+        if (place >= peers_.size()) peers_.resize(place + 1);
+        if (!peers_[place]) peers_[place] = std::make_unique<Peer>(Peer{.endpoint = endpoint});
+        return *peers_[place];
+    }
+
+    void watch(int operation, int descriptor, std::uint32_t events, Peer* peer) const {
+        epoll_event event{.events = events, .data = {.ptr = peer}};
+        os::checked(::epoll_ctl(fd(), operation, descriptor, &event), "cannot poll a link");
+    }
+
+    void send_outbox(Peer& peer) {
+        if (peer.outbox.empty()) return;
+        send(peer, peer.outbox.view());
+        peer.shrinker.consume(peer.outbox, peer.outbox.size());
+    }
+
+    void send(Peer& peer, ByteView packet) {
+        if (packet.size() > max_packet_bytes || backlog_of(peer) > backlog_limit_) {
+            return inbox_->post({peer.endpoint, LinkFault::overflowed});
+        }
+        ++counters_.packets_sent;
+        counters_.bytes_sent += packet.size();
+        if (peer.connection) {
+            peer.connection->enqueue(packet);
+            if (!peer.awaiting_room) transmit(peer);
+        } else if (peer.endpoint == self_) {
+            inbox_->post({self_, std::string(packet)});
+        } else {
+            if (peer.waiting.empty()) switchboard_.dial(line_, peer.endpoint, peer.connections_seen);
+            peer.waiting.emplace_back(packet);
+            peer.waiting_bytes += packet.size();
+        }
+    }
+
+    void transmit(Peer& peer) const {
+        peer.connection->transmit();
+        const bool full = peer.connection->unsent() != 0;
+        if (std::exchange(peer.awaiting_room, full) == full) return;
+        watch(EPOLL_CTL_MOD, peer.connection->fd(), full ? EPOLLIN | EPOLLOUT : EPOLLIN, &peer);
+    }
+
+    void serve(Peer& peer, std::uint32_t events, LinkHandler& handler) {
+        if ((events & EPOLLOUT) != 0) transmit(peer);
+        if (events == EPOLLOUT) return;
+        if (peer.connection->receive(*scratch_)) return deliver(peer, handler);
+        disconnect(peer);
+        handler.on_link_fault(peer.endpoint, LinkFault::broke);
+    }
+
+    void deliver(Peer& peer, LinkHandler& handler) {
+        PacketReader& packets = peer.connection->packets();
+        while (const auto packet = packets.next()) deliver(peer, *packet, handler);
+        if (!packets.damaged()) return;
+        disconnect(peer);
+        handler.on_link_fault(peer.endpoint, LinkFault::broke);
+    }
+
+    void deliver(const Peer& peer, ByteView packet, LinkHandler& handler) {
+        if (line_.service != Service::control && switchboard_.is_shut_out(peer.endpoint.box)) return;
+        counters_.bytes_received += packet.size();
+        handler.on_packet(peer.endpoint, packet);
+    }
+
+    void disconnect(Peer& peer) const {
+        // Closing alone would leave it polled while a child that is being started still has a copy.
+        watch(EPOLL_CTL_DEL, peer.connection->fd(), 0, nullptr);
+        peer.connection.reset();
+        peer.awaiting_room = false;
+    }
+
+    void take_notices(LinkHandler& handler) {
+        inbox_->take(notices_);
+        for (Notice& notice : notices_) {
+            Peer& peer = peer_at(notice.peer);
+            std::visit(wire::Overloaded{
+                           [&](std::unique_ptr<Connection>& fresh) { connect(peer, std::move(fresh), handler); },
+                           [&](const std::string& packet) { deliver(peer, packet, handler); },
+                           [&](LinkFault fault) {
+                               if (fault != LinkFault::overflowed) take_waiting(peer);
+                               handler.on_link_fault(peer.endpoint, fault);
+                           },
+                       },
+                       notice.what);
+        }
+        notices_.clear();
+    }
+
+    // The peer dials only when it has no connection, so one that we still have is dead.
+    void connect(Peer& peer, std::unique_ptr<Connection> fresh, LinkHandler& handler) {
+        const bool replaced = peer.connection != nullptr;
+        if (replaced) disconnect(peer);
+        peer.connection = std::move(fresh);
+        ++peer.connections_seen;
+        watch(EPOLL_CTL_ADD, peer.connection->fd(), EPOLLIN, &peer);
+        for (const std::string& packet : take_waiting(peer)) peer.connection->enqueue(packet);
+        transmit(peer);
+        if (replaced) handler.on_link_fault(peer.endpoint, LinkFault::broke);
+        deliver(peer, handler);  // Whatever came in with the handshake.
+    }
+
+    Switchboard& switchboard_;
+    const Line line_;
+    const Endpoint self_;
+    const LaneId lanes_ = switchboard_.lanes();
+    const std::size_t backlog_limit_;
+    os::Fd epoll_{os::checked(::epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll set")};
+    std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+    std::vector<Notice> notices_;
+    std::vector<std::unique_ptr<Peer>> peers_;
+    std::vector<Peer*> opened_;
+    std::array<epoll_event, 128> ready_{};
+    std::unique_ptr<Scratch> scratch_ = std::make_unique_for_overwrite<Scratch>();
+    LinkCounters counters_;
+};
+
+Links::Links(Listener& listener, Service service, LaneId lane, std::size_t backlog_limit)
+    : lanes_(listener.switchboard_->lanes()),
+      peers_(std::make_unique<Peers>(*listener.switchboard_, Line{service, lane}, backlog_limit)) {}
+
+Links::~Links() = default;
+
+Buffer& Links::open_outbox(Endpoint to) {
+    return peers_->open_outbox(to, open_outboxes_);
+}
+
+void Links::flush() {
+    peers_->flush(open_outboxes_);
+}
+
+void Links::flush(std::span<const Endpoint> only) {
+    peers_->flush(only);
+}
+
+void Links::shrink_buffers() {
+    peers_->shrink_buffers();
+}
+
+std::size_t Links::backlog(Endpoint to) const {
+    const Peer* peer = peers_->find(to);
+    return peer != nullptr ? backlog_of(*peer) : 0;
+}
+
+std::int64_t Links::packets_lost(Endpoint to) const {
+    const Peer* peer = peers_->find(to);
+    return peer != nullptr && peer->connection ? os::packets_lost(peer->connection->fd()) : 0;
+}
+
+int Links::fd() const {
+    return peers_->fd();
+}
+
+void Links::poll(LinkHandler& handler) {
+    peers_->poll(handler);
+}
+
+const LinkCounters& Links::counters() const {
+    return peers_->counters();
+}
+
+}  // namespace tandem::net

@@ -1,0 +1,48 @@
+// Finds shards' entries, and keeps none in memory. After a blackout every shard asks for its own, a few at a time, so a
+// segment of an earlier run of the host is sorted by shard when it is first read, and not scanned again.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <span>
+
+#include "base/os/worker.hpp"
+#include "io/storage/snapshot_files.hpp"
+#include "io/storage/sorted_segment.hpp"
+
+namespace tandem::storage {
+
+// Every call but the constructor blocks.
+class EntryFinder {
+public:
+    explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {}
+
+    // The first call.
+    Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotSummary>& snapshots);
+    // Adds each shard's entries in `extents` after its snapshot.
+    void find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
+    // No read will name that segment again.
+    void forget(Serial segment) { inherited_.erase(segment); }
+
+private:
+    struct Inherited {
+        ByShard<Position> highest;
+        std::optional<SortedSegment> sorted;
+    };
+
+    // One result for each extent.
+    std::vector<ByShard<Found>> read_each(std::span<const Extent> extents,
+                                          const std::function<ByShard<Found>(Extent)>& read);
+    ByShard<Found> find_in(Extent extent, const Selection& selection);
+    [[nodiscard]] bool has_room_to_sort() const;
+
+    const Folder folder_;
+    Selection unsaved_{.other_shards = true};  // What the snapshots did not cover at the start.
+    std::uint64_t inherited_bytes_ = 0;
+    std::map<Serial, Inherited> inherited_;
+    // Several, so that the disk is never idle. They last, since each new thread may get another heap, whose top stays.
+    std::array<os::Worker, 4> scanners_{os::Worker("scan"), os::Worker("scan"), os::Worker("scan"), os::Worker("scan")};
+};
+
+}  // namespace tandem::storage

@@ -1,0 +1,56 @@
+#include "io/storage/journal.hpp"
+
+#include <algorithm>
+
+namespace tandem::storage {
+
+Journal::Journal(std::uint64_t cluster, OpenSegment first, Completions& completions)
+    : cluster_(cluster), segment_(std::move(first)), writer_(completions) {
+    begin_block(gathering_);
+}
+
+void Journal::withdraw(ShardId shard) {
+    if (gathered() == 0) return;
+    write_promised_ = true;
+    std::size_t kept = sizeof(BlockHeader);
+    for_each_entry(gathering_.view().substr(kept), [&](const Entry& entry, ByteView bytes) {
+        if (entry.shard == shard) return;
+        std::memmove(gathering_.data() + kept, bytes.data(), bytes.size());
+        kept += bytes.size();
+    });
+    gathering_.resize(kept);
+}
+
+std::size_t Journal::flush() {
+    if (in_flight_.size() != 0 || (gathered() == 0 && !write_promised_)) return 0;
+    const std::uint64_t offset = offset_;
+    seal_smallest(gathering_, in_flight_, {cluster_, segment_.serial, offset}, next_write());
+    begin_block(gathering_);
+    write_promised_ = false;
+    offset_ += in_flight_.size();
+    started_ = {next_write(), segment_.serial, offset_};
+    started_at_ = steady_now();
+    writer_.start(segment_, offset, in_flight_.view());
+
+    // Early, since the next write's size is not known yet. If it does not fit after all, or no segment is ready, the
+    // file grows, which is only slower.
+    if (next_ && offset_ + 2 * in_flight_.size() > segment_.capacity) {
+        segment_ = std::move(*next_);
+        next_.reset();
+        offset_ = 0;
+    }
+    return in_flight_.size();
+}
+
+std::optional<Journal::Written> Journal::reap() {
+    if (!writer_.reap()) return std::nullopt;
+    in_flight_.clear();
+    started_at_ = Instant::max();
+    return started_;
+}
+
+Duration Journal::unsynced_age(Instant now) const {
+    return now - std::min(now, started_at_.load());
+}
+
+}  // namespace tandem::storage

@@ -1,0 +1,57 @@
+// The writing end of the journal. Entries gather into one block while the block before is on its way to the disk.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "io/storage/block.hpp"
+#include "io/storage/synced_writer.hpp"
+
+namespace tandem::storage {
+
+class Journal {
+public:
+    struct Written {
+        WriteNumber write = 0;
+        Serial segment = 0;
+        std::uint64_t end = 0;  // The segment is synced up to here.
+    };
+
+    Journal(std::uint64_t cluster, OpenSegment first, Completions& completions);
+
+    // The segment and the write that an entry appended now will go to.
+    [[nodiscard]] Serial segment() const { return segment_.serial; }
+    [[nodiscard]] WriteNumber next_write() const { return started_.write + 1; }
+    // No earlier segment will be written to again.
+    [[nodiscard]] Serial oldest_open_segment() const { return in_flight_.size() != 0 ? started_.segment : segment(); }
+
+    void append(ByteView entries) { gathering_.append(entries); }
+    // Takes the shard's entries out of the next write, which still happens.
+    void withdraw(ShardId shard);
+    void supply(OpenSegment next) { next_ = std::move(next); }
+
+    // Starts the next write if it can, and returns its size or 0. `segment` changes only here.
+    std::size_t flush();
+    // The write that has just reached the disk, if any. Throws if it failed.
+    std::optional<Written> reap();
+
+    [[nodiscard]] bool is_writing() const { return in_flight_.size() != 0; }
+    // From any thread.
+    [[nodiscard]] Duration unsynced_age(Instant now) const;
+
+private:
+    [[nodiscard]] std::size_t gathered() const { return gathering_.size() - sizeof(BlockHeader); }
+
+    const std::uint64_t cluster_;
+    OpenSegment segment_;
+    std::optional<OpenSegment> next_;
+    std::uint64_t offset_ = 0;
+    Pages gathering_;
+    bool write_promised_ = false;  // To entries that have since been withdrawn.
+    Pages in_flight_;
+    Written started_;
+    std::atomic<Instant> started_at_ = Instant::max();
+    SyncedWriter writer_;
+};
+
+}  // namespace tandem::storage

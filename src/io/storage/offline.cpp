@@ -1,0 +1,88 @@
+#include "io/storage/offline.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+#include "io/storage/disk_store.hpp"
+#include "io/storage/scan.hpp"
+#include "io/storage/snapshot_files.hpp"
+
+namespace tandem::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<Folder> lanes_of(const fs::path& data) {
+    std::vector<Folder> lanes;
+    for (LaneId lane = 0; fs::is_directory(lane_folder(data, lane)); ++lane) {
+        const fs::path path = lane_folder(data, lane);
+        const auto cluster = cluster_of(path);
+        if (!cluster) throw std::runtime_error(fmt::format("{}/identity is missing or damaged", path.native()));
+        lanes.push_back({path, *cluster});
+    }
+    if (lanes.empty()) throw std::runtime_error(fmt::format("{} is not the data folder of a box", data.native()));
+    return lanes;
+}
+
+// Runs `read`, which may find that a running host has just recycled its file.
+template <class Read>
+void unless_gone(Read&& read) {
+    try {
+        read();
+    } catch (const std::system_error& error) {
+        if (error.code() != std::errc::no_such_file_or_directory) throw;
+    }
+}
+
+// Looks for newer segments at the end, because what a vanished one held may have been copied forward into them.
+template <class Handler>
+void scan_journal(const Folder& folder, const Selection& selection, Handler&& handle) {
+    Serial last = 0;
+    for (int pass = 0; pass < 2; ++pass) {
+        // The last two may have been open, so they are read again.
+        const Serial first = last - std::min<Serial>(last, 1);
+        for (const Serial serial : folder.list().segments) {
+            if (serial < first) continue;
+            unless_gone([&] { handle(scan_segment(folder, {serial}, selection)); });
+            last = serial;
+        }
+    }
+}
+
+Serial newest_snapshot(const Folder& folder, ShardId shard) {
+    const Listing listing = folder.list();
+    return listing.snapshots.contains(shard) ? *listing.snapshots.at(shard).rbegin() : 0;
+}
+
+Holdings read_snapshot(const Folder& folder, ShardId shard) {
+    std::optional<Holdings> holdings;
+    // A failure means damage only if the file has not been replaced meanwhile.
+    for (Serial tried = 0, serial = 0; !holdings && (serial = newest_snapshot(folder, shard)) > tried; tried = serial) {
+        unless_gone([&] { holdings = load_snapshot(folder, shard, serial); });
+    }
+    return std::move(holdings).value_or(Holdings{});
+}
+
+// The journal first: whatever a running host trims meanwhile is then covered by the snapshot.
+Holdings read_lane(const Folder& folder, ShardId shard) {
+    std::string entries;
+    scan_journal(folder, {.shards = {{shard, {}}}}, [&](ByShard<Found> found) { entries += found[shard].entries; });
+    Holdings holdings = read_snapshot(folder, shard);
+    for_each_entry(entries, [&](const Entry& entry, ByteView bytes) {
+        if (entry.position > holdings.snapshot_position) holdings.entries += bytes;
+    });
+    return holdings;
+}
+
+}  // namespace
+
+Holdings read_holdings(const fs::path& data, ShardId shard) {
+    for (const Folder& lane : lanes_of(data)) {
+        Holdings holdings = read_lane(lane, shard);
+        if (holdings.snapshot_position != Position{} || !holdings.entries.empty()) return holdings;
+    }
+    return {};
+}
+
+}  // namespace tandem::storage

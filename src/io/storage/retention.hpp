@@ -1,0 +1,101 @@
+// Knows which shards still need which journal segments, and keeps the journal near its target size by choosing when
+// each shard should give a snapshot: as late as possible, and at an even pace. No I/O. Its clock is bytes written.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/fifo.hpp"
+#include "io/storage/scan.hpp"
+#include "io/storage/snapshot_files.hpp"
+
+namespace tandem::storage {
+
+class Retention {
+public:
+    // Tells a save from those before and after it, and from drops.
+    using Stamp = std::uint64_t;
+
+    struct Overdue {
+        Serial segment = 0;
+        std::vector<ShardId> shards;
+    };
+
+    explicit Retention(std::uint64_t least_target) : least_target_(least_target) {}
+
+    [[nodiscard]] std::uint64_t target_bytes() const { return std::max(least_target_, 3 * expected_bytes() / 2); }
+
+    // Entries go to this segment from now on.
+    void begin_segment(Serial serial);
+    void note_entry(ShardId shard, Position position) {
+        Pin& pin = (*current_)[shard];
+        pin = {std::max(pin.highest, position), stamp_};
+    }
+    void note_written(std::uint64_t bytes);
+    // Takes on what an earlier run left, except for what was replaced or dropped meanwhile.
+    void inherit(const Survey& survey, const std::vector<SnapshotSummary>& snapshots);
+
+    Stamp begin_save(ShardId shard);
+    void end_save(ShardId shard, Stamp stamp, Position position, std::uint64_t bytes);
+    void drop(ShardId shard);
+
+    [[nodiscard]] bool needs(ShardId shard, Serial segment) const;
+    // True, once, if the segment is closed and no shard needs it.
+    bool release(Serial segment);
+    // The next shard to ask for a snapshot, when its turn has come.
+    std::optional<ShardId> next_to_ask();
+    // The oldest segment, if it is held only by shards that were asked long ago. Their entries should be copied
+    // forward.
+    [[nodiscard]] std::optional<Overdue> overdue() const;
+    void note_copied(const Overdue& copied);
+
+private:
+    using Clock = std::int64_t;
+
+    struct Pin {
+        Position highest;
+        Stamp touched = 0;
+    };
+    struct Segment {
+        Clock start = 0;
+        ByShard<Pin> pins;
+    };
+    struct Shard {
+        std::optional<Position> snapshot;
+        std::uint64_t snapshot_bytes = 0;
+        std::optional<Clock> first_asked;  // Both since its last snapshot.
+        std::optional<Clock> last_asked;
+        unsigned saves_in_flight = 0;
+        Stamp dropped = 0;
+    };
+    struct Turn {
+        ShardId shard = 0;
+        Serial oldest_segment = 0;
+    };
+
+    [[nodiscard]] Clock patience() const { return static_cast<Clock>(target_bytes() / 4) + 1; }
+    [[nodiscard]] Clock deadline_of(const Segment& segment) const {
+        return segment.start + static_cast<Clock>(target_bytes());
+    }
+    void set_snapshot(Shard& shard, Position position, std::uint64_t bytes);
+    [[nodiscard]] std::uint64_t expected_bytes() const;
+    void plan();
+
+    const std::uint64_t least_target_;
+    std::uint64_t snapshot_bytes_ = 0;
+    std::size_t with_snapshot_ = 0;  // Shards.
+    std::size_t with_entries_ = 0;
+    Clock now_ = 0;
+    Stamp stamp_ = 0;
+    std::map<Serial, Segment> segments_;
+    ByShard<Pin>* current_ = nullptr;
+    ByShard<Shard> shards_;
+    Fifo<Turn> turns_;
+    double asks_per_byte_ = 0;
+    double asks_due_ = 0;
+};
+
+}  // namespace tandem::storage

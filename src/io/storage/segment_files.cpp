@@ -1,0 +1,57 @@
+#include "io/storage/segment_files.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/os/error.hpp"
+#include "io/storage/pages.hpp"
+
+namespace tandem::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t most_spares = 3;
+
+// Not filled with zeros: that would make the first lap's syncs cheaper, but write every byte of it twice.
+void allocate(const fs::path& path, std::uint64_t bytes) {
+    // Where the file system cannot allocate, the C library does it by reading and writing.
+    const os::File file(path, O_RDWR | O_CREAT);
+    do {
+        errno = ::posix_fallocate(file.fd(), 0, static_cast<off_t>(bytes));
+    } while (errno == EINTR);
+    os::checked(-errno, "cannot allocate {}", path.native());
+    file.sync();
+}
+
+}  // namespace
+
+OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
+    const fs::path path = folder_.segment(++highest_);
+    std::uint64_t recycled = 0;
+    if (!spares_.empty()) {
+        const fs::path spare = folder_.segment(spares_.back());
+        spares_.pop_back();
+        if (fs::file_size(spare) > 2 * bytes) {
+            fs::remove(spare);
+        } else {
+            fs::rename(spare, path);
+            recycled = fs::file_size(path);
+        }
+    }
+    allocate(path, whole_pages(bytes));
+    os::sync_folder(folder_.path);
+    auto file = std::make_shared<os::File>(direct({path, O_WRONLY | O_DSYNC}));
+    return {highest_, file->size(), std::move(file), recycled};
+}
+
+void SegmentFiles::retire(Serial serial) {
+    if (spares_.size() < most_spares) {
+        spares_.push_back(serial);
+    } else {
+        fs::remove(folder_.segment(serial));
+    }
+}
+
+}  // namespace tandem::storage

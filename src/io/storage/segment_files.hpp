@@ -1,0 +1,36 @@
+// Supplies the journal's files. They are used again and again, so that after the first lap
+// a journal write changes nothing that the file system would have to sync as well.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/os/file.hpp"
+#include "io/storage/folder.hpp"
+
+namespace tandem::storage {
+
+struct OpenSegment {
+    Serial serial = 0;
+    std::uint64_t capacity = 0;
+    std::shared_ptr<const os::File> file;  // Each write to it is synced before it completes.
+    std::uint64_t written_before = 0;      // This much is recycled, so writing there changes no metadata.
+};
+
+// Every call blocks.
+class SegmentFiles {
+public:
+    SegmentFiles(Folder folder, Serial highest) : folder_(std::move(folder)), highest_(highest) {}
+
+    // A segment of about that size, whose name is durable.
+    OpenSegment prepare(std::uint64_t bytes);
+    // The segment holds nothing that is needed any more.
+    void retire(Serial serial);
+
+private:
+    const Folder folder_;
+    Serial highest_;
+    std::vector<Serial> spares_;
+};
+
+}  // namespace tandem::storage

@@ -1,0 +1,22 @@
+// The one rule for which changes of type need no upgrade hook: those that can lose nothing, whatever the value.
+#pragma once
+
+#include "module/schema/walk.hpp"
+
+namespace tandem::schema {
+
+// Looks at the outermost layer only.
+inline bool converts(const Type& from, const Type& to) {
+    if (to.kind == Kind::optional) return true;
+    if (is_number(from) && from.name != to.name) return false;
+    if (is_integer(from) && is_integer(to)) return lowest(to) <= lowest(from) && highest(to) >= highest(from);
+    if (to.kind == Kind::list) return is_sequence(from);
+    if (from.kind != to.kind) return false;
+    return from.kind == Kind::floating ? to.size >= from.size : to.size == from.size;
+}
+
+inline std::string explain_change(const Type& from, const Type& to) {
+    return fmt::format("was {} and is now {}", describe(from), describe(to));
+}
+
+}  // namespace tandem::schema

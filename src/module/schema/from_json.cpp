@@ -1,0 +1,263 @@
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <set>
+
+#include "module/schema/json.hpp"
+#include "module/schema/json_reader.hpp"
+#include "module/schema/walk.hpp"
+
+namespace tandem::schema {
+namespace {
+
+// Fields that are left out can make a short text a long message.
+constexpr std::size_t largest_encoding = std::size_t{8} << 20U;
+
+// Spells "1.50e2" as "150", working on the digits so that none is lost. Empty if the number is not whole.
+std::string as_plain_integer(std::string_view number) {
+    const std::size_t e = std::min(number.find_first_of("eE"), number.size());
+    std::string_view exponent_text = number.substr(std::min(e + 1, number.size()));
+    if (exponent_text.starts_with('+')) exponent_text.remove_prefix(1);
+    std::int32_t exponent = 0;
+    if (e < number.size() && std::from_chars(exponent_text.begin(), exponent_text.end(), exponent).ec != std::errc{}) {
+        exponent = exponent_text.starts_with('-') ? INT32_MIN : INT32_MAX;
+    }
+    std::string digits(number.substr(0, e));
+    std::int64_t zeros = exponent;
+    if (const std::size_t point = digits.find('.'); point != std::string::npos) {
+        digits.erase(point, 1);
+        zeros -= static_cast<std::int64_t>(digits.size() - point);
+    }
+    if (digits.find_first_of("123456789") == std::string::npos) return "0";
+    for (; zeros < 0 && digits.back() == '0'; ++zeros) digits.pop_back();
+    if (zeros < 0) return {};
+    constexpr std::int64_t beyond_any_range = 21;
+    return digits.append(static_cast<std::size_t>(std::min(zeros, beyond_any_range)), '0');
+}
+
+template <class T>
+bool parse_all(std::string_view text, T& value) {
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+    return error == std::errc{} && end == text.end();
+}
+
+std::optional<std::uint64_t> integer_in_range(std::string_view text, const Type& type) {
+    if (std::uint64_t value = 0; parse_all(text, value) && value <= highest(type)) return value;
+    if (std::int64_t value = 0; parse_all(text, value) && value <= 0 && value >= lowest(type)) {
+        return static_cast<std::uint64_t>(value);
+    }
+    return std::nullopt;
+}
+
+std::string shortened(std::string_view number) {
+    constexpr std::size_t longest = 40;
+    return fmt::format("{}{}", number.substr(0, longest), number.size() > longest ? "..." : "");
+}
+
+class JsonDecoder {
+public:
+    JsonDecoder(const Schema& schema, std::string_view json, Path& path, Buffer& out)
+        : schema_(schema), json_(json, max_input_depth), path_(path), out_(out), start_(out.size()) {}
+
+    void message(const Message& message) {
+        write_raw(out_, message.fingerprint);
+        const Type& type = schema_.type(message.type);
+        if (!json_.at_end()) {
+            structure(type);
+            json_.expect_end();
+        } else if (type.parts.empty()) {
+            write_raw(out_, false);
+        } else {
+            throw BadValue("the body is empty; expected a JSON object with the fields: " + names_in(type.parts));
+        }
+    }
+
+private:
+    struct Span {
+        std::size_t start = 0;
+        std::size_t size = 0;  // No value is empty, so zero means that the field was left out.
+    };
+    using Spans = boost::container::small_vector<Span, 16>;
+
+    void value(TypeId id, Width width) {
+        const Type& type = schema_.type(id);
+        if (is_number(type)) {
+            expect(JsonKind::number, type);
+            is_integer(type) ? integer(type, width) : floating(type);
+        } else if (type.kind == Kind::text) {
+            expect(JsonKind::string, type);
+            wire::put(out_, json_.string());
+        } else if (type.kind == Kind::structure) {
+            structure(type);
+        } else if (type.kind == Kind::boolean) {
+            expect(JsonKind::boolean, type);
+            write_raw(out_, json_.boolean());
+        } else if (type.kind == Kind::optional) {
+            const bool present = json_.peek() != JsonKind::null;
+            write_raw(out_, present);
+            present ? value(type.parts[0].type, Width::compact) : json_.null();
+        } else if (type.kind == Kind::pair) {
+            two_items(type);
+        } else {
+            collection(type);
+        }
+    }
+
+    void expect(JsonKind wanted, const Type& type) {
+        const JsonKind found = json_.peek();
+        if (found == wanted) return;
+        json_.skip();  // Text that merely starts like a value, such as `nan`, is a syntax error.
+        const std::string detail = type.kind == Kind::text ? "" : fmt::format(" ({})", describe(type));
+        throw BadValue(fmt::format("expected {}{}, found {}", describe(wanted), detail, describe(found)));
+    }
+
+    void integer(const Type& type, Width width) {
+        const std::string_view text = json_.number();
+        std::optional<std::uint64_t> bits = integer_in_range(text, type);
+        if (!bits) {
+            const std::string plain = as_plain_integer(text);
+            if (plain.empty()) throw BadValue(fmt::format("{} is not a whole number", shortened(text)));
+            bits = integer_in_range(plain, type);
+        }
+        if (!bits) {
+            throw BadValue(fmt::format("{} is out of range ({} to {})", shortened(text), lowest(type), highest(type)));
+        }
+        write_integer(out_, type, width, *bits);
+    }
+
+    void floating(const Type& type) {
+        const std::string_view text = json_.number();
+        float narrow = 0;
+        double wide = 0;
+        if (!(type.size == sizeof narrow ? parse_all(text, narrow) : parse_all(text, wide))) {
+            throw BadValue(fmt::format("{} is out of range for a {}", shortened(text), describe(type)));
+        }
+        write_floating(out_, type, type.size == sizeof narrow ? narrow : wide);
+    }
+
+    void structure(const Type& type) {
+        expect(JsonKind::object, type);
+        const std::size_t start = out_.size();
+        Spans spans(type.parts.size());
+        std::size_t in_order = 0;  // How many fields came in the struct's own order, from its first.
+        std::size_t seen = 0;
+        json_.object([&](std::string_view key) {
+            const std::size_t place = place_of(type, key, seen);
+            path_.enter(type.parts[place].name);
+            if (spans[place].size != 0) throw BadValue("the field is given twice");
+            spans[place].start = out_.size();
+            value(type.parts[place].type, Width::compact);
+            spans[place].size = out_.size() - spans[place].start;
+            path_.leave();
+            if (place == seen++ && place == in_order) ++in_order;
+        });
+        if (type.parts.empty()) write_raw(out_, false);
+        if (in_order < type.parts.size()) arrange(type, spans, start);
+    }
+
+    static std::size_t place_of(const Type& type, std::string_view key, std::size_t likely) {
+        if (likely < type.parts.size() && type.parts[likely].name == key) return likely;
+        if (const auto* field = find_field(type, key)) return static_cast<std::size_t>(field - type.parts.data());
+        throw BadValue(fmt::format("unknown field {}; the fields are: {}", in_quotes(key), names_in(type.parts)));
+    }
+
+    // Writes the fields again after the end, in order and with defaults for the missing, then moves them into place.
+    void arrange(const Type& type, const Spans& spans, std::size_t start) {
+        const std::size_t end = out_.size();
+        for (std::size_t place = 0; place < spans.size(); ++place) {
+            if (spans[place].size == 0) {
+                write_initial(schema_, type.parts[place], out_);
+            } else {
+                out_.reserve(spans[place].size);
+                out_.append(out_.view().substr(spans[place].start, spans[place].size));
+            }
+        }
+        const std::size_t size = out_.size() - end;
+        std::memmove(out_.data() + start, out_.data() + end, size);
+        out_.truncate(start + size);
+        if (out_.size() - start_ > largest_encoding) throw BadValue("the message is too large once defaults fill it");
+    }
+
+    // A pair, or one entry of a map.
+    void two_items(const Type& type, std::set<std::string>* keys = nullptr) {
+        expect(JsonKind::array, type);
+        std::size_t count = 0;
+        json_.array([&] {
+            if (count == 2) throw BadValue("expected 2 items, found more");
+            const std::size_t start = out_.size();
+            path_.enter(count);
+            value(type.parts[count].type, Width::compact);
+            if (count++ == 0 && keys != nullptr) require_new(*keys, start);
+            path_.leave();
+        });
+        if (count != 2) throw BadValue(fmt::format("expected 2 items, found {}", count));
+    }
+
+    void collection(const Type& type) {
+        const std::size_t start = out_.size();
+        const std::size_t count = is_json_object(schema_, type) ? members(type) : items(type);
+        if (type.kind != Kind::array) {
+            const std::size_t end = out_.size();
+            wire::put_varint(out_, count);
+            std::rotate(out_.data() + start, out_.data() + end, out_.data() + out_.size());
+        } else if (count != type.size) {
+            throw BadValue(fmt::format("expected {} items, found {}", type.size, count));
+        }
+    }
+
+    std::size_t items(const Type& type) {
+        expect(JsonKind::array, type);
+        std::set<std::string> keys;
+        std::size_t count = 0;
+        json_.array([&] {
+            const std::size_t start = out_.size();
+            path_.enter(count++);
+            type.kind == Kind::map ? two_items(type, &keys) : value(type.parts[0].type, Width::full);
+            if (type.kind == Kind::set) require_new(keys, start);
+            path_.leave();
+        });
+        return count;
+    }
+
+    std::size_t members(const Type& map) {
+        expect(JsonKind::object, map);
+        const Type& key_type = schema_.type(map.parts[0].type);
+        std::set<std::string> keys;
+        json_.object([&](std::string_view key) {
+            const std::size_t start = out_.size();
+            if (key_type.kind == Kind::text) {
+                wire::put(out_, key);
+            } else if (const auto bits = integer_in_range(key, key_type)) {
+                write_integer(out_, key_type, Width::compact, *bits);
+            } else {
+                throw BadValue(fmt::format("the key {} is not a valid {}", in_quotes(key), describe(key_type)));
+            }
+            if (!keys.emplace(out_.view().substr(start)).second) {
+                throw BadValue(fmt::format("the key {} is given twice", in_quotes(key)));
+            }
+            path_.enter_key(key);
+            value(map.parts[1].type, Width::compact);
+            path_.leave();
+        });
+        return keys.size();
+    }
+
+    void require_new(std::set<std::string>& keys, std::size_t start) {
+        if (!keys.emplace(out_.view().substr(start)).second) throw BadValue("this repeats an earlier item");
+    }
+
+    const Schema& schema_;
+    JsonReader json_;
+    Path& path_;
+    Buffer& out_;
+    std::size_t start_;
+};
+
+}  // namespace
+
+Problem message_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
+    Path path(max_input_depth);
+    return attempt(message.name, path, out, [&] { JsonDecoder(schema, json, path, out).message(message); });
+}
+
+}  // namespace tandem::schema

@@ -1,0 +1,177 @@
+#include "module/schema/schema.hpp"
+
+#include <algorithm>
+#include <cctype>
+
+#include "module/schema/walk.hpp"
+
+namespace tandem::schema {
+namespace {
+
+constexpr std::size_t largest_fixed_size = std::size_t{1} << 31U;
+constexpr std::size_t longest_process_type = 64;
+
+void require_sound(bool condition) {
+    if (!condition) throw std::runtime_error("the module's description is damaged");
+}
+
+bool has_valid_shape(const Type& type) {
+    const std::size_t parts = type.parts.size();
+    if (is_number(type)) {
+        const std::size_t narrowest = type.kind == Kind::floating ? 4 : 1;
+        return parts == 0 && std::has_single_bit(type.size) && type.size >= narrowest && type.size <= 8;
+    }
+    if (type.kind == Kind::array) return parts == 1 && type.size > 0 && type.size < largest_fixed_size;
+    if (type.kind == Kind::boolean || type.kind == Kind::text) return parts == 0;
+    if (type.kind == Kind::map || type.kind == Kind::pair) return parts == 2;
+    if (is_sequence(type) || type.kind == Kind::optional) return parts == 1;
+    return type.kind == Kind::structure;
+}
+
+void check_references(const description::Module& module) {
+    const auto require_struct = [&](TypeId id) {
+        require_sound(id < module.types.size() && module.types[id].kind == Kind::structure);
+    };
+    const auto require_message = [&](const Message& message) {
+        require_sound(message.fingerprint != 0);
+        require_struct(message.type);
+    };
+    for (const Type& type : module.types) {
+        require_sound(has_valid_shape(type));
+        for (const auto& part : type.parts) require_sound(part.type < module.types.size());
+    }
+    for (const Message& message : module.messages) require_message(message);
+    for (const Process& process : module.processes) {
+        require_struct(process.state);
+        for (const TypeId earlier : process.upgrades_from) require_struct(earlier);
+        for (const Message& message : process.accepts) require_message(message);
+    }
+}
+
+// An optional that holds itself with nothing between would be followed for ever, since it adds no depth to a path.
+void check_optionals_end(const std::vector<Type>& types) {
+    for (const Type& outermost : types) {
+        std::size_t layers = 0;
+        for (const Type* type = &outermost; type->kind == Kind::optional; type = &types[type->parts[0].type]) {
+            require_sound(++layers <= max_input_depth);
+        }
+    }
+}
+
+// Fills in sizes[id], which is zero until then.
+std::size_t measure(const std::vector<Type>& types, TypeId id, std::size_t depth, std::vector<std::size_t>& sizes) {
+    if (sizes[id] != 0) return sizes[id];
+    require_sound(depth < max_trusted_depth);
+    const Type& type = types[id];
+    std::size_t size = 0;
+    if (type.kind == Kind::floating) {
+        size = type.size;
+    } else if (type.kind == Kind::array) {
+        const TypeId item = type.parts[0].type;
+        size = type.size * (is_number(types[item]) ? types[item].size : measure(types, item, depth + 1, sizes));
+    } else if (type.kind == Kind::pair || type.kind == Kind::structure) {
+        for (const auto& part : type.parts) size += measure(types, part.type, depth + 1, sizes);
+    }
+    require_sound(size < largest_fixed_size);
+    return sizes[id] = std::max<std::size_t>(size, 1);
+}
+
+bool is_valid_type_name(std::string_view name) {
+    const auto allowed = [](unsigned char letter) {
+        return std::isalnum(letter) != 0 || letter == '_' || letter == '-';
+    };
+    return !name.empty() && name.size() <= longest_process_type && std::ranges::all_of(name, allowed);
+}
+
+void check_names(const Schema& schema) {
+    for (const Process& process : schema.processes()) {
+        if (!is_valid_type_name(process.name)) {
+            throw std::runtime_error(fmt::format("the process type {} must be 1 to {} letters, digits, '_' or '-'",
+                                                 in_quotes(process.name), longest_process_type));
+        }
+        if (schema.find_process(process.name) != &process) {
+            throw std::runtime_error(fmt::format("the process type \"{}\" is defined twice", process.name));
+        }
+        for (const Message& message : process.accepts) {
+            if (find_accepted(process, message.name) == &message) continue;
+            throw std::runtime_error(fmt::format("\"{}\" accepts two messages named {}", process.name, message.name));
+        }
+    }
+    for (const Message& message : schema.messages()) {
+        const Message& first = *schema.find_message(message.fingerprint);
+        if (first.name == message.name) continue;
+        throw std::runtime_error(
+            fmt::format("the messages {} and {} happen to share a fingerprint; rename one", first.name, message.name));
+    }
+}
+
+// Modules have few types, so a scan beats a hash table.
+template <class Item, class Key, class Member>
+const Item* find_by(const std::vector<Item>& items, const Key& key, Member member) {
+    const auto found = std::ranges::find(items, key, member);
+    return found == items.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Schema::Schema(ByteView description) : encoded_(description) {
+    const bool whole = decode_value(description, module_);
+    if (module_.format != description::format) {
+        throw std::runtime_error(fmt::format("the module's description has format {}, but this Tandem reads format {}",
+                                             module_.format, description::format));
+    }
+    require_sound(whole);
+    check_references(module_);
+    check_optionals_end(module_.types);
+    smallest_sizes_.resize(module_.types.size());
+    for (TypeId id = 0; id < module_.types.size(); ++id) measure(module_.types, id, 0, smallest_sizes_);
+    check_names(*this);
+}
+
+const Process* Schema::find_process(std::string_view type_name) const {
+    return find_by(module_.processes, type_name, &Process::name);
+}
+
+const Message* Schema::find_message(std::uint32_t fingerprint) const {
+    return find_by(module_.messages, fingerprint, &Message::fingerprint);
+}
+
+const Message* find_accepted(const Process& process, std::string_view name) {
+    return find_by(process.accepts, name, &Message::name);
+}
+
+const Message* find_accepted(const Process& process, std::uint32_t fingerprint) {
+    return find_by(process.accepts, fingerprint, &Message::fingerprint);
+}
+
+std::string explain_unknown_process(const Schema& schema, std::string_view type_name) {
+    return fmt::format("there is no process type {}; the module has: {}", in_quotes(type_name),
+                       names_in(schema.processes()));
+}
+
+std::string explain_unaccepted(const Process& process, std::string_view message_name) {
+    return fmt::format("\"{}\" does not accept {}; it accepts: {}", process.name, in_quotes(message_name),
+                       names_in(process.accepts));
+}
+
+Problem validate_input(const Schema& schema, const Process& process, ByteView message) {
+    const Message* accepted = find_accepted(process, fingerprint_in(message));
+    if (accepted == nullptr) {
+        if (const Message* known = schema.find_message(fingerprint_in(message))) {
+            return explain_unaccepted(process, known->name);
+        }
+        return fmt::format(
+            "the message's name or fields differ from the deployed module's; \"{}\" accepts: {}. "
+            "Build the client with the same structs as the module",
+            process.name, names_in(process.accepts));
+    }
+    Path path(max_input_depth);
+    Buffer nothing;
+    return attempt(accepted->name, path, nothing, [&] {
+        Input in(message.substr(fingerprint_size));
+        skip_value(schema, accepted->type, Width::compact, in, path);
+        require_finished(in);
+    });
+}
+
+}  // namespace tandem::schema

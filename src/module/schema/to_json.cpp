@@ -1,0 +1,157 @@
+#include <charconv>
+#include <cmath>
+
+#include "module/schema/json.hpp"
+#include "module/schema/utf8.hpp"
+#include "module/schema/walk.hpp"
+
+namespace tandem::schema {
+namespace {
+
+template <class T>
+void append_number(T number, Buffer& out) {
+    constexpr std::size_t longest = 32;
+    char* const start = out.reserve(longest);
+    out.grow(static_cast<std::size_t>(std::to_chars(start, start + longest, number).ptr - start));
+}
+
+void append_escaped(unsigned char byte, Buffer& out) {
+    if (byte == '"') return out.append("\\\"");
+    if (byte == '\\') return out.append("\\\\");
+    if (byte == '\n') return out.append("\\n");
+    out.append(byte < 0x80 ? fmt::format("\\u{:04x}", byte) : "\\ufffd");
+}
+
+class JsonEncoder {
+public:
+    JsonEncoder(const Schema& schema, ByteView bytes, Path& path, Buffer& out)
+        : schema_(schema), in_(bytes), path_(path), out_(out) {}
+
+    void whole(TypeId id) {
+        value(id, Width::compact);
+        require_finished(in_);
+    }
+
+private:
+    void value(TypeId id, Width width) {
+        const Type& type = schema_.type(id);
+        if (is_integer(type)) {
+            const std::uint64_t bits = read_integer(in_, type, width);
+            type.kind == Kind::signed_integer ? append_number(static_cast<std::int64_t>(bits), out_)
+                                              : append_number(bits, out_);
+        } else if (type.kind == Kind::floating) {
+            floating(type);
+        } else if (type.kind == Kind::text) {
+            append_json_string(in_.take(in_.count(1)), out_);
+        } else if (type.kind == Kind::structure) {
+            structure(type);
+        } else if (type.kind == Kind::boolean) {
+            out_.append(in_.flag() ? "true" : "false");
+        } else if (type.kind == Kind::optional) {
+            in_.flag() ? value(type.parts[0].type, Width::compact) : out_.append("null");
+        } else if (type.kind == Kind::pair) {
+            two_items(type);
+        } else {
+            collection(type);
+        }
+        require_ok(in_);
+    }
+
+    void floating(const Type& type) {
+        const double number = read_floating(in_, type);
+        if (std::isnan(number)) return out_.append("\"NaN\"");
+        if (std::isinf(number)) return out_.append(number > 0 ? "\"Infinity\"" : "\"-Infinity\"");
+        type.size == sizeof(float) ? append_number(static_cast<float>(number), out_) : append_number(number, out_);
+    }
+
+    void structure(const Type& type) {
+        if (type.parts.empty() && in_.flag()) in_.fail();
+        write_raw(out_, '{');
+        for (const auto& field : type.parts) {
+            if (&field != type.parts.data()) write_raw(out_, ',');
+            append_json_string(field.name, out_);
+            write_raw(out_, ':');
+            path_.enter(field.name);
+            value(field.type, Width::compact);
+            path_.leave();
+        }
+        write_raw(out_, '}');
+    }
+
+    void two_items(const Type& type) {
+        for (std::size_t place = 0; place < 2; ++place) {
+            write_raw(out_, place == 0 ? '[' : ',');
+            path_.enter(place);
+            value(type.parts[place].type, Width::compact);
+            path_.leave();
+        }
+        write_raw(out_, ']');
+    }
+
+    void member(const Type& map) {
+        const bool needs_quotes = is_integer(schema_.type(map.parts[0].type));
+        if (needs_quotes) write_raw(out_, '"');
+        value(map.parts[0].type, Width::compact);
+        out_.append(needs_quotes ? "\":" : ":");
+        value(map.parts[1].type, Width::compact);
+    }
+
+    void collection(const Type& type) {
+        const bool as_object = is_json_object(schema_, type);
+        write_raw(out_, as_object ? '{' : '[');
+        for (std::size_t place = 0, count = read_count(in_, type); place < count; ++place) {
+            if (place != 0) write_raw(out_, ',');
+            path_.enter(place);
+            if (type.kind != Kind::map) {
+                value(type.parts[0].type, Width::full);
+            } else {
+                as_object ? member(type) : two_items(type);
+            }
+            path_.leave();
+        }
+        write_raw(out_, as_object ? '}' : ']');
+    }
+
+    const Schema& schema_;
+    Input in_;
+    Path& path_;
+    Buffer& out_;
+};
+
+}  // namespace
+
+void append_json_string(std::string_view text, Buffer& out) {
+    write_raw(out, '"');
+    std::size_t copied = 0;
+    for (std::size_t at = 0; (at += plain_ascii_size(text.substr(at))) < text.size();) {
+        const auto byte = static_cast<unsigned char>(text[at]);
+        const std::size_t size = byte >= 0x80 ? utf8_character_size(text.substr(at)) : 0;
+        at += size;
+        if (size != 0) continue;
+        out.append(text.substr(copied, at - copied));
+        append_escaped(byte, out);
+        copied = ++at;
+    }
+    out.append(text.substr(copied));
+    write_raw(out, '"');
+}
+
+Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out) {
+    Path path(max_trusted_depth);
+    return attempt(schema.type(type).name, path, out, [&] { JsonEncoder(schema, value, path, out).whole(type); });
+}
+
+Problem message_to_json(const Schema& schema, ByteView message, Buffer& out) {
+    const Message* known = schema.find_message(fingerprint_in(message));
+    if (known == nullptr) return explain_unknown_message(message);
+    Path path(max_trusted_depth);
+    return attempt(known->name, path, out, [&] {
+        out.append("{\"type\":");
+        append_json_string(known->name, out);
+        out.append(",\"body\":");
+        JsonEncoder(schema, message.substr(fingerprint_size), path, out).whole(known->type);
+        write_raw(out, '}');
+    });
+}
+
+}  // namespace tandem::schema

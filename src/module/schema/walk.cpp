@@ -1,0 +1,171 @@
+#include "module/schema/walk.hpp"
+
+#include "module/schema/json.hpp"
+
+namespace tandem::schema {
+namespace {
+
+bool is_varint(const Type& integer, Width width) {
+    return width == Width::compact && integer.size > 1;
+}
+
+void skip_items(const Schema& schema, const Type& type, Input& in, Path& path) {
+    const std::size_t count = read_count(in, type);
+    const Type& first = schema.type(type.parts[0].type);
+    if (is_sequence(type) && is_number(first)) {
+        in.take(count * first.size);
+        return;
+    }
+    for (std::size_t place = 0; place < count; ++place) {
+        path.enter(place);
+        for (const auto& part : type.parts) skip_value(schema, part.type, Width::compact, in, path);
+        path.leave();
+    }
+}
+
+void skip_parts(const Schema& schema, const Type& type, Input& in, Path& path) {
+    if (type.parts.empty() && in.flag()) in.fail();
+    for (const auto& part : type.parts) {
+        type.kind == Kind::pair ? path.enter(static_cast<std::size_t>(&part - type.parts.data()))
+                                : path.enter(part.name);
+        skip_value(schema, part.type, Width::compact, in, path);
+        path.leave();
+    }
+}
+
+}  // namespace
+
+std::string Path::explain(std::string_view root, std::string_view cause) const {
+    std::string where(root);
+    for (const Step& step : steps_) {
+        if (step.is_key) {
+            where += fmt::format("[{}]", in_quotes(keys_[step.place]));
+        } else {
+            where += step.field.empty() ? fmt::format("[{}]", step.place) : fmt::format(".{}", step.field);
+        }
+    }
+    return fmt::format("{}: {}", where, cause);
+}
+
+std::uint64_t read_integer(Input& in, const Type& type, Width width) {
+    const bool is_signed = type.kind == Kind::signed_integer;
+    if (is_varint(type, width)) {
+        const std::uint64_t raw = in.varint();
+        if (type.size < 8 && raw >> (8 * type.size) != 0) in.fail();
+        return is_signed ? static_cast<std::uint64_t>(detail::unzigzag(raw)) : raw;
+    }
+    std::uint64_t bits = 0;
+    in.copy_to(&bits, type.size);
+    return is_signed && bits > highest(type) ? bits | ~highest(type) : bits;
+}
+
+void write_integer(Buffer& out, const Type& type, Width width, std::uint64_t bits) {
+    if (is_varint(type, width)) {
+        const bool is_signed = type.kind == Kind::signed_integer;
+        wire::put_varint(out, is_signed ? detail::zigzag(static_cast<std::int64_t>(bits)) : bits);
+    } else {
+        std::memcpy(out.reserve(sizeof bits), &bits, sizeof bits);
+        out.grow(type.size);
+    }
+}
+
+double read_floating(Input& in, const Type& type) {
+    if (type.size == sizeof(float)) {
+        float narrow = 0;
+        in.copy_to(&narrow, sizeof narrow);
+        return narrow;
+    }
+    double wide = 0;
+    in.copy_to(&wide, sizeof wide);
+    return wide;
+}
+
+void write_floating(Buffer& out, const Type& type, double value) {
+    type.size == sizeof(float) ? write_raw(out, static_cast<float>(value)) : write_raw(out, value);
+}
+
+void require_ok(const Input& in) {
+    if (!in.ok()) throw BadValue("the bytes are cut short or out of range");
+}
+
+void require_finished(const Input& in) {
+    require_ok(in);
+    if (in.left() != 0) throw BadValue(fmt::format("{} bytes are left over after the last field", in.left()));
+}
+
+ByteView skip_value(const Schema& schema, TypeId id, Width width, Input& in, Path& path) {
+    const char* const start = in.position();
+    const Type& type = schema.type(id);
+    if (is_integer(type)) {
+        read_integer(in, type, width);
+    } else if (type.kind == Kind::floating) {
+        in.take(type.size);
+    } else if (type.kind == Kind::boolean) {
+        in.flag();
+    } else if (type.kind == Kind::text) {
+        in.take(in.count(1));
+    } else if (type.kind == Kind::optional) {
+        if (in.flag()) skip_value(schema, type.parts[0].type, Width::compact, in, path);
+    } else if (type.kind == Kind::pair || type.kind == Kind::structure) {
+        skip_parts(schema, type, in, path);
+    } else {
+        skip_items(schema, type, in, path);
+    }
+    require_ok(in);
+    return {start, static_cast<std::size_t>(in.position() - start)};
+}
+
+void write_initial(const Schema& schema, const description::Part& field, Buffer& out) {
+    if (!field.initial.empty()) return out.append(field.initial);
+    const std::size_t zeros = schema.smallest_size(field.type);
+    std::memset(out.reserve(zeros), 0, zeros);
+    out.grow(zeros);
+}
+
+const description::Part* find_field(const Type& structure, std::string_view name) {
+    for (const auto& field : structure.parts) {
+        if (field.name == name) return &field;
+    }
+    return nullptr;
+}
+
+std::string describe(const Type& type) {
+    const std::string unit = type.name.empty() ? "" : " in units of " + type.name;
+    switch (type.kind) {
+        case Kind::boolean:
+            return "bool";
+        case Kind::signed_integer:
+            return fmt::format("int{}{}", 8 * type.size, unit);
+        case Kind::unsigned_integer:
+            return fmt::format("uint{}{}", 8 * type.size, unit);
+        case Kind::floating:
+            return (type.size == sizeof(float) ? "float" : "double") + unit;
+        case Kind::text:
+            return "string";
+        case Kind::array:
+            return fmt::format("array of {}", type.size);
+        case Kind::list:
+            return "list";
+        case Kind::set:
+            return "set";
+        case Kind::map:
+            return "map";
+        case Kind::optional:
+            return "optional";
+        case Kind::pair:
+            return "pair";
+        case Kind::structure:
+            break;
+    }
+    return type.name;
+}
+
+std::string in_quotes(std::string_view text) {
+    constexpr std::size_t longest = 64;
+    Buffer out;
+    append_json_string(text.substr(0, longest), out);
+    if (text.size() > longest) out.append("...");
+    return std::string(out.view());
+}
+
+}  // namespace tandem::schema

@@ -1,0 +1,126 @@
+#include "replication/channels/channels.hpp"
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+
+namespace tandem {
+
+void Channels::send(const output::Send& send) {
+    if (send.to >= lane_.primaries.size()) return;
+    last_number_ = std::max(last_number_, send.number);
+    const auto [place, fresh] = channels_.try_emplace(send.to);
+    Channel& channel = place->second;
+    if (fresh) {
+        renew_patience(channel);
+        channel.unconfirmed = lane_.spare_buffers.take();
+    } else if (channel.waiting || channel.unconfirmed.size() >= lane_.tuning.window_bytes ||
+               channel.patience >= lane_.tuning.longest_retry) {  // Its receiver has long been silent.
+        if (!channel.waiting) channel.waiting = std::make_unique<Spool<Queued>>();
+        return channel.waiting->push_back(lane_.ports.spill(), {send.number, send.payload});
+    }
+    wire::put(channel.unconfirmed, Queued{send.number, send.payload});
+    transmit(send.to, channel);
+}
+
+void Channels::take_waiting(Channel& channel, SendNumber confirmed) const {
+    TANDEM_RARE("waiting sends go on");
+    Spool<Queued>& waiting = *channel.waiting;
+    for (; !waiting.empty() && channel.unconfirmed.size() < lane_.tuning.window_bytes; waiting.pop_front()) {
+        if (const Queued next = waiting.front(); next.number > confirmed) wire::put(channel.unconfirmed, next);
+    }
+    if (waiting.empty()) channel.waiting.reset();
+}
+
+void Channels::transmit(ShardId to, Channel& channel) {
+    wire::Reader unsent(channel.unconfirmed.view().substr(channel.sent_bytes));
+    while (!unsent.done() && channel.sent_bytes < lane_.tuning.window_bytes) {
+        const auto next = unsent.get<Queued>();
+        const SendNumber since_previous = channel.last_sent == 0 ? 0 : next.number - channel.last_sent;
+        lane_.send_to_primary(to, peer::Message{shard_, to, next.number, since_previous, next.payload});
+        channel.last_sent = next.number;
+        channel.sent_bytes = channel.unconfirmed.size() - unsent.rest().size();
+    }
+}
+
+void Channels::on(const peer::Confirm& confirm) {
+    const auto found = channels_.find(confirm.to);
+    if (found == channels_.end()) return;
+    Channel& channel = found->second;
+
+    wire::Reader queue(channel.unconfirmed.view());
+    ByteView left = queue.rest();
+    while (!queue.done() && queue.get<Queued>().number <= confirm.number) left = queue.rest();
+    const std::size_t confirmed_bytes = channel.unconfirmed.size() - left.size();
+    if (confirmed_bytes == 0) return;
+    channel.unconfirmed.consume(confirmed_bytes);
+    if (channel.waiting) take_waiting(channel, confirm.number);
+    if (channel.unconfirmed.empty()) {
+        lane_.spare_buffers.give(std::move(channel.unconfirmed));
+        return channels_.erase(found);
+    }
+
+    // After a promotion the receiver may confirm more than this primary has sent.
+    channel.sent_bytes -= std::min(channel.sent_bytes, confirmed_bytes);
+    if (channel.sent_bytes == 0) channel.last_sent = 0;
+    renew_patience(channel);
+    transmit(confirm.to, channel);
+}
+
+void Channels::on(const peer::Resend& resend) {
+    const auto found = channels_.find(resend.to);
+    // A probe from before the last restart says nothing about what has been sent since.
+    if (found == channels_.end() || resend.stamp <= found->second.restarted_at) return;
+    TANDEM_RARE("channel resent after a probe");
+    restart(resend.to, found->second);
+}
+
+void Channels::follow_primaries(const Map& before) {
+    for (auto& [to, channel] : channels_) {
+        if (before.shards[to].reign == lane_.map->shards[to].reign && before.shards[to].has_primary()) continue;
+        renew_patience(channel);
+        restart(to, channel);
+    }
+}
+
+void Channels::restart(ShardId to, Channel& channel) {
+    channel.sent_bytes = 0;
+    channel.last_sent = 0;
+    channel.restarted_at = lane_.now;
+    transmit(to, channel);
+}
+
+void Channels::renew_patience(Channel& channel) const {
+    channel.patience = lane_.tuning.channel_probe_after;
+    channel.probe_at = lane_.now + channel.patience;
+}
+
+void Channels::probe_overdue() {
+    for (auto& [to, channel] : channels_) {
+        if (lane_.now < channel.probe_at) continue;
+        lane_.send_to_primary(to, peer::ChannelProbe{shard_, to, channel.last_sent, lane_.now});
+        channel.patience = std::min(2 * channel.patience, lane_.tuning.longest_retry);
+        channel.probe_at = lane_.now + channel.patience;
+    }
+}
+
+std::optional<event::Confirmed> Channels::take_confirmed() {
+    // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
+    // or wait out a failover, hold `through` back instead.
+    const SendNumber old = std::exchange(last_number_in_round_[round_++ % last_number_in_round_.size()], last_number_);
+    SendNumber through = last_number_;
+    for (const auto& [to, channel] : channels_) {
+        through = std::min(through, wire::Reader(channel.unconfirmed.view()).varint() - 1);
+    }
+    event::Confirmed confirmed{.through = std::max(through, old)};
+    if (confirmed.through == all_confirmed_through_) return std::nullopt;
+    for (const auto& [to, channel] : channels_) {
+        const SendNumber first = wire::Reader(channel.unconfirmed.view()).varint();
+        if (first <= confirmed.through) confirmed.lagging.push_back({to, first});
+    }
+    std::ranges::sort(confirmed.lagging, {}, &event::Confirmed::Lagging::to);
+    if (confirmed.lagging.empty()) all_confirmed_through_ = confirmed.through;
+    return confirmed;
+}
+
+}  // namespace tandem

@@ -1,0 +1,268 @@
+#include "replication/log/primary.hpp"
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "protocol/parcel.hpp"
+#include "replication/log/verdict.hpp"
+
+namespace tandem {
+
+Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica) {
+    replica_.execute_ahead(true);
+}
+
+void Primary::follow_map(const Map* before) {
+    three_complete_ = plan().complete_count() >= copies_per_shard;
+    if (!replicator_ || replicator_->epoch() != plan().epoch) {
+        seal();
+        if (replicator_) replicator_->note_waits();
+        replicator_ = std::make_unique<Replicator>(lane_, replica_, plan());
+        log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}, plan().forced});
+        seal();
+    }
+    if (service() != nullptr && before != nullptr && before->epoch_version != lane_.map->epoch_version) {
+        service()->channels.follow_primaries(*before);
+    }
+}
+
+Primary::Service* Primary::service() {
+    if (lead_generation_ < replica_.load_generation()) service_.reset();
+    return service_ ? &*service_ : nullptr;
+}
+
+bool Primary::overloaded(const Service& service) const {
+    const Tuning& tuning = lane_.tuning;
+    // The open entry counts, or one turn's inputs could fill the room that is kept for messages.
+    const std::size_t tail = replica_.log().bytes() + events_.size();
+    // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
+    return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
+           replica_.lag() > tuning.lag_that_slows || replicator_->a_backup_is_behind();
+}
+
+bool Primary::full() const {
+    return replica_.log().bytes() > lane_.tuning.tail_that_stops || replica_.lag() > lane_.tuning.lag_that_stops;
+}
+
+template <class Event>
+void Primary::log(const Event& event) {
+    if (events_.size() >= lane_.tuning.entry_bytes) seal();
+    wire::put_frame<event::Any>(events_, event);
+    ++lane_.figures.events_logged;
+}
+
+void Primary::seal() {
+    if (events_.empty()) return;
+    const Log& log = replica_.log();
+    const Entry entry{.shard = replica_.shard(),
+                      .position = {replicator_->epoch(), log.last() + 1},
+                      .previous_epoch = log.epoch_at(log.last()),
+                      .time = replica_.time(),
+                      .events = events_.view()};
+    lane_.scratch.clear();
+    wire::put(lane_.scratch, entry);
+    replica_.append(entry, lane_.scratch.view());
+    events_.clear();
+}
+
+void Primary::close_entry() {
+    seal();
+    replicator_->ship();
+    const bool may_lead = replica_.state() == Replica::State::live && plan().phase == Phase::running;
+    if (lead_generation_ < replica_.load_generation() && may_lead) {
+        service_.reset();
+        lead_generation_ = ++lane_.last_generation;
+        led_from_ = replica_.log().last();
+        lead_ordered_at_ = lane_.now;
+        lane_.order(replica_.node(), to_node::Lead{replica_.shard(), lead_generation_});
+    }
+}
+
+template <class Frame>
+void Primary::defer(Endpoint from, const Frame& frame) {
+    if (deferred_.size() > lane_.tuning.tail_that_slows) {
+        TANDEM_RARE("too much deferred");
+        ++lane_.figures.frames_dropped;
+        return;
+    }
+    wire::put(deferred_, from);
+    wire::put_frame<std::variant<peer::Message, peer::Request>>(deferred_, frame);
+}
+
+void Primary::on(const from_node::Leading& leading) {
+    if (leading.generation != lead_generation_) return;
+    replica_.advance_clock_to(leading.time);
+    Service& service = service_.emplace(Service{Channels(lane_, replica_.shard())});
+    for (const auto& [from, highest] : leading.taken) service.highest_taken[from] = highest;
+    // The previous primary may or may not have let these out. Receivers drop the repeats.
+    service.gate.hold(led_from_, leading.outputs);
+    if (std::exchange(has_served_, true)) ask_gateways_to_resend();
+
+    const Buffer deferred = std::exchange(deferred_, Buffer{});
+    for (wire::Reader reader(deferred.view()); !reader.done();) {
+        const auto from = reader.get<Endpoint>();
+        wire::read_frame<std::variant<peer::Message, peer::Request>>(reader,
+                                                                     [&](const auto& frame) { on(from, frame); });
+    }
+}
+
+// Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
+void Primary::ask_gateways_to_resend() {
+    for (std::size_t box = 0; box < lane_.map->boxes.size(); ++box) {
+        for (LaneId lane = 0; lane < lane_.map->lanes && lane_.map->boxes[box].serves(); ++lane) {
+            lane_.send(Endpoint{static_cast<BoxId>(box), lane}, peer::Reloaded{replica_.shard()});
+        }
+    }
+}
+
+void Primary::on(Endpoint from, const peer::Message& message) {
+    Service* serving = service();
+    if (serving == nullptr) return defer(from, message);
+    SendNumber& highest = serving->highest_taken[message.from];
+    if (message.number <= highest) return confirm_highest(*serving, message.from);
+
+    // In both cases the sender keeps the message, and its next probe brings it again. Execution never waits for a
+    // send, so leaving messages with their senders cannot deadlock a cycle.
+    const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
+    if (gap || full()) {
+        TANDEM_RARE("message left with its sender");
+        ++lane_.figures.frames_dropped;
+        return;
+    }
+    highest = message.number;
+    log(event::Message{message.from, message.number, message.payload});
+    serving->gate.hold(replica_.log().last() + 1, Gate::Confirmation{message.from, message.number});
+    const std::uint64_t letters = Parcel::open(message.payload).count;
+    lane_.figures.messages_taken += letters;
+    lane_.figures.events_logged += letters - 1;
+}
+
+void Primary::confirm_highest(Service& service, ShardId sender) {
+    const LogIndex latest = replica_.log().last() + (events_.empty() ? 0 : 1);
+    service.gate.hold(latest, Gate::Confirmation{sender, service.highest_taken[sender]});
+}
+
+void Primary::on(Endpoint from, const peer::ChannelProbe& probe) {
+    Service* serving = service();
+    if (serving == nullptr) return;
+    confirm_highest(*serving, probe.from);
+    if (serving->highest_taken[probe.from] < probe.last_sent)
+        lane_.send(from, peer::Resend{probe.from, probe.to, probe.stamp});
+}
+
+void Primary::on(Endpoint /*from*/, const peer::Confirm& confirm) {
+    if (Service* serving = service()) serving->channels.on(confirm);
+}
+
+void Primary::on(Endpoint /*from*/, const peer::Resend& resend) {
+    if (Service* serving = service()) serving->channels.on(resend);
+}
+
+void Primary::on(Endpoint from, const peer::Request& request) {
+    const Service* serving = service();
+    if (serving == nullptr) return defer(from, request);
+    // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
+    if (request.is_input ? overloaded(*serving) : full()) {
+        TANDEM_RARE("request refused as busy");
+        ++lane_.figures.requests_refused;
+        return lane_.send(from, peer::Busy{request.id});
+    }
+    log(event::Request{from, request.id, request.payload});
+}
+
+void Primary::on(const from_node::Executed& executed) {
+    Service* serving = service();
+    if (serving == nullptr || executed.generation != lead_generation_) return;
+    serving->gate.hold(executed.index, executed.outputs);
+}
+
+void Primary::on(const from_node::Propose& propose) {
+    if (propose.generation == lead_generation_) log(event::Note{propose.payload});
+}
+
+void Primary::on(const from_node::Wake& wake) {
+    if (wake.generation != lead_generation_) return;
+    wake_at_ = wake.at;
+    aim_alarm();
+}
+
+// Alarms go by the cluster's time, which the shard's may be ahead of. One that rings early is aimed again.
+void Primary::aim_alarm() {
+    if (wake_at_ != WallTime::max()) set_alarm(wake_at_ - (replica_.time() - lane_.wall));
+}
+
+void Primary::set_alarm(WallTime at) {
+    if (at >= alarm_at_) return;  // The earlier alarm will set this one, so the queue does not fill with dead ones.
+    alarm_at_ = at;
+    lane_.alarms.emplace(at, replica_.shard());
+}
+
+void Primary::on_alarm() {
+    if (alarm_at_ > lane_.wall) return;
+    alarm_at_ = WallTime::max();
+    const Service* serving = service();
+    if (serving == nullptr) return;
+    if (wake_at_ > replica_.time()) return aim_alarm();
+    if (overloaded(*serving)) return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
+    wake_at_ = WallTime::max();
+    log(event::Tick{});
+}
+
+void Primary::release() {
+    Service* serving = service();
+    if (serving == nullptr) return;
+    // Confirming only what has also run is how a slow receiver comes to slow its senders.
+    const LogIndex safe = std::min(replica_.log().committed(), replica_.executed());
+    serving->gate.release_through(
+        safe, three_complete_,
+        wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
+                         [&](const output::Answer& answer) { lane_.answer(answer); },
+                         [&](const Gate::Confirmation& confirmation) {
+                             lane_.send_to_primary(
+                                 confirmation.sender,
+                                 peer::Confirm{confirmation.sender, replica_.shard(), confirmation.number});
+                         }});
+}
+
+void Primary::sweep() {
+    replicator_->probe_overdue();
+    // Keeps an idle shard's clock and alarm from going back with the cluster's time.
+    replica_.advance_clock_to(lane_.wall);
+    if (replica_.time() > lane_.wall) aim_alarm();
+    const auto& fault = replica_.fault();
+    if (fault && park_logged_ != fault->step && judge_faults(lane_.self.box, replica_, *replicator_, plan()).park &&
+        !replica_.retry_what_ran_before()) {
+        TANDEM_RARE("process parked");
+        park_logged_ = fault->step;
+        seal();
+        log(*fault);
+        seal();
+    }
+    if (lane_.now < trim_at_) return;
+    trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
+    // A read may rightly take long, so only a write can show that the disk which it waits for is stuck.
+    const bool all_written = replica_.log().durable() == replica_.log().last();
+    if (replica_.state() == Replica::State::reading && all_written) log(event::Tick{});
+    Service* serving = service();
+    if (serving == nullptr) return;
+    serving->channels.probe_overdue();
+    if (replica_.log().bytes() > lane_.tuning.tail_that_stops) return;
+    if (const auto confirmed = serving->channels.take_confirmed()) log(*confirmed);
+}
+
+void Primary::add_to(LaneReport& report, Instant awake_since) const {
+    const ShardId shard = replica_.shard();
+    if (plan().phase == Phase::unborn && replicator_->epoch_has_committed()) {
+        report.petitions.push_back({Petition::Kind::born, shard, plan().epoch, lane_.self.box});
+    }
+    if (const auto box = judge_faults(lane_.self.box, replica_, *replicator_, plan()).must_rejoin) {
+        TANDEM_RARE("fault not reproduced");
+        report.petitions.push_back({Petition::Kind::rejoin, shard, plan().epoch, *box});
+    }
+    for (const Replicator::Follower& follower : replicator_->followers()) {
+        const Duration length = replicator_->stall_of(follower, awake_since);
+        if (length >= LaneReport::worth_reporting) note_stall(report.stalls, follower.box, length);
+    }
+}
+
+}  // namespace tandem

@@ -1,0 +1,86 @@
+// The primary of a shard: puts its events in order, has them executed at once, and lets the results out through the
+// gate. It outlives changes of epoch that leave this box the primary.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "replication/channels/channels.hpp"
+#include "replication/log/gate.hpp"
+#include "replication/log/replicator.hpp"
+
+namespace tandem {
+
+class Primary {
+public:
+    Primary(LaneContext& lane, Replica& replica);
+
+    // Called with each new map, the first included.
+    void follow_map(const Map* before);
+
+    // Events to be ordered.
+    void on(Endpoint from, const peer::Message& message);
+    void on(Endpoint from, const peer::Request& request);
+    void on_alarm();
+    // Other shards, and the backups.
+    void on(Endpoint from, const peer::ChannelProbe& probe);
+    void on(Endpoint from, const peer::Confirm& confirm);
+    void on(Endpoint from, const peer::Resend& resend);
+    void on(Endpoint from, const peer::Ack& ack) { replicator_->on(from.box, ack); }
+    void on(Endpoint from, const peer::Standing& standing) { replicator_->on(from.box, standing); }
+    // The node and the disk.
+    void on(const from_node::Leading& leading);
+    void on(const from_node::Executed& executed);
+    void on(const from_node::Wake& wake);
+    void on(const from_node::Propose& propose);
+    void on_synced() { replicator_->advance_commit(); }
+
+    // After any of the above: lets out what is committed, then closes this turn's entry and ships it.
+    void release();
+    void close_entry();
+    void sweep();
+    void add_to(LaneReport& report, Instant awake_since) const;
+    // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
+    [[nodiscard]] Duration lead_lag() const {
+        return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
+    }
+
+private:
+    // What is known only once the node has run the whole log, and is lost when the node is loaded again.
+    struct Service {
+        Channels channels;
+        Gate gate;
+        boost::unordered_flat_map<ShardId, SendNumber> highest_taken;
+    };
+
+    template <class Event>
+    void log(const Event& event);
+    template <class Frame>
+    void defer(Endpoint from, const Frame& frame);
+    void seal();
+    Service* service();
+    void ask_gateways_to_resend();
+    void confirm_highest(Service& service, ShardId sender);
+    void aim_alarm();
+    void set_alarm(WallTime at);
+    [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica_.shard()]; }
+    [[nodiscard]] bool overloaded(const Service& service) const;
+    [[nodiscard]] bool full() const;
+
+    LaneContext& lane_;
+    Replica& replica_;
+    Buffer events_;  // Of the entry that is still open.
+    Generation lead_generation_ = 0;
+    LogIndex led_from_{};
+    Instant lead_ordered_at_;
+    bool three_complete_ = false;
+    bool has_served_ = false;
+    std::optional<Service> service_;
+    std::unique_ptr<Replicator> replicator_;
+    Buffer deferred_;  // Messages and requests that came before the service began, each behind its sender.
+    WallTime wake_at_ = WallTime::max();
+    WallTime alarm_at_ = WallTime::max();
+    Instant trim_at_;
+    std::optional<Step> park_logged_;
+};
+
+}  // namespace tandem

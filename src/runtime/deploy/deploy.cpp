@@ -1,0 +1,113 @@
+#include "runtime/deploy/deploy.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+#include "module/schema/evolution.hpp"
+#include "runtime/execute/step.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// A step, because an upgrade hook can crash or loop like any handler.
+schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, Instance& converted) {
+    const ProcessType* const type = program.type_of(process.name);
+    if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
+    if (const event::Park* const park = turn.take_park()) return park->reason;
+    const RunningStep step(turn, process.name, "its upgrade");
+    Buffer state;
+    process.save_state(state);
+    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type());
+    if (!problem) return std::nullopt;
+    return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
+}
+
+void upgrade_or_park(Turn& turn, Process& process) {
+    if (!process.instance) return;
+    schema::Problem problem = upgrade(turn, process);
+    // One that is parked on an event stays so: resuming it tries the upgrade again.
+    if (!problem || (process.is_parked() && process.ties->parked->why == Parked::Why::event)) return;
+    TANDEM_RARE("parked by a deploy");
+    park(turn, process, Parked::Why::state, std::move(*problem));
+}
+
+void switch_to_prepared(Turn& turn) {
+    ShardState& shard = turn.shard;
+    shard.program = std::exchange(shard.prepared, nullptr);
+    std::erase(shard.ran, shard.program->hash());
+    shard.ran.push_back(shard.program->hash());
+    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+        shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
+    }
+}
+
+bool accepts(const Program* program, const letter::Message& letter) {
+    if (program == nullptr || program->type_of(letter.from) == nullptr) return false;
+    const ProcessType* const type = program->type_of(letter.to);
+    return type != nullptr && type->find_accepted(letter.message) != nullptr;
+}
+
+bool is_running(const ShardState& shard, ModuleHash module) {
+    return shard.program != nullptr && shard.program->hash() == module;
+}
+
+// A gateway that was paused in the middle of a deploy must not undo a later one.
+schema::Problem fence(ShardState& shard, ModuleHash module, std::uint64_t version) {
+    if (version >= shard.latest_deploy.version) shard.latest_deploy = {module, version};
+    if (module == shard.latest_deploy.module) return std::nullopt;
+    return "a later deploy has begun";
+}
+
+}  // namespace
+
+schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
+    ShardState& shard = turn.shard;
+    if (schema::Problem problem = fence(shard, prepare.module, prepare.version)) return problem;
+    if (is_running(shard, prepare.module)) {
+        shard.prepared = nullptr;
+        return std::nullopt;
+    }
+    const Program& program = turn.workspace.programs.get(prepare.module);
+    if (shard.prepared == &program) return std::nullopt;
+    if (shard.program != nullptr) {
+        if (schema::Problem problem = schema::check_upgrade(shard.program->schema(), program.schema())) return problem;
+    }
+    schema::Problem problem;
+    shard.processes.peek_at_each([&](const Process& process) {
+        Instance trial;
+        if (process.instance && !problem) problem = convert_state(turn, process, program, trial);
+    });
+    if (!problem) shard.prepared = &program;
+    return problem;
+}
+
+schema::Problem switch_module(Turn& turn, const request::Switch& next) {
+    if (is_running(turn.shard, next.module)) return std::nullopt;
+    if (schema::Problem problem = fence(turn.shard, next.module, next.version)) return problem;
+    if (turn.shard.prepared == nullptr || turn.shard.prepared->hash() != next.module) {
+        return "the shard has not been prepared for this module";
+    }
+    switch_to_prepared(turn);
+    return std::nullopt;
+}
+
+void switch_if_sender_has(Turn& turn, const letter::Message& letter) {
+    // A sender of this shard has not switched either: its message is left over from an earlier version.
+    if (accepts(turn.shard.program, letter) || turn.shard_of(letter.from) == turn.shard.id) return;
+    if (!accepts(turn.shard.prepared, letter)) return;
+    TANDEM_RARE("switched by a message");
+    switch_to_prepared(turn);
+}
+
+schema::Problem upgrade(Turn& turn, Process& process) {
+    if (process.instance.type().program == turn.shard.program) return std::nullopt;
+    Instance converted;
+    schema::Problem problem = convert_state(turn, process, *turn.shard.program, converted);
+    if (!problem) process.instance = std::move(converted);
+    return problem;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,55 @@
+#include "runtime/deploy/program.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/limits.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+Retention retention_of(const schema::Process& process) {
+    constexpr std::uint64_t century_seconds = 100ULL * 365 * 24 * 3600;  // Keeps the arithmetic on times in range.
+    const Duration age = std::chrono::seconds(std::min(process.keep_output_seconds, century_seconds));
+    return {std::max(age, limits::output_age), std::max(process.keep_output_records, limits::output_records)};
+}
+
+}  // namespace
+
+Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& chores)
+    : hash_(hash), module_(std::move(module)) {
+    for (const schema::Process& process : schema().processes()) {
+        ProcessType& type = types_.emplace_back();
+        type.name = process.name;
+        type.code = module_->code(process);
+        for (const schema::Message& message : process.accepts) {
+            type.accepts.push_back({message.fingerprint, message.name});
+        }
+        type.retention = retention_of(process);
+        type.program = this;
+        type.description = &process;
+        type.module = hash;
+        type.chores = &chores;
+    }
+}
+
+const Program& Programs::get(ModuleHash hash) {
+    if (const auto found = loaded_.find(hash); found != loaded_.end()) return found->second;
+    return loaded_.try_emplace(hash, hash, source_(hash), chores_).first->second;
+}
+
+bool is_process_name(std::string_view name) {
+    const std::size_t slash = name.find('/');
+    return slash != std::string_view::npos && name.size() - slash - 1 <= limits::key_bytes && schema::is_utf8(name);
+}
+
+std::string explain_bad_name(const Program* program, std::string_view name) {
+    if (!is_process_name(name)) {
+        return fmt::format("a process is named type/key, with a key of at most {} bytes of UTF-8", limits::key_bytes);
+    }
+    if (program == nullptr) return "the cluster has no module yet: run `tandem deploy FILE`";
+    return schema::explain_unknown_process(program->schema(), name.substr(0, name.find('/')));
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,101 @@
+// Modules as the runtime uses them. All that an event needs of a process type lies together, and a node's shards
+// share it, so it is usually in the cache.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "module/module.hpp"
+#include "module/schema/utf8.hpp"
+#include "runtime/execute/chores.hpp"
+#include "runtime/node_core.hpp"
+#include "runtime/state/output_log.hpp"
+
+namespace tandem::runtime {
+
+class Program;
+
+struct ProcessType {
+    struct Accepted {
+        std::uint32_t fingerprint = 0;
+        std::string_view name;
+    };
+
+    std::string name;
+    abi::ProcessType code{};
+    boost::container::small_vector<Accepted, 8> accepts;
+    Retention retention;
+    const Program* program = nullptr;
+    const schema::Process* description = nullptr;
+    ModuleHash module{};
+    Chores* chores = nullptr;
+
+    [[nodiscard]] Chore destroying() const { return {Chore::Kind::destroying, module, name}; }
+    [[nodiscard]] Chore loading() const { return {Chore::Kind::loading, module, name}; }
+    [[nodiscard]] Chore saving(std::string_view process) const { return {Chore::Kind::saving, module, process}; }
+
+    // Null unless the type has a handler for exactly this version of the message.
+    [[nodiscard]] const Accepted* find_accepted(ByteView message) const {
+        const std::uint32_t fingerprint = schema::fingerprint_in(message);
+        for (const Accepted& accepted : accepts) {
+            if (accepted.fingerprint == fingerprint) return &accepted;
+        }
+        return nullptr;
+    }
+
+    // As `is_process_name`, for a name that is known to start with this type's.
+    [[nodiscard]] bool has_sound_key(std::string_view process) const {
+        return process.size() - name.size() - 1 <= limits::key_bytes && schema::is_utf8(process);
+    }
+};
+
+class Program {
+public:
+    Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& chores);
+    Program(const Program&) = delete;
+    Program& operator=(const Program&) = delete;
+    ~Program() = default;
+
+    [[nodiscard]] ModuleHash hash() const { return hash_; }
+    [[nodiscard]] const Module& module() const { return *module_; }
+    [[nodiscard]] const schema::Schema& schema() const { return module_->schema(); }
+
+    // Of the process named "type/key", or null.
+    [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
+        for (const ProcessType& type : types_) {
+            const std::size_t size = type.name.size();
+            if (process.size() <= size || process[size] != '/') continue;
+            if (same_bytes({process.data(), size}, type.name)) return &type;
+        }
+        return nullptr;
+    }
+
+private:
+    std::vector<ProcessType> types_;
+    ModuleHash hash_;
+    std::shared_ptr<const Module> module_;
+};
+
+// Loads each module once and keeps it, since processes and old messages may refer to it at any later time.
+class Programs {
+public:
+    Programs(ModuleSource source, Chores& chores) : source_(std::move(source)), chores_(chores) {}
+
+    // Throws whatever the source throws.
+    const Program& get(ModuleHash hash);
+
+private:
+    ModuleSource source_;
+    Chores& chores_;
+    std::map<ModuleHash, Program> loaded_;
+};
+
+// Whether the name is "type/key" with a key that is short enough and UTF-8.
+bool is_process_name(std::string_view name);
+// Why `program`, which may be null, has no process of this name.
+std::string explain_bad_name(const Program* program, std::string_view name);
+
+}  // namespace tandem::runtime

@@ -1,0 +1,145 @@
+#include "runtime/execute/execution.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/parcel.hpp"
+#include "runtime/deploy/versions.hpp"
+#include "runtime/execute/delivery.hpp"
+#include "runtime/execute/prefetcher.hpp"
+#include "runtime/flow/pressure.hpp"
+#include "runtime/flow/slices.hpp"
+#include "runtime/serve/serving.hpp"
+#include "runtime/snapshot/audit.hpp"
+#include "runtime/state/idleness.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+std::string describe(const Turn& turn, const Mismatch& mismatch) {
+    if (mismatch.process.empty()) return "the primary ran events that this copy did not";
+    const std::string what =
+        mismatch.fingerprint == 0
+            ? fmt::format("the state of {}", mismatch.process)
+            : fmt::format("what {} did on {}", mismatch.process,
+                          name_of_message(turn.shard, turn.workspace.programs, mismatch.fingerprint));
+    return fmt::format("{}{} in entry {} differs from the primary's", what,
+                       mismatch.exact ? "" : ", or an event shortly before it,",
+                       static_cast<std::uint64_t>(mismatch.index));
+}
+
+class EventRunner {
+public:
+    explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
+
+    void operator()(const event::BeginFormat1& old) {
+        (*this)(old.begin);
+        shard_.in_format_1 = true;
+    }
+
+    void operator()(const event::Begin& begin) {
+        shard_.random = static_cast<std::uint64_t>(begin.seed);
+        if (begin.after_loss) shard_.outbox.skip_numbers_to(static_cast<SendNumber>(shard_.position.epoch) << 40U);
+        shard_.in_format_1 = false;
+    }
+
+    void operator()(const event::Message& message) {
+        shard_.taken.note(message.from, message.number);
+        for (wire::Reader letters(Parcel::open(message.payload).letters); !letters.done();) {
+            receive_letter(turn_, letters);
+            follow_up();
+        }
+    }
+
+    void operator()(const event::Request& request) {
+        serve(turn_, request);
+        follow_up();
+    }
+
+    // Timers and leftovers have a budget each, so that neither can starve the other.
+    void operator()(const event::Tick& /*tick*/) {
+        turn_.ticked = true;
+        begin_slices(turn_);
+        turn_.budget = limits::steps_per_tick;
+        fire_timers(turn_);
+        turn_.budget = limits::steps_per_tick;
+        do_leftover_work(turn_);
+    }
+
+    void operator()(const event::Confirmed& confirmed) {
+        apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill));
+    }
+
+    void operator()(const event::Park& /*park*/) {}
+
+    void operator()(const event::Note& note) {
+        wire::Reader reader(note.payload);
+        if (reader.get<NoteKind>() == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
+        if (const std::optional<Mismatch> mismatch = shard_.digests.check(reader.rest())) {
+            if (!turn_.is_excused) throw std::runtime_error(describe(turn_, *mismatch));
+            turn_.excused_difference = describe(turn_, *mismatch);
+        }
+        audit_sample(turn_);
+    }
+
+private:
+    void follow_up() {
+        turn_.budget += limits::steps_per_event;
+        if (shard_.has_leftover_work()) do_leftover_work(turn_);
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+};
+
+// Rides on whatever entry comes next, so that an idle shard never wakes for it.
+void sweep(ShardState& shard) {
+    shard.next_sweep = shard.now + limits::sweep_interval;
+    shard.keys.expire(shard.now);
+    shard.subscriptions.expire(shard.now, shard.processes);
+    rest_idle_processes(shard, 0);
+    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+        const Process* const process = shard.processes.awake_at(place);
+        if (process == nullptr || !process->output) continue;
+        const ProcessType* const type = shard.type_of(process->name);
+        process->output->log.trim(shard.now, type == nullptr ? Retention{} : type->retention);
+    }
+}
+
+// The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
+ByteView take_next_events(const ShardState& shard, ByteView& events) {
+    constexpr std::size_t fit_in_cache = 256;
+    if (events.size() < limits::kib || shard.processes.size() < fit_in_cache) return std::exchange(events, {});
+    Prefetcher prefetcher;
+    const ByteView next = prefetcher.add(shard, events);
+    prefetcher.run();
+    events.remove_prefix(next.size());
+    return next;
+}
+
+}  // namespace
+
+void execute(Turn& turn, const Entry& entry) {
+    ShardState& shard = turn.shard;
+    turn.workspace.postbag.clear();  // An entry that failed leaves its letters behind.
+    shard.position = entry.position;
+    shard.subscriptions.excuse_silence(entry.time - shard.now);
+    shard.now = std::max(shard.now, entry.time);
+    if (shard.now >= shard.next_sweep) {
+        sweep(shard);
+        turn.workspace.held_state.drop_if_abandoned(shard.now);
+    }
+    begin_overdue_slices(turn);
+    const std::size_t known = shard.processes.size();
+    for (ByteView events = entry.events; !events.empty();) {
+        if (wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty()) continue;
+        throw std::runtime_error(
+            fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
+    }
+    if (!shard.local.letters.empty()) charge_leftovers(turn);
+    if (shard.processes.size() > known) rest_idle_processes(shard, known);
+    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag, shard.in_format_1);
+    if (turn.outputs != nullptr) turn.outputs->append(sends);
+    turn.workspace.postbag.clear();
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,237 @@
+#include "runtime/execute/handler.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <tandem/encoding.hpp>
+
+#include "runtime/deploy/versions.hpp"
+#include "runtime/execute/step.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using Effect = Observer::Effect;
+
+// SplitMix64. Replays depend on it, so it can never change.
+std::uint64_t next_random(std::uint64_t& state) {
+    state += 0x9E3779B97F4A7C15U;
+    std::uint64_t bits = state;
+    bits = (bits ^ (bits >> 30U)) * 0xBF58476D1CE4E5B9U;
+    bits = (bits ^ (bits >> 27U)) * 0x94D049BB133111EBU;
+    return bits ^ (bits >> 31U);
+}
+
+class Call {
+public:
+    Call(Turn& turn, Process& process, const Event& event, Handled& handled)
+        : turn_(turn), shard_(turn.shard), process_(process), event_(event), handled_(handled) {}
+
+    abi::Refusal send(ByteView to, ByteView message) {
+        const ProcessType* const type = shard_.type_of(to);
+        if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
+        if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
+        if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
+        digest(to);
+        const ShardId to_shard = turn_.shard_of(to);
+        turn_.post(letter::Message{to, process_.name, message}, to_shard);
+        if (process_.pressed && feeds_congestion(turn_, process_, to, to_shard)) handled_.fed_congestion = true;
+        observe(Effect::sent, to, message);
+        return nullptr;
+    }
+
+    abi::Refusal emit(ByteView message) {
+        if (const abi::Refusal refusal = admit(Effect::emitted, message)) return refusal;
+        auto& [log, subscribers] = ensure(process_.output);
+        const ByteView record = log.append(message, shard_.now, process_.instance.type().retention);
+        ++shard_.tallies[process_.tally].records;
+        if (turn_.outputs != nullptr) {
+            for (const Subscriber& subscriber : subscribers) {
+                turn_.answer(subscriber, answer::Records{log.latest(), record});
+            }
+        }
+        observe(Effect::emitted, log.latest(), message);
+        return nullptr;
+    }
+
+    // Nobody waits for an answer to a timer or an exit. Of several replies to an input, the last counts.
+    abi::Refusal reply(ByteView message) {
+        if (event_.cause == Cause::message) return send(event_.sender, message);
+        if (event_.cause != Cause::input) return nullptr;
+        if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
+        turn_.workspace.reply.clear();
+        turn_.workspace.reply.append(message);
+        observe(Effect::replied, "", message);
+        return nullptr;
+    }
+
+    abi::Refusal after(Duration delay, ByteView message, std::uint64_t& id) {
+        const ProcessType& type = process_.instance.type();
+        if (type.find_accepted(message) == nullptr) {
+            return refuse_unaccepted("set a timer for", process_.name, type, message);
+        }
+        TimerSet& timers = ensure(process_.timers);
+        if (timers.size() >= limits::timers_per_process) {
+            return refuse(fmt::format("a process may have at most {} timers", limits::timers_per_process));
+        }
+        if (const abi::Refusal refusal = admit(Effect::scheduled, message)) return refusal;
+        digest_number(static_cast<std::uint64_t>(delay.count()));
+        id = ++shard_.last_timer;
+        timers.add({shard_.now + delay, id}, message);
+        shard_.timers.enqueue(process_);
+        observe(Effect::scheduled, delay, message);
+        return nullptr;
+    }
+
+    void cancel(std::uint64_t id) {
+        digest_number(id);
+        if (process_.timers) process_.timers->cancel(id);
+    }
+
+    std::uint64_t random() {
+        const std::uint64_t value = next_random(shard_.in_format_1 ? shard_.random : own_stream());
+        digest_number(value);
+        return value;
+    }
+
+    void exit() {
+        digest("exit");
+        handled_.exits = true;
+    }
+
+    abi::Refusal watch(ByteView name) {
+        if (shard_.type_of(name) == nullptr || !is_process_name(name)) return refuse_name("watch", name);
+        if (process_.instance.type().find_accepted(exited_message(name)) == nullptr) {
+            return refuse("watch() needs a handler for tandem::Exited");
+        }
+        digest(name);
+        if (ensure(process_.ties).watching.emplace(name).second) turn_.post(letter::Watch{name, process_.name, true});
+        return nullptr;
+    }
+
+private:
+    // Not the shard's, or one handler that drew more or less on a replay would change what all later ones drew.
+    std::uint64_t& own_stream() {
+        if (stream_) return *stream_;
+        const std::array<std::uint64_t, 4> place{shard_.random, static_cast<std::uint64_t>(shard_.position.index),
+                                                 turn_.lives_ended, process_.events};
+        return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
+    }
+
+    abi::Refusal admit(Effect effect, ByteView message) {
+        constexpr std::size_t bookkeeping = 64;
+        handled_.effect_bytes += bookkeeping + message.size();
+        if (message.size() > limits::message_bytes || handled_.effect_bytes > limits::event_effect_bytes) [[unlikely]] {
+            return refuse_size(message);
+        }
+        handled_.digest = hash64(message, handled_.digest + static_cast<std::uint64_t>(effect));
+        return nullptr;
+    }
+
+    void digest(ByteView bytes) { handled_.digest = hash64(bytes, handled_.digest); }
+    void digest_number(std::uint64_t number) {
+        std::uint64_t mixed = handled_.digest ^ number;
+        handled_.digest = next_random(mixed);
+    }
+
+    void observe(Effect effect, const auto& detail, ByteView message) const {
+        if (Observer* const observer = turn_.workspace.observer) [[unlikely]] {
+            observer->on_effect(process_, effect, fmt::format("{}", detail), message);
+        }
+    }
+
+    abi::Refusal refuse(std::string why) { return (turn_.workspace.refusal = std::move(why)).c_str(); }
+
+    [[gnu::cold]] abi::Refusal refuse_size(ByteView message) {
+        if (message.size() > limits::message_bytes) {
+            return refuse(fmt::format("a message of {} bytes is over the limit of 1 MiB", message.size()));
+        }
+        return refuse(fmt::format("one event may send, emit and schedule at most {} MiB",
+                                  limits::event_effect_bytes / limits::mib));
+    }
+
+    [[gnu::cold]] abi::Refusal refuse_name(std::string_view action, ByteView name) {
+        return refuse(fmt::format("cannot {} {:?}: {}", action, name.substr(0, 2 * limits::key_bytes),
+                                  explain_bad_name(shard_.program, name)));
+    }
+
+    [[gnu::cold]] abi::Refusal refuse_unaccepted(std::string_view action, ByteView name, const ProcessType& type,
+                                                 ByteView message) {
+        const std::string kind = name_of_message(shard_, turn_.workspace.programs, schema::fingerprint_in(message));
+        return refuse(
+            fmt::format("cannot {} {}: {}", action, name, schema::explain_unaccepted(*type.description, kind)));
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+    Process& process_;
+    const Event& event_;
+    Handled& handled_;
+    std::optional<std::uint64_t> stream_;
+};
+
+Call& call_of(abi::Context* context) {
+    return *static_cast<Call*>(context->node);
+}
+
+constexpr abi::Calls calls{
+    .send = [](abi::Context* context, abi::Bytes to,
+               abi::Bytes message) { return call_of(context).send(from_abi(to), from_abi(message)); },
+    .emit = [](abi::Context* context, abi::Bytes message) { return call_of(context).emit(from_abi(message)); },
+    .reply = [](abi::Context* context, abi::Bytes message) { return call_of(context).reply(from_abi(message)); },
+    .after = [](abi::Context* context, std::int64_t delay_us, abi::Bytes message,
+                std::uint64_t* timer) { return call_of(context).after(Duration(delay_us), from_abi(message), *timer); },
+    .cancel = [](abi::Context* context, std::uint64_t timer) { call_of(context).cancel(timer); },
+    .random = [](abi::Context* context) { return call_of(context).random(); },
+    .exit = [](abi::Context* context) { call_of(context).exit(); },
+    .watch = [](abi::Context* context, abi::Bytes name) { return call_of(context).watch(from_abi(name)); },
+};
+
+// Finds the event that leaves a state which cannot be saved, by failing in its step.
+void try_saving_if_distrusted(const Process& process) {
+    if (!process.instance) return;
+    const ProcessType& type = process.instance.type();
+    if (!type.chores->distrusts(type.saving(process.name))) return;
+    Buffer state;
+    type.chores->activity.is_trying_to_save = true;
+    process.save_state(state);
+    type.chores->activity.is_trying_to_save = false;
+}
+
+}  // namespace
+
+Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
+    Workspace& workspace = turn.workspace;
+    if (workspace.observer != nullptr) workspace.observer->before_event(process, event);
+    Handled handled;
+    Call call(turn, process, event, handled);
+    abi::Context context{&calls, &call, to_abi(process.name), to_abi(event.sender),
+                         turn.shard.now.time_since_epoch().count()};
+
+    const RunningStep step(turn, process.name, message_type);
+    if (process.instance.object() == nullptr) [[unlikely]] {
+        if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
+    }
+    const abi::Status status = [&] {
+        BufferOutput error(workspace.error);
+        return process.instance.type().code.handle(process.instance.object(), &context, to_abi(event.message), &error);
+    }();
+    if (status == abi::Status::threw) [[unlikely]] {
+        const Buffer error = std::move(workspace.error);
+        step.fail(std::string("threw: ").append(error.view().substr(0, 4 * limits::kib)));
+    }
+    if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
+    handled.malformed = status != abi::Status::ok;
+    if (handled.exits) process.instance.reset();  // Within the step, since a destructor is user code too.
+    if (!workspace.chores.distrusted.empty()) [[unlikely]]
+        try_saving_if_distrusted(process);
+    return handled;
+}
+
+std::string exited_message(std::string_view process) {
+    return encode_message(Exited{std::string(process)});
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,24 @@
+// Sees what handlers do, for `tandem replay`.
+#pragma once
+
+#include "runtime/state/process.hpp"
+
+namespace tandem::runtime {
+
+class Observer {
+public:
+    enum class Effect : std::uint8_t { sent, emitted, replied, scheduled };
+
+    Observer() = default;
+    Observer(const Observer&) = delete;
+    Observer& operator=(const Observer&) = delete;
+    virtual ~Observer() = default;
+
+    virtual void before_event(const Process& process, const Event& event) = 0;
+    // `detail` is the receiver, the record's number or the delay.
+    virtual void on_effect(const Process& process, Effect effect, std::string_view detail, ByteView message) = 0;
+    virtual void after_event(const Process& process, bool exits) = 0;
+    virtual void on_parked(const Process& process) = 0;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,67 @@
+// The execution of one entry: the shard's state, and the ways out of it.
+#pragma once
+
+#include <span>
+
+#include "runtime/execute/workspace.hpp"
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+
+// The first byte of an event::Note.
+enum class NoteKind : std::uint8_t { digests, pace };
+
+struct Turn {
+    ShardState& shard;
+    Workspace& workspace;
+    Buffer* outputs = nullptr;  // Null unless leading.
+    std::span<const event::Park> parks;
+    bool is_excused = false;        // Differing from the logged digests does not stop it.
+    std::uint32_t steps = 0;        // Taken so far in this entry.
+    std::int64_t budget = 0;        // How many more pieces of local work it may do.
+    std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
+    bool ticked = false;
+    bool killed = false;
+    std::optional<Pace> new_pace;  // For the primary to propose.
+    std::string excused_difference;
+
+    [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
+
+    // Null unless the next step is one that must not run. It then counts as taken.
+    const event::Park* take_park() {
+        for (const event::Park& park : parks) {
+            if (park.step != Step{shard.position.index, steps}) continue;
+            ++steps;
+            shard.digests.count_park();
+            return &park;
+        }
+        return nullptr;
+    }
+
+    [[nodiscard]] ShardId shard_of(std::string_view process) const {
+        return tandem::shard_of(process, workspace.shard_count);
+    }
+
+    template <class Letter>
+    void post(const Letter& letter, ShardId to) {
+        if (to == shard.id) return wire::put_frame<letter::Any>(shard.local.letters, letter);
+        workspace.postbag.add(to, letter);
+    }
+    template <class Letter>
+    void post(const Letter& letter) {
+        post(letter, shard_of(letter.to));
+    }
+
+    template <class Answer>
+    void answer(Subscriber to, const Answer& answer) {
+        if (outputs == nullptr) return;
+        constexpr bool acknowledges = std::is_same_v<Answer, answer::Saved> ||
+                                      std::is_same_v<Answer, answer::Duplicate> || std::is_same_v<Answer, answer::Done>;
+        workspace.encoded.clear();
+        wire::put_frame<answer::Any>(workspace.encoded, answer);
+        wire::put_frame<output::Any>(*outputs,
+                                     output::Answer{to.gateway, to.id, acknowledges, workspace.encoded.view()});
+    }
+};
+
+}  // namespace tandem::runtime

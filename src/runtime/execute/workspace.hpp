@@ -1,0 +1,39 @@
+// What a node's shards share. Nothing in it lets one event affect another.
+#pragma once
+
+#include "runtime/execute/observer.hpp"
+#include "runtime/execute/postbag.hpp"
+#include "runtime/flow/pacing.hpp"
+#include "runtime/serve/held_state.hpp"
+
+namespace tandem::runtime {
+
+struct Workspace {
+    explicit Workspace(const NodeOptions& options)
+        : shard_count(options.shard_count),
+          stopwatch(options.clock),
+          chores{activity, options.distrusted},
+          first_module(options.first_module),
+          programs(options.modules, chores),
+          spill(options.spill) {}
+
+    std::uint32_t shard_count;
+    Stopwatch stopwatch;
+    Observer* observer = nullptr;
+    Activity activity;
+    Chores chores;
+    Postbag postbag;
+    Buffer encoded;       // An answer on its way out.
+    Buffer reply;         // The running handler's, to a client.
+    Buffer error;         // The running handler's exception.
+    Buffer letter;        // The local letter being delivered, which its handler's sends must not move.
+    Buffer converted;     // A message of another version.
+    Buffer state;         // A state being audited or read.
+    std::string refusal;  // Why the running handler's latest call was turned down.
+    ModuleHash first_module;
+    Programs programs;
+    Spill spill;
+    HeldState held_state;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,48 @@
+// Keeps a slow process that is flooded from holding up its shard. The primary times handlers now and then, and logs a
+// note that gives a slow process a *slice*: so many messages, about 10 ms of work, and then none until the next Tick.
+// The rest wait as mail, which costs little and presses their senders. The timings never affect execution; the note
+// does.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "runtime/state/process.hpp"
+
+namespace tandem::runtime {
+
+struct Pace {
+    std::string process;
+    std::uint32_t slice = 0;  // Zero: no limit.
+};
+
+// Times one in so many events of busy processes. After a slow one, it times that process's next few, to be sure.
+class Stopwatch {
+public:
+    using Clock = Instant (*)();
+    explicit Stopwatch(Clock clock) : clock_(clock) {}
+
+    // Whether the process's next event is to be timed.
+    [[nodiscard]] bool is_due(const Process& process, WallTime now) const {
+        const bool is_sample = process.events % sample_interval == 0 && process.rate.per_second(now) >= sample_interval;
+        return (is_sample || is_suspect(process)) && clock_ != nullptr;
+    }
+    [[nodiscard]] Instant start() const { return clock_(); }
+    // Returns a new pace, if the process needs one.
+    std::optional<Pace> stop(const Process& process, Instant started);
+
+private:
+    static constexpr std::uint32_t sample_interval = 32;
+
+    [[nodiscard]] bool is_suspect(const Process& process) const {
+        return !suspect_.empty() && process.name == suspect_;
+    }
+
+    Clock clock_;
+    std::string suspect_;  // A name, since a freed record's address may be used again. Empty if there is none.
+    int timed_ = 0;
+    Duration total_{};
+    Duration longest_{};
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,165 @@
+#include "runtime/flow/pressure.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/rare.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+std::uint64_t bytes_of(const Event& mail) {
+    constexpr std::uint64_t bookkeeping = 128;
+    return bookkeeping + mail.sender.size() + mail.message.size();
+}
+
+bool is_congested(const Ties& ties) {
+    return ties.debt.overdue_sends >= limits::press_overdue_sends ||
+           std::cmp_greater(ties.debt.bytes, limits::press_unsettled_bytes) ||
+           ties.mail_bytes > limits::press_mail_bytes;
+}
+
+// Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
+Signal signal_of(const Ties& ties) {
+    if (is_congested(ties)) {
+        // Once on, a halt lasts until the mail is short again; otherwise each event could flip it for every feeder.
+        const std::uint64_t limit = ties.signal.halt ? limits::press_mail_bytes : limits::park_senders_mail_bytes;
+        return {1, ties.mail_bytes > limit};
+    }
+    std::uint8_t nearest = limits::pressure_hops;
+    for (const auto& [receiver, hold] : ties.holds) nearest = std::min(nearest, hold.hops);
+    return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1), false} : Signal{};
+}
+
+std::optional<std::string> broken_quota(const Ties& ties) {
+    if (std::cmp_greater(ties.debt.bytes, limits::park_unsettled_bytes)) {
+        return fmt::format("over {} MiB of its sends are undelivered; it goes on by itself once they are",
+                           limits::park_unsettled_bytes / limits::mib);
+    }
+    for (const auto& [receiver, hold] : ties.holds) {
+        if (!hold.halt) continue;
+        return fmt::format("{} has over {} MiB of mail waiting; it goes on by itself once that is worked off", receiver,
+                           limits::park_senders_mail_bytes / limits::mib);
+    }
+    return std::nullopt;
+}
+
+void set_parked(Turn& turn, Process& process, Parked::Why why, std::string reason) {
+    ensure(process.ties).parked = Parked{why, std::move(reason), turn.shard.now};
+    turn.shard.parked.insert(process.name);
+    if (turn.workspace.observer != nullptr) turn.workspace.observer->on_parked(process);
+}
+
+void clear_parked(Turn& turn, Process& process) {
+    process.ties->parked.reset();
+    turn.shard.parked.erase(process.name);
+}
+
+void enforce_quotas(Turn& turn, Process& process) {
+    const std::optional<Parked>& parked = process.ties->parked;
+    if (parked && parked->why != Parked::Why::quota) return;
+    std::optional<std::string> reason = process.is_alive() ? broken_quota(*process.ties) : std::nullopt;
+    if (reason && !parked) {
+        TANDEM_RARE("parked at a quota");
+        set_parked(turn, process, Parked::Why::quota, std::move(*reason));
+    } else if (!reason && parked) {
+        clear_parked(turn, process);
+    }
+}
+
+}  // namespace
+
+void park(Turn& turn, Process& process, Parked::Why why, std::string reason) {
+    set_parked(turn, process, why, std::move(reason));
+    reconsider(turn, process);
+}
+
+void unpark(Turn& turn, Process& process) {
+    clear_parked(turn, process);
+    reconsider(turn, process);
+}
+
+void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
+    Ties& ties = ensure(process.ties);
+    ties.mail_bytes += bytes_of(event);
+    ties.inputs_in_mail += event.cause == Cause::input ? 1 : 0;
+    if (end == MailEnd::front) {
+        ties.mail.push_front(event);
+    } else {
+        ties.mail.push_back(turn.workspace.spill, event);
+    }
+    reconsider(turn, process);
+    if (event.cause == Cause::message) press_feeder(turn, process, event.sender);
+}
+
+Mail take_mail(Process& process) {
+    Ties& ties = *process.ties;
+    const Event first = ties.mail.front();
+    Mail mail{first.cause, std::string(first.sender), std::string(first.message), first.producer, first.seq};
+    ties.mail_bytes -= bytes_of(first);
+    ties.inputs_in_mail -= first.cause == Cause::input ? 1 : 0;
+    ties.mail.pop_front();
+    return mail;
+}
+
+void drop_mail(Ties& ties) {
+    ties.mail.clear();
+    ties.mail_bytes = ties.inputs_in_mail = 0;
+}
+
+void reconsider(Turn& turn, Process& process) {
+    Ties& ties = *process.ties;
+    enforce_quotas(turn, process);
+    process.pressed = is_congested(ties) || !ties.holds.empty();
+    if (const Signal signal = signal_of(ties); signal != ties.signal) {
+        ties.signal = signal;
+        for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
+        if (signal.hops == 0) ties.feeders.clear();
+    }
+    if (ties.awaits_tick()) {
+        turn.shard.awaiting_tick.insert(process.name);
+    } else if (!ties.parked && !ties.mail.empty() && !ties.draining) {
+        ties.draining = true;
+        turn.shard.draining.push_back(&process);
+    }
+    if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
+}
+
+bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to, ShardId to_shard) {
+    if (process.ties->holds.contains(to)) return true;
+    return to_shard == turn.shard.id ? turn.shard.local.charged != 0 : turn.shard.outbox.lags(to_shard);
+}
+
+void press_feeder(Turn& turn, Process& process, std::string_view sender) {
+    Ties& ties = *process.ties;
+    if (ties.signal.hops == 0 || ties.feeders.contains(sender)) return;
+    TANDEM_RARE("pressure passed upstream");
+    ties.feeders.emplace(sender);
+    turn.post(letter::Pressure{sender, process.name, ties.signal});
+}
+
+void on_pressure(Turn& turn, const letter::Pressure& letter) {
+    Process& process = turn.shard.processes.find_or_add(letter.to);
+    auto& holds = ensure(process.ties).holds;
+    if (letter.signal.hops == 0) {
+        holds.erase(std::string(letter.from));
+    } else {
+        holds[std::string(letter.from)] = letter.signal;
+    }
+    reconsider(turn, process);
+    turn.shard.processes.tidy(process);
+}
+
+void apply_debts(Turn& turn, const DebtChanges& changes) {
+    for (const auto& [name, change] : changes) {
+        Process& process = turn.shard.processes.find_or_add(name);
+        Debt& debt = ensure(process.ties).debt;
+        debt.bytes += change.bytes;
+        debt.overdue_sends += change.overdue_sends;
+        reconsider(turn, process);
+        turn.shard.processes.tidy(process);
+    }
+}
+
+}  // namespace tandem::runtime

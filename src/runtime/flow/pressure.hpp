@@ -1,0 +1,33 @@
+// Parking and back pressure, by process. Both follow from the log alone, so every copy stops the same processes at the
+// same event.
+//
+// A process is congested when its sends are stuck or its mail piles up. It is then *pressed*: it takes no inputs or
+// timers. It asks the same of each process that feeds the congestion, and they of theirs, for a few hops. A request
+// stands until it is lifted, so nothing leaks through while a shard is stopped for hours.
+#pragma once
+
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+
+void park(Turn& turn, Process& process, Parked::Why why, std::string reason);
+void unpark(Turn& turn, Process& process);
+
+// Keeps the event for later, behind the other mail, or ahead of it if it is the one that failed.
+enum class MailEnd : std::uint8_t { front, back };
+void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end);
+Mail take_mail(Process& process);
+void drop_mail(Ties& ties);
+
+// Call after any change to the process's ties.
+void reconsider(Turn& turn, Process& process);
+
+// Whether a send by this pressed process adds to the congestion.
+bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to, ShardId to_shard);
+// Passes the process's signal, if it has one, to a sender that feeds the congestion.
+void press_feeder(Turn& turn, Process& process, std::string_view sender);
+
+void on_pressure(Turn& turn, const letter::Pressure& letter);
+void apply_debts(Turn& turn, const DebtChanges& changes);
+
+}  // namespace tandem::runtime

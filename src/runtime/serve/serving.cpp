@@ -1,0 +1,173 @@
+#include "runtime/serve/serving.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/deploy/deploy.hpp"
+#include "runtime/execute/delivery.hpp"
+#include "runtime/execute/inputs.hpp"
+#include "runtime/flow/pressure.hpp"
+#include "runtime/serve/listing.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+class Server {
+public:
+    Server(Turn& turn, Subscriber client) : turn_(turn), shard_(turn.shard), client_(client) {}
+
+    void operator()(const request::Input& input) { take_input(turn_, client_, input); }
+
+    void operator()(const request::Read& read) {
+        if (turn_.outputs != nullptr) answer_read(read, limits::answer_bytes);
+    }
+
+    void operator()(const request::ReadPart& read) {
+        if (turn_.outputs == nullptr) return;
+        if (read.offset == 0) return answer_read({read.process}, limits::read_state_bytes);
+        const auto send = [&](const answer::StatePart& part) { answer(part); };
+        if (!turn_.workspace.held_state.serve(read.checksum, read.offset, shard_.now, send)) answer(answer::NotFound{});
+    }
+
+    void operator()(const request::Subscribe& subscribe) {
+        if (const schema::Problem problem = check_name(turn_, subscribe.process)) return refuse(*problem);
+        shard_.subscriptions.remove(client_, shard_.processes);
+        Process& process = shard_.processes.find_or_add(subscribe.process);
+        const OutputLog& log = ensure(process.output).log;
+        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()));
+        if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
+        answer(backlog);
+    }
+
+    void operator()(const request::Renew& /*renew*/) {
+        answer(shard_.subscriptions.renew(client_.gateway, shard_.now));
+    }
+
+    void operator()(const request::Unsubscribe& unsubscribe) {
+        shard_.subscriptions.remove({client_.gateway, unsubscribe.subscription}, shard_.processes);
+    }
+
+    void operator()(const request::ForgetProducer& forget) {
+        shard_.processes.forget_producer(forget.producer);
+        answer(answer::Done{});
+    }
+
+    void operator()(const request::List& list) {
+        if (turn_.outputs != nullptr) answer(list_processes(turn_, list));
+    }
+
+    void operator()(const request::Kill& kill) {
+        command(kill.process, kill.once, [&](Process& process) -> schema::Problem {
+            end_process(turn_, process);
+            if (process.ties) {
+                drop_mail(*process.ties);
+                unpark(turn_, process);
+            }
+            return std::nullopt;
+        });
+    }
+
+    void operator()(const request::Resume& resume) {
+        command(resume.process, resume.once, [&](Process& process) -> schema::Problem {
+            const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
+            if (!parked) return "the process is not parked";
+            if (parked->why == Parked::Why::quota) return parked->reason;
+            if (process.instance) {
+                if (schema::Problem problem = upgrade(turn_, process)) return problem;
+            }
+            if (resume.skip && parked->why == Parked::Why::event) take_mail(process);
+            unpark(turn_, process);
+            return std::nullopt;
+        });
+    }
+
+    void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
+    void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next)); }
+    void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
+
+    void refuse(std::string_view detail) { answer(answer::Refused{detail}); }
+
+private:
+    void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    void answer_read(const request::Read& read, std::size_t most_bytes) {
+        const Process* const process = find_alive(read.process);
+        if (process == nullptr) return;
+        if (read.with_state && turn_.outputs->size() > limits::answer_bytes) return answer(answer::Busy{});
+        Buffer state;
+        if (read.with_state && process->instance) process->save_state(state);
+        if (state.size() > most_bytes) {
+            return refuse(fmt::format("its state of {} bytes is over the {} MiB that can be read", state.size(),
+                                      most_bytes / limits::mib));
+        }
+        const Program* const program = process->instance ? process->instance.type().program : shard_.program;
+        const answer::State whole{summarize(turn_, *process, Detail::full),
+                                  program == nullptr ? ModuleHash{} : program->hash(), state.view()};
+        if (state.size() <= limits::answer_bytes) return answer(whole);
+        answer_first_part(whole, std::move(state));
+    }
+
+    void answer_first_part(const answer::State& whole, Buffer state) {
+        HeldState& held = turn_.workspace.held_state;
+        if (held.is_in_use(shard_.now)) return answer(answer::Busy{});
+        held.serve(held.hold(std::move(state)), 0, shard_.now, [&](answer::StatePart first) {
+            first.part.process = whole.process;
+            first.part.module = whole.module;
+            answer(first);
+        });
+    }
+
+    // Returns null once it has answered.
+    Process* find_alive(std::string_view name) {
+        Process* const process = shard_.processes.find(name);
+        if (process != nullptr && process->is_alive()) return process;
+        answer(answer::NotFound{});
+        return nullptr;
+    }
+
+    // A refusal is kept as a success is, or a late copy of a command that the operator saw fail could still take
+    // effect.
+    void command(std::string_view name, ProducerId once, const auto& act) {
+        const ProducerId key{hash64("command", static_cast<std::uint64_t>(once))};  // Apart from the inputs' keys.
+        if (shard_.keys.find(name, key) == nullptr) {
+            Buffer outcome;
+            if (Process* const process = shard_.processes.find(name); process == nullptr || !process->is_alive()) {
+                wire::put_frame<answer::Any>(outcome, answer::NotFound{});
+            } else if (const schema::Problem problem = act(*process)) {
+                wire::put_frame<answer::Any>(outcome, answer::Refused{*problem});
+            } else {
+                shard_.processes.tidy(*process);
+                wire::put_frame<answer::Any>(outcome, answer::Done{});
+            }
+            shard_.keys.add(name, key, outcome.view(), shard_.now);
+        }
+        wire::for_each_frame<answer::Any>(*shard_.keys.find(name, key), [&](const auto& outcome) { answer(outcome); });
+    }
+
+    void answer_deploy(const schema::Problem& problem) {
+        if (problem) return refuse(*problem);
+        answer::Modules modules{.known = shard_.ran};
+        if (shard_.program != nullptr) modules.current = shard_.program->hash();
+        if (shard_.prepared != nullptr) {
+            const ModuleHash prepared = shard_.prepared->hash();
+            modules.prepared = prepared;
+            if (std::ranges::count(modules.known, prepared) == 0) modules.known.push_back(prepared);
+        }
+        answer(modules);
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+    Subscriber client_;
+};
+
+}  // namespace
+
+void serve(Turn& turn, const event::Request& request) {
+    Server server(turn, {request.origin, request.id});
+    wire::Reader reader(request.payload);
+    if (!wire::read_frame<request::Any>(reader, server)) server.refuse("the request is malformed");
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,261 @@
+#include "runtime/snapshot/snapshot.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/serve/census.hpp"
+#include "runtime/state/idleness.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// The parts of a shard that are plain values.
+struct Head {
+    WallTime now;
+    WallTime next_sweep;
+    WallTime next_sampled_audit;
+    WallTime next_slices;
+    wire::Fixed64 random{};
+    std::uint64_t last_timer = 0;
+    std::uint32_t last_active = 0;
+    std::vector<ModuleHash> ran;  // The last is running.
+    std::optional<ModuleHash> prepared;
+    request::Prepare latest_deploy;
+    std::vector<Tally> tallies;
+    std::vector<from_node::Leading::Taken> taken;
+    ByteView local_letters;
+    std::uint64_t local_charged = 0;
+};
+
+struct SavedHold {
+    ByteView receiver;
+    Signal signal;
+};
+
+struct SavedTies {
+    std::optional<Parked> parked;
+    std::uint64_t mail_bytes = 0;
+    std::uint64_t inputs_in_mail = 0;
+    std::uint32_t slice = 0;
+    std::uint32_t slice_used = 0;
+    bool pressed = false;
+    Debt debt;
+    std::vector<SavedHold> holds;
+    Signal signal;
+    std::vector<ByteView> feeders;
+    std::vector<ByteView> watchers;
+    std::vector<ByteView> watching;
+};
+
+struct Life {
+    std::uint32_t module = 0;  // A place in `ran`.
+    std::uint64_t events = 0;
+    std::uint32_t audited_size = 0;
+    std::uint8_t audit_shift = 0;
+};
+
+// Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a
+// fixed width, so that it can be filled in afterwards.
+template <class Write>
+void put_in_place(Buffer& out, Write&& write) {
+    constexpr std::size_t width = 6;
+    const std::size_t start = out.size();
+    out.reserve(width);
+    out.grow(width);
+    write();
+    std::size_t length = out.size() - start - width;
+    for (std::size_t place = 0; place < width; ++place, length >>= 7U) {
+        out.data()[start + place] = static_cast<char>((length & 0x7FU) | (place + 1 < width ? 0x80U : 0U));
+    }
+}
+
+std::vector<ByteView> views_of(const Names& names) {
+    return {names.begin(), names.end()};
+}
+
+Names names_of(const std::vector<ByteView>& views) {
+    return {views.begin(), views.end()};
+}
+
+void save_ties(const Ties& ties, bool pressed, Buffer& out) {
+    std::vector<SavedHold> holds;
+    holds.reserve(ties.holds.size());
+    for (const auto& [receiver, signal] : ties.holds) holds.push_back({receiver, signal});
+    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.slice, ties.slice_used, pressed,
+                             ties.debt, std::move(holds), ties.signal, views_of(ties.feeders), views_of(ties.watchers),
+                             views_of(ties.watching)});
+    wire::put(out, ties.mail.size());
+    ties.mail.save(out);
+}
+
+void load_ties(ShardState& shard, Process& process, wire::Reader& in, Spill& spill) {
+    const auto saved = in.get<SavedTies>();
+    Ties& ties = ensure(process.ties);
+    ties.parked = saved.parked;
+    ties.mail_bytes = saved.mail_bytes;
+    ties.inputs_in_mail = saved.inputs_in_mail;
+    ties.slice = saved.slice;
+    ties.slice_used = saved.slice_used;
+    ties.debt = saved.debt;
+    for (const SavedHold& hold : saved.holds) ties.holds.emplace(hold.receiver, hold.signal);
+    ties.signal = saved.signal;
+    ties.feeders = names_of(saved.feeders);
+    ties.watchers = names_of(saved.watchers);
+    ties.watching = names_of(saved.watching);
+    ties.mail.load(spill, in);
+    process.pressed = saved.pressed;
+    if (ties.parked) shard.parked.insert(process.name);
+    if (ties.awaits_tick()) shard.awaiting_tick.insert(process.name);
+}
+
+void save_life(const ShardState& shard, const Process& process, Buffer& out) {
+    const auto module = std::ranges::find(shard.ran, process.instance.type().program->hash()) - shard.ran.begin();
+    wire::put(out, Life{static_cast<std::uint32_t>(module), process.events, process.audited_size, process.audit_shift});
+    process.rate.save(out);
+    put_in_place(out, [&] { process.save_state(out); });
+    const bool has_timers = process.timers && process.timers->size() != 0;
+    wire::put(out, has_timers);
+    if (has_timers) process.timers->save(out);
+}
+
+void load_life(ShardState& shard, Process& process, wire::Reader& in, Programs& programs) {
+    const auto life = in.get<Life>();
+    process.rate.load(in);
+    const auto state = in.get<ByteView>();
+    if (in.get<bool>()) ensure(process.timers).load(in);  // Before the state, so that they lie beside the record.
+    constexpr std::uint8_t event_count_bits = 64;
+    if (!in.ok() || life.module >= shard.ran.size() || life.audit_shift >= event_count_bits) return in.fail();
+    const ProcessType* const type = programs.get(shard.ran[life.module]).type_of(process.name);
+    if (type == nullptr || process.instance) return in.fail();
+    process.instance.restore({type, state});
+    process.events = life.events;
+    process.audited_size = life.audited_size;
+    process.audit_shift = life.audit_shift;
+    process.tally = tally_of(shard, type->name);
+    shard.timers.enqueue(process);
+}
+
+void save_process(const ShardState& shard, const Process& process, Buffer& out) {
+    wire::put(out, process.name);
+    process.producers.save(out);
+    wire::put(out, static_cast<bool>(process.instance));
+    if (process.instance) save_life(shard, process, out);
+    wire::put(out, process.latest_record() != 0);
+    if (process.latest_record() != 0) process.output->log.save(out);
+    wire::put(out, process.ties != nullptr);
+    if (process.ties) save_ties(*process.ties, process.pressed, out);
+}
+
+void load_process(ShardState& shard, wire::Reader& in, Workspace& workspace) {
+    Process& process = shard.processes.find_or_add(in.get<ByteView>());
+    process.producers.load(in);
+    if (in.get<bool>()) load_life(shard, process, in, workspace.programs);
+    if (in.get<bool>()) ensure(process.output).log.load(in);
+    if (in.get<bool>()) load_ties(shard, process, in, workspace.spill);
+    rest_idle_processes(shard, process.place);
+}
+
+void save_head(ShardState& shard, Buffer& out) {
+    const auto prepared = shard.prepared == nullptr ? std::nullopt : std::optional(shard.prepared->hash());
+    wire::put(out, Head{shard.now,
+                        shard.next_sweep,
+                        shard.next_sampled_audit,
+                        shard.next_slices,
+                        wire::Fixed64{shard.random},
+                        shard.last_timer,
+                        shard.last_active,
+                        shard.ran,
+                        prepared,
+                        shard.latest_deploy,
+                        {shard.tallies.begin(), shard.tallies.end()},
+                        shard.taken.list(),
+                        shard.local.letters.view(),
+                        shard.local.charged});
+}
+
+void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
+    auto head = in.get<Head>();
+    if (!in.ok() || head.local_charged > head.local_letters.size()) return in.fail();
+    shard.now = head.now;
+    shard.next_sweep = head.next_sweep;
+    shard.next_sampled_audit = head.next_sampled_audit;
+    shard.next_slices = head.next_slices;
+    shard.random = static_cast<std::uint64_t>(head.random);
+    shard.last_timer = head.last_timer;
+    shard.last_active = head.last_active;
+    shard.ran = std::move(head.ran);
+    if (!shard.ran.empty()) shard.program = &programs.get(shard.ran.back());
+    if (head.prepared) shard.prepared = &programs.get(*head.prepared);
+    shard.latest_deploy = head.latest_deploy;
+    shard.tallies.assign(head.tallies.begin(), head.tallies.end());
+    for (const auto& [from, highest] : head.taken) shard.taken.note(from, highest);
+    shard.local.letters.append(head.local_letters);
+    shard.local.charged = head.local_charged;
+}
+
+void load_draining(ShardState& shard, wire::Reader& in) {
+    for (const ByteView name : in.get<std::vector<ByteView>>()) {
+        Process& process = shard.processes.find_or_add(name);
+        ensure(process.ties).draining = true;
+        shard.draining.push_back(&process);
+    }
+}
+
+// Returns what lies before the checksum.
+ByteView verified(ByteView snapshot) {
+    const ByteView summed = snapshot.substr(0, snapshot.size() - std::min(snapshot.size(), sizeof(wire::Fixed64)));
+    if (wire::decode<wire::Fixed64>(snapshot.substr(summed.size())) != wire::Fixed64{hash64(summed)}) {
+        throw std::runtime_error("the snapshot fails its checksum");
+    }
+    return summed;
+}
+
+std::uint32_t read_format(wire::Reader& in) {
+    const auto format = in.get<std::uint32_t>();
+    if (format == 0 || format > snapshot_format) {
+        throw std::runtime_error(fmt::format("the snapshot is of format {}, and this version reads formats 1 to {}",
+                                             format, snapshot_format));
+    }
+    return format;
+}
+
+}  // namespace
+
+void save_snapshot(ShardState& shard, Buffer& out) {
+    const std::size_t start = out.size();
+    wire::put(out, snapshot_format);
+    wire::put(out, shard.in_format_1);
+    save_head(shard, out);
+    shard.digests.save(out);
+    shard.outbox.save(out);
+    shard.keys.save(out);
+    wire::put(out, shard.processes.size());
+    shard.processes.peek_at_each([&](const Process& process) { save_process(shard, process, out); });
+    shard.subscriptions.save(out);
+    wire::put(out, shard.draining.size());
+    for (const Process* const process : shard.draining) wire::put(out, process->name);
+    wire::put(out, wire::Fixed64{hash64(out.view().substr(start))});
+}
+
+void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
+    if (snapshot.empty()) {
+        if (workspace.first_module == ModuleHash{}) return;
+        shard.program = &workspace.programs.get(workspace.first_module);
+        shard.ran = {workspace.first_module};
+        return;
+    }
+    wire::Reader in(verified(snapshot));
+    const std::uint32_t format = read_format(in);
+    shard.in_format_1 = format == 1 || in.get<bool>();
+    load_head(shard, in, workspace.programs);
+    shard.digests.load(in);
+    shard.outbox.load(in, format, workspace.spill);
+    shard.keys.load(in);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace);
+    shard.subscriptions.load(in, shard.processes);
+    load_draining(shard, in);
+    if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,17 @@
+// A shard's state as bytes: a format version, the state, and a checksum. Copies that have executed the same entries
+// write the same bytes, whichever snapshot each began from.
+#pragma once
+
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+
+inline constexpr std::uint32_t snapshot_format = 2;  // Earlier ones are read too.
+
+void save_snapshot(ShardState& shard, Buffer& out);
+
+// Fills a new ShardState; an empty snapshot is a shard's beginning. Throws std::runtime_error, saying why, if the
+// snapshot is damaged, is of another format or needs a module that cannot be loaded.
+void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace);
+
+}  // namespace tandem::runtime

@@ -1,0 +1,161 @@
+#include "runtime/state/channels.hpp"
+
+#include <algorithm>
+
+#include "protocol/parcel.hpp"
+#include "runtime/limits.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// Answers "through which number are the sends to this shard confirmed?".
+class Confirmations {
+public:
+    explicit Confirmations(const event::Confirmed& confirmed) : through_(confirmed.through) {
+        for (const auto& [to, first_unconfirmed] : confirmed.lagging) {
+            lagging_[to] = std::min(through_, std::max<SendNumber>(first_unconfirmed, 1) - 1);
+        }
+    }
+
+    [[nodiscard]] SendNumber through(ShardId to) const {
+        if (lagging_.empty()) return through_;
+        const auto found = lagging_.find(to);
+        return found == lagging_.end() ? through_ : found->second;
+    }
+
+private:
+    SendNumber through_;
+    boost::unordered_flat_map<ShardId, SendNumber> lagging_;
+};
+
+}  // namespace
+
+void charge_authors(DebtChanges& changes, ByteView letters, Debt each) {
+    for (wire::Reader reader(letters); !reader.done();) {
+        const std::int64_t unread = std::ssize(reader.rest());
+        const ByteView author = read_author(reader);
+        if (author.empty()) continue;
+        auto found = changes.find(author);
+        if (found == changes.end()) found = changes.emplace(author, Debt{}).first;
+        found->second.bytes += each.bytes * (unread - std::ssize(reader.rest()));
+        found->second.overdue_sends += each.overdue_sends;
+    }
+}
+
+ByteView Outbox::close_entry(Postbag& postbag, bool in_format_1) {
+    const std::size_t start = recent_.size();
+    const SendNumber after = std::max(last_number_, numbers_spent_);
+    if (in_format_1) {
+        last_number_ = numbers_spent_ = postbag.pack_singly(after, recent_);
+    } else {
+        numbers_spent_ += limits::send_numbers_per_entry;
+        if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, recent_);
+    }
+    return recent_.view().substr(start);
+}
+
+DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now, Spill& spill) {
+    const Confirmations confirmations(confirmed);
+    DebtChanges changes;
+    for (auto at = lagging_.begin(); at != lagging_.end();) {
+        Backlog& backlog = at->second;
+        backlog.drop_through(confirmations.through(at->first), changes);
+        backlog.charge_overdue(now, changes, spill);
+        at = backlog.overdue.empty() && backlog.later.empty() ? lagging_.erase(at) : std::next(at);
+    }
+    ByteView left = confirmed.through >= last_number_ && confirmed.lagging.empty() ? ByteView{} : recent_.view();
+    for (wire::Reader frames(left); !left.empty(); left = frames.rest()) {
+        frames.varint();  // The tag: all are sends.
+        const auto send = frames.get<output::Send>();
+        if (send.number > confirmed.through) break;
+        if (send.number <= confirmations.through(send.to)) continue;
+        lagging_[send.to].later.push_back(spill, {send.number, now, send.payload});
+        charge_authors(changes, Parcel::open(send.payload).letters, {1, 0});
+    }
+    shrinker_.consume(recent_, recent_.size() - left.size());
+    return changes;
+}
+
+void Outbox::Backlog::drop_through(SendNumber number, DebtChanges& changes) {
+    const auto drop = [&](Spool<LaggingSend>& sends, Debt each) {
+        for (; !sends.empty() && sends.front().number <= number; sends.pop_front()) {
+            charge_authors(changes, Parcel::open(sends.front().parcel).letters, each);
+        }
+    };
+    drop(overdue, {-1, -1});
+    drop(later, {-1, 0});
+}
+
+void Outbox::Backlog::charge_overdue(WallTime now, DebtChanges& changes, Spill& spill) {
+    while (!later.empty() && now - later.front().since >= limits::press_unconfirmed_age) {
+        charge_authors(changes, Parcel::open(later.front().parcel).letters, {0, 1});
+        make_first_overdue(spill);
+    }
+}
+
+void Outbox::Backlog::make_first_overdue(Spill& spill) {
+    overdue.push_back(spill, later.front());
+    later.pop_front();
+}
+
+void Outbox::append_unconfirmed(Buffer& outputs) const {
+    for (const auto& [to, backlog] : lagging_) {
+        const auto append = [&outputs, to = to](const LaggingSend& send) {
+            wire::put_frame<output::Any>(outputs, output::Send{to, send.number, send.parcel});
+        };
+        backlog.overdue.for_each(append);
+        backlog.later.for_each(append);
+    }
+    outputs.append(recent_.view());
+}
+
+void Outbox::save(Buffer& out) const {
+    wire::put(out, last_number_);
+    wire::put(out, numbers_spent_);
+    wire::put(out, recent_.view());
+    wire::put(out, lagging_.size());
+    for (const auto& [to, backlog] : lagging_) {
+        wire::put(out, to);
+        wire::put(out, backlog.overdue.size() + backlog.later.size());
+        backlog.overdue.save(out);
+        backlog.later.save(out);
+        wire::put(out, backlog.overdue.size());
+    }
+}
+
+void Outbox::load(wire::Reader& in, std::uint32_t format, Spill& spill) {
+    in.read(last_number_);
+    numbers_spent_ = format == 1 ? last_number_ : in.varint();
+    recent_.append(in.get<ByteView>());
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        Backlog& backlog = lagging_[in.get<ShardId>()];
+        backlog.later.load(spill, in);
+        const std::uint64_t overdue = in.varint();
+        if (overdue > backlog.later.size()) return in.fail();
+        for (std::uint64_t moved = 0; moved < overdue; ++moved) backlog.make_first_overdue(spill);
+    }
+}
+
+// The table is cold at every fold, so several notes for each of its places share the cost of loading it.
+void Taken::make_room() {
+    constexpr std::size_t fewest = 16;
+    constexpr std::size_t most = 512;
+    fold();
+    latest_.reserve(std::clamp(3 * highest_.size(), fewest, most));
+}
+
+void Taken::fold() {
+    for (const auto& [from, number] : latest_) highest_[from] = number;
+    latest_.clear();
+}
+
+std::vector<from_node::Leading::Taken> Taken::list() {
+    fold();
+    std::vector<from_node::Leading::Taken> list;
+    list.reserve(highest_.size());
+    for (const auto& [from, highest] : highest_) list.push_back({from, highest});
+    std::ranges::sort(list, {}, &from_node::Leading::Taken::from);
+    return list;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,88 @@
+// A shard's half of exactly-once delivery. Every copy keeps the sends that are not yet confirmed and the highest
+// number taken from each other shard, so any of them can take over.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/shrinker.hpp"
+#include "protocol/node_frames.hpp"
+#include "runtime/execute/postbag.hpp"
+#include "runtime/state/ties.hpp"
+
+namespace tandem::runtime {
+
+// Changes to the debts of processes, by name.
+using DebtChanges = std::map<std::string, Debt, std::less<>>;
+
+class Outbox {
+public:
+    // Called at the end of every entry. Returns its output::Send frames, which are valid until the next change.
+    ByteView close_entry(Postbag& postbag, bool in_format_1);
+
+    void skip_numbers_to(SendNumber number) { numbers_spent_ = std::max(numbers_spent_, number); }
+
+    // Drops what is confirmed. A send that lags is charged to its author until it is confirmed too.
+    DebtChanges confirm(const event::Confirmed& confirmed, WallTime now, Spill& spill);
+    [[nodiscard]] bool lags(ShardId to) const { return lagging_.contains(to); }
+
+    // Where the next send will be written, for prefetching.
+    [[nodiscard]] const void* end() const { return recent_.view().end(); }
+
+    // Appends every kept send as an output::Send frame, in order for each receiver.
+    void append_unconfirmed(Buffer& outputs) const;
+
+    void save(Buffer& out) const;
+    void load(wire::Reader& in, std::uint32_t format, Spill& spill);
+
+private:
+    struct LaggingSend {
+        SendNumber number = 0;
+        WallTime since;
+        ByteView parcel;
+    };
+    struct Backlog {
+        Spool<LaggingSend> overdue;  // These have been charged as such.
+        Spool<LaggingSend> later;
+
+        void drop_through(SendNumber number, DebtChanges& changes);
+        void charge_overdue(WallTime now, DebtChanges& changes, Spill& spill);
+        void make_first_overdue(Spill& spill);
+    };
+
+    SendNumber numbers_spent_ = 0;  // By the entries so far, whatever they sent.
+    SendNumber last_number_ = 0;    // Above that only while an entry's borrowing has not been made up.
+    Buffer recent_;                 // output::Send frames that no confirmation has covered yet.
+    Shrinker shrinker_;
+    // Moved aside so that one stopped shard does not keep everyone else's sends from being dropped.
+    std::map<ShardId, Backlog> lagging_;
+};
+
+class Taken {
+public:
+    // Only appends: a lookup here would cost two cache misses for each message.
+    void note(ShardId from, SendNumber number) {
+        if (latest_.size() == latest_.capacity()) make_room();
+        latest_.push_back({from, number});
+    }
+
+    // Where the next note will be written, for prefetching.
+    [[nodiscard]] const void* end() const { return latest_.data() + latest_.size(); }
+
+    // Sorted by shard.
+    std::vector<from_node::Leading::Taken> list();
+
+private:
+    void make_room();
+    void fold();
+
+    std::vector<from_node::Leading::Taken> latest_;
+    boost::unordered_flat_map<ShardId, SendNumber> highest_;
+};
+
+// For each of the letters that has an author, adds `each` to that author's debt: `each.bytes` for every byte.
+void charge_authors(DebtChanges& changes, ByteView letters, Debt each);
+
+}  // namespace tandem::runtime

@@ -1,0 +1,55 @@
+// A process's state: a native object, or its saved bytes where loading them must wait for a step. Empty while the
+// process is not running. All user code but the handlers is called from here.
+#pragma once
+
+#include "runtime/deploy/program.hpp"
+
+namespace tandem::runtime {
+
+class Instance {
+public:
+    struct Saved {
+        const ProcessType* type = nullptr;
+        ByteView state;
+    };
+
+    Instance() = default;
+    Instance(Instance&& other) noexcept { *this = std::move(other); }
+    Instance& operator=(Instance&& other) noexcept;
+    Instance(const Instance&) = delete;
+    Instance& operator=(const Instance&) = delete;
+    ~Instance() { reset(); }
+
+    // These two are for steps. They fill an empty Instance, and leave it empty if there is a problem.
+    [[nodiscard]] schema::Problem start(const ProcessType& type);
+    [[nodiscard]] schema::Problem migrate(const ProcessType& type, ByteView state, const ProcessType& earlier);
+    // Fills an empty Instance with a copy of the bytes. Having no object, it needs `load_kept`, in a step, to run.
+    void keep(const Saved& saved);
+    [[nodiscard]] schema::Problem load_kept();
+    // As `keep`, but loads the state at once if that can be done.
+    void restore(const Saved& saved);
+    // As `keep`, but copies nothing. The Instance cannot run, and must not outlast the bytes.
+    void stand_for(const Saved& saved);
+
+    // `process` is its name.
+    void save(std::string_view process, Buffer& out) const;
+    // Outside a step, a distrusted destructor is left out, and whatever the object holds is leaked.
+    void reset();
+
+    explicit operator bool() const { return type_ != nullptr; }
+    [[nodiscard]] void* object() const { return form_ == Form::object ? data_ : nullptr; }
+    [[nodiscard]] const ProcessType& type() const { return *type_; }
+
+private:
+    enum class Form : std::uint8_t { object, kept_bytes, borrowed_bytes };
+
+    [[nodiscard]] schema::Problem load(const Saved& saved);
+    [[nodiscard]] ByteView bytes() const { return {static_cast<const char*>(data_), size_}; }
+
+    void* data_ = nullptr;
+    const ProcessType* type_ = nullptr;
+    mutable std::uint64_t size_ : 56 = 0;  // Of the bytes. For an object, as it was last saved or loaded.
+    Form form_ : 8 = Form::object;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,78 @@
+#include "runtime/state/output_log.hpp"
+
+#include <algorithm>
+
+namespace tandem::runtime {
+
+std::uint64_t OutputLog::end_offset() const {
+    return blocks_.empty() ? 0 : blocks_.front().offset + records_.size();
+}
+
+bool OutputLog::needs_new_block() const {
+    constexpr std::uint64_t block_records = 64;
+    constexpr std::uint64_t block_bytes = 256 * limits::kib;
+    if (blocks_.empty()) return true;
+    return latest_ + 1 - blocks_.back().first >= block_records || end_offset() - blocks_.back().offset >= block_bytes;
+}
+
+ByteView OutputLog::append(ByteView message, WallTime now, const Retention& retention) {
+    if (needs_new_block()) {
+        blocks_.push_back({latest_ + 1, end_offset(), now});
+        trim(now, retention);
+    }
+    blocks_.back().last_written = now;
+    ++latest_;
+    const std::size_t start = records_.size();
+    wire::put(records_, message);
+    return records_.view().substr(start);
+}
+
+void OutputLog::trim(WallTime now, const Retention& retention) {
+    std::size_t dropped = 0;
+    while (blocks_.size() > 1) {
+        const Block& oldest = blocks_[0];
+        const Block& next = blocks_[1];
+        const bool expired = now - oldest.last_written > retention.age && latest_ + 1 - next.first >= retention.records;
+        if (!expired && records_.size() <= limits::output_bytes) break;
+        dropped += next.offset - oldest.offset;
+        records_.consume(next.offset - oldest.offset);
+        blocks_.pop_front();
+    }
+    if (dropped > records_.size() + 64 * limits::kib) {  // A burst has expired: give its memory back.
+        Buffer smaller;
+        smaller.append(records_.view());
+        records_.swap(smaller);
+    }
+}
+
+answer::Subscribed OutputLog::read(RecordNumber after) const {
+    if (after >= latest_) return {.after = after};
+    after = std::max(after, blocks_.front().first - 1);
+    const Block& block = *std::prev(std::ranges::upper_bound(blocks_, after + 1, {}, &Block::first));
+    wire::Reader records(records_.view().substr(block.offset - blocks_.front().offset));
+    for (RecordNumber skipped = block.first; skipped <= after && !records.done(); ++skipped) records.get<ByteView>();
+
+    const ByteView wanted = records.rest();
+    const auto taken = [&] { return wanted.size() - records.rest().size(); };
+    while (!records.done() && taken() < limits::backlog_answer_bytes) records.get<ByteView>();
+    return {.after = after, .records = wanted.substr(0, taken()), .more = !records.done()};
+}
+
+void OutputLog::save(Buffer& out) const {
+    wire::put(out, latest_);
+    wire::put(out, records_.view());
+    wire::put(out, blocks_.size());
+    for (const Block& block : blocks_) wire::put(out, block);
+}
+
+void OutputLog::load(wire::Reader& in) {
+    in.read(latest_);
+    records_.append(in.get<ByteView>());
+    for (const Block& block : in.get<std::vector<Block>>()) {
+        if (!blocks_.empty() && (block.offset < blocks_.back().offset || block.offset > end_offset())) in.fail();
+        blocks_.push_back(block);
+    }
+    if (blocks_.empty() != (latest_ == 0)) in.fail();
+}
+
+}  // namespace tandem::runtime

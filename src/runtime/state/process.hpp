@@ -1,0 +1,99 @@
+// All that a shard keeps under one process's name. The record outlives an exit for as long as any part of it matters,
+// and what most processes never need hangs off pointers, so that ten million small ones stay small.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/state/instance.hpp"
+#include "runtime/state/output_log.hpp"
+#include "runtime/state/producers.hpp"
+#include "runtime/state/ties.hpp"
+#include "runtime/state/timers.hpp"
+
+namespace tandem::runtime {
+
+struct Subscriber {
+    Endpoint gateway;
+    std::uint64_t id = 0;
+    friend auto operator<=>(const Subscriber&, const Subscriber&) = default;
+};
+
+struct Output {
+    OutputLog log;
+    std::vector<Subscriber> subscribers;  // Sorted.
+};
+
+// Counts events in whole seconds of the logged clock.
+class Rate {
+public:
+    void count(WallTime now) {
+        if (const std::uint32_t second = second_of(now); second != counts_.second) {
+            counts_ = {second, 0, second == counts_.second + 1 ? counts_.latest : 0};
+        }
+        ++counts_.latest;
+    }
+    [[nodiscard]] std::uint32_t per_second(WallTime now) const {
+        const std::uint32_t age = second_of(now) - counts_.second;
+        if (age == 0) return std::max(counts_.latest, counts_.before);
+        return age == 1 ? counts_.latest : 0;
+    }
+    [[nodiscard]] std::chrono::seconds quiet_for(WallTime now) const {
+        return std::chrono::seconds(second_of(now) - counts_.second);
+    }
+
+    void save(Buffer& out) const { wire::put(out, counts_); }
+    void load(wire::Reader& in) { in.read(counts_); }
+
+private:
+    struct Counts {
+        std::uint32_t second = 0;
+        std::uint32_t latest = 0;
+        std::uint32_t before = 0;
+    };
+    static std::uint32_t second_of(WallTime time) {
+        return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::seconds(1));
+    }
+
+    Counts counts_;
+};
+
+struct Process {
+    std::string name;
+    Instance instance;
+    std::unique_ptr<TimerSet> timers;
+    std::unique_ptr<Ties> ties;
+    std::unique_ptr<Output> output;
+    Producers producers;
+    std::uint64_t events = 0;  // Since it last started.
+    Rate rate;
+    std::uint32_t place = 0;         // In the ProcessTable.
+    std::uint32_t audited_size = 0;  // Of its state, when that was last measured.
+    std::uint16_t tally = 0;         // Its type's place in ShardState::tallies, while it is running.
+    std::uint8_t audit_shift = 0;    // Its state is audited whenever `events` is a multiple of two to this power.
+    bool pressed : 1 = false;        // Takes no inputs and no timers.
+    bool outgrew_rest : 1 = false;   // Spares saving a large state again only to find that. Never affects execution.
+
+    void save_state(Buffer& out) const { instance.save(name, out); }
+
+    [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
+    // New events must wait behind the mail.
+    [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
+    [[nodiscard]] bool must_keep(Cause cause) const {
+        if (!ties) return false;
+        if (ties->slice == 0 || ties->parked) return is_behind();
+        // An input overtakes messages that wait only for a slice, since its client may be waiting for the reply.
+        return cause == Cause::input ? ties->inputs_in_mail != 0 : is_behind() || ties->has_used_slice();
+    }
+    [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
+    [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
+};
+
+// The part behind the pointer, made if there is none.
+template <class Part>
+Part& ensure(std::unique_ptr<Part>& part) {
+    if (!part) part = std::make_unique<Part>();
+    return *part;
+}
+
+}  // namespace tandem::runtime

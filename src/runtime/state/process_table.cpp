@@ -1,0 +1,88 @@
+#include "runtime/state/process_table.hpp"
+
+#include "base/check.hpp"
+
+namespace tandem::runtime {
+
+void ProcessTable::Record::destroy() const {
+    if (rests()) {
+        delete resting();
+    } else {
+        delete process();
+    }
+}
+
+ProcessTable::~ProcessTable() {
+    for (const Record record : all_) record.destroy();
+}
+
+Process& ProcessTable::add(std::string_view name) {
+    if (all_.size() == all_.capacity()) all_.reserve(all_.size() + all_.size() / 4 + 16);  // Doubling wastes more.
+    const Record record = all_.emplace_back(new Process{.name = std::string(name)});
+    record.place() = static_cast<std::uint32_t>(all_.size() - 1);
+    if (4 * all_.size() <= 3 * slots_.size()) {
+        index(record);
+    } else {
+        slots_.assign(2 * slots_.size(), Slot{});
+        for (const Record each : all_) index(each);
+    }
+    return *record.process();
+}
+
+Process& ProcessTable::wake(Record record) {
+    Process* const process = record.resting()->wake(habits_).release();
+    replace(record, Record(process));
+    return *process;
+}
+
+void ProcessTable::replace(Record old, Record fresh) {
+    const std::uint64_t hash = hash64(fresh.name());
+    slots_[slot_of(old, hash)] = {hash, fresh};
+    all_[fresh.place()] = fresh;
+    old.destroy();
+}
+
+void ProcessTable::forget_producer(ProducerId producer) {
+    for (std::size_t place = size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
+        bool knows_it = false;
+        peek(place, [&](const Process& process) { knows_it = process.producers.latest(producer).seq != 0; });
+        if (knows_it) change(place, [&](Process& process) { process.producers.forget(producer); });
+        if (Process* const process = awake_at(place)) tidy(*process);
+    }
+}
+
+std::size_t ProcessTable::slot_of(Record record, std::uint64_t hash) const {
+    std::size_t at = hash & mask();
+    while (slots_[at].record() != record) at = (at + 1) & mask();
+    return at;
+}
+
+void ProcessTable::index(Record record) {
+    const std::uint64_t hash = hash64(record.name());
+    std::size_t at = hash & mask();
+    while (!slots_[at].is_free()) at = (at + 1) & mask();
+    slots_[at] = {hash, record};
+    TANDEM_CHECK(slots_[at].record() == record);
+}
+
+void ProcessTable::unindex(Record record) {
+    std::size_t at = slot_of(record, hash64(record.name()));
+    slots_[at] = {};
+    // A lookup stops at a free slot, so those that follow the new one must find their places again.
+    for (at = (at + 1) & mask(); !slots_[at].is_free(); at = (at + 1) & mask()) {
+        index(std::exchange(slots_[at], {}).record());
+    }
+}
+
+void ProcessTable::tidy_rare(Process& process) {
+    if (process.ties && process.ties->empty()) process.ties.reset();
+    if (process.instance || process.ties || process.output || !process.producers.empty()) return;
+    const Record record(&process);
+    unindex(record);
+    all_.back().place() = process.place;
+    all_[process.place] = all_.back();
+    all_.pop_back();
+    record.destroy();
+}
+
+}  // namespace tandem::runtime

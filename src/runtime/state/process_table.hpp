@@ -1,0 +1,148 @@
+// A shard's process records, by name and in a list. The list's order follows from the log alone, so snapshots and
+// deploys may go by it; the index's order is never seen, and neither is which of the processes are at rest.
+// The index is not a library's because a lookup must come apart into steps, so that many can wait for memory at once.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "runtime/state/process.hpp"
+#include "runtime/state/resting.hpp"
+
+namespace tandem::runtime {
+
+class ProcessTable {
+public:
+    ProcessTable() = default;
+    ProcessTable(const ProcessTable&) = delete;
+    ProcessTable& operator=(const ProcessTable&) = delete;
+    ~ProcessTable();
+
+    // These three wake a process that rests.
+    [[nodiscard]] Process* find(std::string_view name) {
+        const Record record = probe(hash64(name), [&](Record found) { return same_bytes(found.name(), name); });
+        return record.rests() ? &wake(record) : record.process();
+    }
+    Process& find_or_add(std::string_view name) {
+        Process* const process = find(name);
+        return process != nullptr ? *process : add(name);
+    }
+    Process& at(std::size_t place) { return all_[place].rests() ? wake(all_[place]) : *all_[place].process(); }
+
+    [[nodiscard]] std::size_t size() const { return all_.size(); }
+    [[nodiscard]] std::string_view name_at(std::size_t place) const { return all_[place].name(); }
+    // Null if it rests.
+    [[nodiscard]] Process* awake_at(std::size_t place) const {
+        return all_[place].rests() ? nullptr : all_[place].process();
+    }
+
+    // The steps of a lookup, for prefetching. `guess` reads no record, and so may be wrong.
+    [[nodiscard]] const void* first_slot(std::uint64_t hash) const { return &slots_[hash & mask()]; }
+    [[nodiscard]] const Process* guess(std::uint64_t hash) const {
+        const Record record = probe(hash, [](Record /*found*/) { return true; });
+        return record.rests() ? nullptr : record.process();
+    }
+
+    // Frees the parts of the record that hold nothing, and the record itself if that is all of them.
+    void tidy(Process& process) {
+        if (process.ties || !process.instance) tidy_rare(process);
+    }
+
+    // Puts the process to rest, if it can, and then calls `farewell(process)` just before freeing its record.
+    template <class Farewell>
+    void rest(Process& process, Farewell&& farewell) {
+        std::unique_ptr<Resting> resting = Resting::pack(process, habits_, scratch_);
+        if (!resting) return;
+        farewell(std::as_const(process));
+        replace(Record(&process), Record(resting.release()));
+    }
+
+    // Calls `look(process)` without waking it. The record lasts only for that call.
+    template <class Look>
+    void peek(std::size_t place, Look&& look) const {
+        if (all_[place].rests()) return all_[place].resting()->peek(habits_, look);
+        look(std::as_const(*all_[place].process()));
+    }
+    template <class Look>
+    void peek_at_each(Look&& look) const {
+        for (std::size_t place = 0; place < size(); ++place) peek(place, look);
+    }
+
+    // Calls `change(process)`, which must not run an event. If that wakes the process, it goes back to rest afterwards.
+    template <class Change>
+    void change(std::size_t place, Change&& change) {
+        const bool rested = all_[place].rests();
+        Process& process = at(place);
+        change(process);
+        if (rested) rest(process, [](const Process& /*process*/) {});
+    }
+
+    void forget_producer(ProducerId producer);
+
+private:
+    // The address of a Process or, with its lowest bit set, of a Resting. The one in the list owns it.
+    class Record {
+    public:
+        Record() = default;
+        explicit Record(std::uint64_t bits) : bits_(bits) {}
+        explicit Record(Process* process) : bits_(reinterpret_cast<std::uint64_t>(process)) {}
+        explicit Record(Resting* resting) : bits_(reinterpret_cast<std::uint64_t>(resting) + 1) {}
+
+        [[nodiscard]] std::uint64_t bits() const { return bits_; }
+        [[nodiscard]] bool rests() const { return bits_ % 2 == 1; }
+        [[nodiscard]] Process* process() const { return reinterpret_cast<Process*>(bits_); }
+        [[nodiscard]] Resting* resting() const { return reinterpret_cast<Resting*>(bits_ - 1); }
+        [[nodiscard]] std::string_view name() const { return rests() ? resting()->name() : process()->name; }
+        [[nodiscard]] std::uint32_t& place() const { return rests() ? resting()->place : process()->place; }
+        void destroy() const;
+        friend bool operator==(const Record&, const Record&) = default;
+
+    private:
+        std::uint64_t bits_ = 0;
+    };
+
+    // A record, which needs 48 bits, and 16 of its name's hash. Not the top 16: those chose the shard.
+    class Slot {
+    public:
+        Slot() = default;
+        Slot(std::uint64_t hash, Record record) : bits_(tag_of(hash) | record.bits()) {}
+
+        [[nodiscard]] bool is_free() const { return bits_ == 0; }
+        [[nodiscard]] bool may_have(std::uint64_t hash) const { return (bits_ & tag_bits) == tag_of(hash); }
+        [[nodiscard]] Record record() const { return Record(bits_ & ~tag_bits); }
+
+    private:
+        static constexpr std::uint64_t tag_bits = ~std::uint64_t{0} << 48U;
+        static std::uint64_t tag_of(std::uint64_t hash) { return (hash << 24U) & tag_bits; }
+
+        std::uint64_t bits_ = 0;
+    };
+
+    [[nodiscard]] std::size_t mask() const { return slots_.size() - 1; }
+
+    template <class Matches>
+    Record probe(std::uint64_t hash, Matches&& matches) const {
+        for (std::size_t at = hash & mask(); !slots_[at].is_free(); at = (at + 1) & mask()) {
+            if (slots_[at].may_have(hash) && matches(slots_[at].record())) return slots_[at].record();
+        }
+        return {};
+    }
+
+    Process& add(std::string_view name);
+    Process& wake(Record record);
+    void replace(Record old, Record fresh);
+    [[nodiscard]] std::size_t slot_of(Record record, std::uint64_t hash) const;
+    void index(Record record);
+    void unindex(Record record);
+    void tidy_rare(Process& process);
+
+    static constexpr std::size_t fewest_slots = 256;
+
+    std::vector<Record> all_;
+    // Linear probing. A power of two of them, at most three quarters full.
+    boost::container::small_vector<Slot, fewest_slots> slots_{fewest_slots};
+    Resting::Habits habits_;
+    Buffer scratch_;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,61 @@
+// Everything that executing a shard's log builds up, and so everything that a snapshot holds.
+#pragma once
+
+#include <vector>
+
+#include "runtime/snapshot/digests.hpp"
+#include "runtime/state/channels.hpp"
+#include "runtime/state/process_table.hpp"
+#include "runtime/state/subscriptions.hpp"
+
+namespace tandem::runtime {
+
+// Letters between processes of one shard. They are replayed and never logged.
+struct LocalLetters {
+    Buffer letters;  // Frames of letter::Any.
+    // This many of the first bytes outlasted an entry, and count towards their authors' debts.
+    std::uint64_t charged = 0;
+};
+
+using Tally = from_node::Census::OfType;
+
+// What most events touch comes first, so that it shares cache lines. The small tables lie within it, so that they share
+// a page: a cold node pays more for each page that it touches than for each line.
+struct ShardState {
+    ShardId id = 0;
+    std::uint32_t last_active = 0;  // One more than the place of the process that ran last; zero once it is audited.
+    Position position;
+    WallTime now;
+    WallTime next_sweep;
+    const Program* program = nullptr;   // Null until there is a module.
+    const Program* prepared = nullptr;  // Set between a deploy's two steps.
+    std::uint64_t last_timer = 0;
+    bool in_format_1 = false;  // It is replaying a log of that format, and must yield what that did.
+    Digests digests;
+    LocalLetters local;
+    Fifo<Process*> draining;  // Those that have mail to work off.
+    Outbox outbox;
+    TimerQueue timers;
+    Names parked;
+    Names awaiting_tick;  // Has every process of which Ties::awaits_tick is true, and perhaps others.
+
+    boost::container::small_vector<Tally, 4> tallies;  // For each type that ever ran. The census fills in `parked`.
+    Taken taken;
+    ProcessTable processes;
+
+    std::uint64_t random = 0;  // The epoch's seed. In format 1, the state of the shard's one stream.
+    WallTime next_sampled_audit;
+    WallTime next_slices;
+    Keys keys;
+    Subscriptions subscriptions;
+    std::vector<ModuleHash> ran;  // Every module that has been `program`.
+    request::Prepare latest_deploy;
+
+    // Null if the running module has no such type.
+    [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
+        return program == nullptr ? nullptr : program->type_of(process);
+    }
+    [[nodiscard]] bool has_leftover_work() const { return !local.letters.empty() || !draining.empty(); }
+};
+
+}  // namespace tandem::runtime

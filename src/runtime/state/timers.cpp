@@ -1,0 +1,96 @@
+#include "runtime/state/timers.hpp"
+
+#include "runtime/state/process.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+struct SavedTimer {
+    TimerKey key;
+    ByteView message;
+};
+
+}  // namespace
+
+void TimerSet::add(TimerKey key, ByteView message) {
+    if (only_.id == 0) {
+        only_ = key;
+        only_message_ = message;
+        return;
+    }
+    if (!more_) more_ = std::make_unique<More>();
+    more_->messages.emplace(key, message);
+    more_->due_by_id.emplace(key.id, key.due);
+}
+
+void TimerSet::cancel(std::uint64_t id) {
+    if (only_.id == id) {
+        only_.id = 0;
+    } else if (more_) {
+        if (const auto found = more_->due_by_id.find(id); found != more_->due_by_id.end()) take({found->second, id});
+    }
+}
+
+std::optional<TimerKey> TimerSet::earliest() const {
+    if (!more_ || more_->messages.empty()) return only_.id == 0 ? std::nullopt : std::optional(only_);
+    const TimerKey other = more_->messages.begin()->first;
+    return only_.id == 0 ? other : std::min(only_, other);
+}
+
+std::string TimerSet::take(TimerKey key) {
+    if (only_.id == key.id) {
+        only_.id = 0;
+        return std::move(only_message_);
+    }
+    more_->due_by_id.erase(key.id);
+    return std::move(more_->messages.extract(key).mapped());
+}
+
+// In order of firing, so that the bytes do not show which timer has the inline place.
+void TimerSet::save(Buffer& out) const {
+    wire::put(out, size());
+    bool only_is_left = only_.id != 0;
+    if (more_) {
+        for (const auto& [key, message] : more_->messages) {
+            if (only_is_left && only_ < key) {
+                wire::put(out, SavedTimer{only_, only_message_});
+                only_is_left = false;
+            }
+            wire::put(out, SavedTimer{key, message});
+        }
+    }
+    if (only_is_left) wire::put(out, SavedTimer{only_, only_message_});
+}
+
+void TimerSet::load(wire::Reader& in) {
+    for (const SavedTimer& timer : in.get<std::vector<SavedTimer>>()) add(timer.key, timer.message);
+}
+
+void TimerQueue::enqueue(Process& process) {
+    if (!process.timers) return;
+    TimerSet& timers = *process.timers;
+    const std::optional<TimerKey> earliest = timers.earliest();
+    if (!earliest || (timers.queued_as_.id != 0 && timers.queued_as_ <= *earliest)) return;
+    remove(process);
+    timers.queued_as_ = *earliest;
+    queue_.emplace(*earliest, &process);
+    note_front();
+}
+
+void TimerQueue::remove(Process& process) {
+    if (!process.timers || process.timers->queued_as_.id == 0) return;
+    queue_.erase(std::exchange(process.timers->queued_as_, {}));
+    note_front();
+}
+
+Process* TimerQueue::take_due(WallTime now) {
+    while (next_due_ <= now) {
+        const auto [key, process] = *queue_.begin();
+        remove(*process);
+        if (process->timers->earliest() == key) return process;
+        enqueue(*process);
+    }
+    return nullptr;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,39 @@
+// The commands that change a cluster: its code, its boxes, its keys and its tokens. Each throws if it fails.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "tools/cli/session.hpp"
+
+namespace tandem::cli {
+
+// Returns once every shard has switched.
+void deploy(Session& session, const std::filesystem::path& module);
+
+struct AddBoxOptions {
+    std::string box;          // NAME=ADDRESS:PORT
+    std::uint16_t nodes = 0;  // Zero: as on the other boxes.
+};
+// Needs the folder that `tandem init` wrote around the cluster file. Safe to run again after a failure.
+void add_box(Session& session, const AddBoxOptions& options);
+void drain_box(Session& session, const std::string& name, bool wait);
+void remove_box(Session& session, const std::string& name);
+
+// Asks at the terminal unless `confirmed`.
+void recover(Session& session, const std::vector<std::string>& gone, bool confirmed);
+
+// One of three steps that replace every key. Needs the folder that `tandem init` wrote around the cluster file.
+void rotate(Session& session);
+
+struct TokenOptions {
+    std::string name;
+    std::string role = "read";
+    std::string prefix;
+};
+void create_token(Session& session, const TokenOptions& options);
+void list_tokens(Session& session);
+void revoke_token(Session& session, const std::string& name);
+
+}  // namespace tandem::cli

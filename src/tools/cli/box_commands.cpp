@@ -1,0 +1,113 @@
+// `tandem box add`, `drain` and `remove`.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "io/config/text_file.hpp"
+#include "tools/cli/admin_commands.hpp"
+#include "tools/cli/boxes.hpp"
+#include "tools/cli/terminal.hpp"
+
+namespace tandem::cli {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+
+std::string box_path(const std::string& name) {
+    return "/v1/boxes/" + rest::percent_encode(name);
+}
+
+BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& box, BoxId number, std::uint16_t nodes) {
+    if (!std::filesystem::exists(folder.authority_key())) {
+        throw std::runtime_error(fmt::format("{} is missing. Adding a box takes the folder that `tandem init` wrote",
+                                             folder.authority_key().string()));
+    }
+    BoxConfig config = folder.load_configs().front();
+    config.self = number;
+    config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box, number);
+    config.cpus.clear();
+    if (nodes != 0) config.nodes = nodes;
+    if (config.nodes < config.lanes) {
+        throw std::runtime_error(
+            fmt::format("this cluster has {0} lanes, so a box needs {0} nodes or more", config.lanes));
+    }
+    return config;
+}
+
+// A founder whose configuration lists an added box never starts the cluster empty, whatever becomes of the disks.
+void tell_others_of(const ClusterFolder& folder, const BoxConfig& added) {
+    for (BoxConfig& other : folder.load_configs()) {
+        other.boxes = added.boxes;
+        folder.save_config(other);
+    }
+}
+
+}  // namespace
+
+void add_box(Session& session, const AddBoxOptions& options) {
+    const BoxAddress box = parse_box_address(options.box);
+    const ClusterFolder folder = folder_around(session);
+    // A trial, so that the cluster never gains a box for which no keys can be made.
+    config_with_new_keys(folder, box, 0, options.nodes);
+
+    json::value status = session.status();
+    if (find_box(status, box.name) && std::filesystem::exists(folder.config(box.name)))
+        throw std::runtime_error(fmt::format("there is already a box named {}", box.name));
+    const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}};
+    session.change({"POST", "/v1/boxes", json::serialize(body)});
+    for (const Instant deadline = steady_now() + session.timeout(); !find_box(status, box.name);
+         status = session.status()) {
+        if (steady_now() > deadline) throw std::runtime_error("the box is not listed yet; run this command again");
+        std::this_thread::sleep_for(20ms);
+    }
+    BoxConfig config = config_with_new_keys(folder, box, find_box(status, box.name).value_or(0), options.nodes);
+    config.boxes.clear();
+    for (const json::value& listed : list_at(status, "boxes")) config.boxes.push_back(address_of(listed));
+    const std::filesystem::path file = folder.config(box.name);
+    tell_others_of(folder, config);
+    save_box_config(config, file);
+    edit_endpoints(session, [&](auto& endpoints) {
+        std::erase(endpoints, endpoint_of(box));
+        endpoints.push_back(endpoint_of(box));
+    });
+
+    if (session.wants_json()) return say_json({{"status", "added"}, {"id", config.self}, {"config", file.string()}});
+    say("Added {}. It takes its share of the shards once it runs:", box.name);
+    say("  tandem host --config {} --data PATH", file.string());
+    if (is_loopback(box.address)) {
+        say("In a cluster started by `tandem up`, run `tandem up --dir {}` instead.", folder.path().string());
+    } else {
+        say("The other boxes' configurations now list it. Copy them to their boxes too; no restart is needed.");
+    }
+}
+
+void drain_box(Session& session, const std::string& name, bool wait) {
+    const rest::Response response = session.change({"POST", box_path(name) + "/drain"});
+    if (!wait)
+        return session.report(response, fmt::format("{} is draining. `tandem status` shows when it is drained.", name));
+
+    // Copying may take long, so the timeout counts only the time without progress.
+    std::uint64_t fewest = std::numeric_limits<std::uint64_t>::max();
+    for (Instant deadline;; std::this_thread::sleep_for(50ms)) {
+        const json::value box = box_named(session.status(), name);
+        if (text_at(box, "state") == "drained") break;
+        if (text_at(box, "state") == "down") throw std::runtime_error(name + " went down before it was drained");
+        const std::uint64_t copies = count_at(box, "primaries") + count_at(box, "backups");
+        if (copies < std::exchange(fewest, std::min(fewest, copies))) deadline = steady_now() + session.timeout();
+        if (steady_now() < deadline) continue;
+        throw std::runtime_error(fmt::format("{} is still draining, with {} left; see `tandem status`", name,
+                                             count_of(copies, "copy", "copies")));
+    }
+    if (session.wants_json()) return say_json({{"status", "drained"}});
+    say("{0} is drained and may be stopped. It serves again once restarted, unless you `tandem box remove {0}`.", name);
+}
+
+void remove_box(Session& session, const std::string& name) {
+    const BoxAddress box = address_of(box_named(session.status(), name));
+    const rest::Response response = session.change({"DELETE", box_path(name)});
+    forget_box(session, box);
+    session.report(response, fmt::format("Removed {}. Stop its host and erase its disk and its configuration.", name));
+}
+
+}  // namespace tandem::cli

@@ -1,0 +1,327 @@
+#include "tools/cli/command_line.hpp"
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "host/host.hpp"
+#include "module/commands.hpp"
+#include "tools/cli/admin_commands.hpp"
+#include "tools/cli/local_commands.hpp"
+#include "tools/cli/process_commands.hpp"
+#include "tools/cli/terminal.hpp"
+#include "tools/cli/watch_commands.hpp"
+#include "tools/launch/installation.hpp"
+
+namespace tandem::cli {
+namespace {
+
+constexpr int usage_error = 2;
+constexpr std::uint32_t most_listed = 10000;
+constexpr double most_seconds = 1e6;
+
+// One run parses one command, so all commands can keep their arguments side by side.
+class CommandLine {
+public:
+    CommandLine() {
+        app_.set_version_flag("--version", "tandem " TANDEM_VERSION);
+        app_.require_subcommand(0, 1);
+        app_.footer("`tandem COMMAND --help` explains a command.");
+        app_.add_option("--cluster", session_.cluster_file, "The cluster.json that `up` or `init` wrote")
+            ->envname("TANDEM_CLUSTER")
+            ->type_name("FILE");
+        app_.add_option("--token", session_.token, "A token to use in place of the file's")->envname("TANDEM_TOKEN");
+        app_.add_option("--timeout", session_.timeout_seconds, "Seconds to keep trying for")
+            ->check(CLI::Range(0.001, most_seconds).description(""))
+            ->capture_default_str();
+        app_.add_flag("--json", session_.json, "Report as JSON");
+        app_.fallthrough();
+        add_local_commands();
+        add_watch_commands();
+        add_process_commands();
+        add_admin_commands();
+        add_box_commands();
+        add_token_commands();
+        add_tools();
+    }
+
+    int run(int argc, char** argv) {
+        try {
+            app_.parse(argc, argv);
+        } catch (const CLI::Success& request) {
+            return app_.exit(request);
+        } catch (const CLI::ParseError& error) {
+            complain(fmt::format("{}\nSee `tandem {}--help`.", error.what(), chosen_words()));
+            return usage_error;
+        }
+        const CLI::App* chosen = &app_;
+        while (!chosen->get_subcommands().empty()) chosen = chosen->get_subcommands().front();
+        if (actions_.contains(chosen)) return actions_[chosen]();
+        fmt::print(stderr, "{}", app_.help());
+        return usage_error;
+    }
+
+private:
+    [[nodiscard]] std::string chosen_words() const {
+        std::string words;
+        for (auto chosen = app_.get_subcommands(); !chosen.empty(); chosen = chosen.front()->get_subcommands()) {
+            words += chosen.front()->get_name() + " ";
+        }
+        return words;
+    }
+
+    CLI::App& command(CLI::App& parent, const char* name, const char* summary, std::function<int()> action) {
+        CLI::App* command = parent.add_subcommand(name, summary);
+        command->group(&parent == &app_ ? heading_ : "Commands");
+        command->footer("--cluster, --token, --timeout and --json are explained by `tandem --help`.");
+        if (action) actions_[command] = std::move(action);
+        return *command;
+    }
+
+    // A command that talks to a cluster, and succeeds unless it throws.
+    CLI::App& remote(CLI::App& parent, const char* name, const char* summary, std::function<void(Session&)> action) {
+        return command(parent, name, summary, [this, action = std::move(action)] {
+            Session session(session_);
+            action(session);
+            return EXIT_SUCCESS;
+        });
+    }
+
+    static void add_process_name(CLI::App& command, std::string& name) {
+        command.add_option("NAME", name, "The process, such as meter/17")->required();
+    }
+
+    void add_shape(CLI::App& command) {
+        ClusterSpec& spec = up_.spec;
+        spec.module = grid_module();
+        command.add_option("--dir", path_, "The cluster's folder")->required()->type_name("DIR");
+        command.add_option("--nodes", spec.nodes, "Nodes on each box")
+            ->check(CLI::Range(1, +most_nodes))
+            ->capture_default_str();
+        command
+            .add_option_function<std::string>(
+                "--module", [&spec](const std::string& file) { spec.module = file; },
+                "The code to start with; by default the grid example")
+            ->type_name("FILE");
+        command.add_option("--shards", spec.shards, "Fixed for life; by default two to four for each node")
+            ->check(CLI::Range(1U, most_shards));
+        command
+            .add_option("--lanes", spec.lanes, "Threads of each host, fixed for life; by default by nodes and cores")
+            ->check(CLI::Range(1, +most_lanes));
+    }
+
+    void add_local_commands() {
+        heading_ = "Run a cluster";
+        CLI::App& up = command(app_, "up", "Start or resume a cluster with all its boxes on this machine", [this] {
+            up_.spec.boxes = loopback_boxes(box_count_, first_port_);
+            up_.json = session_.json;
+            return cli::up(ClusterFolder(path_), up_);
+        });
+        add_shape(up);
+        up.add_option("--boxes", box_count_, "How many boxes")->capture_default_str();
+        up.add_option("--port", first_port_, "The first port; each box takes four")->capture_default_str();
+        up.add_flag("--detach", up_.detach, "Return once the cluster is healthy, and leave it running");
+
+        command(app_, "down", "Stop the cluster that `up` started",
+                [this] { return down(ClusterFolder(path_), session_.json); })
+            .add_option("--dir", path_, "The cluster's folder")
+            ->required()
+            ->type_name("DIR");
+
+        CLI::App& init = command(app_, "init", "Write the configuration and keys of a new cluster", [this] {
+            for (const std::string& box : names_) up_.spec.boxes.push_back(parse_box_address(box));
+            return cli::init(ClusterFolder(path_), up_.spec, session_.json);
+        });
+        add_shape(init);
+        init.add_option("--box", names_, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
+
+        CLI::App& host = command(app_, "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once", [this] {
+            BoxConfig config = load_box_config(path_);
+            config.folder = std::filesystem::absolute(path_).parent_path();
+            if (!cpus_.empty()) config.cpus = cpus_;
+            return run_host(config, std::filesystem::absolute(data_));
+        });
+        host.add_option("--config", path_, "The box's .toml file")->required()->type_name("FILE");
+        host.add_option("--data", data_, "The folder for all that the box stores")->required()->type_name("PATH");
+        host.add_option("--cpus", cpus_, "The processors to keep to, in place of the file's")
+            ->delimiter(',')
+            ->check(CLI::Range(0, CPU_SETSIZE - 1))
+            ->type_name("N,...");
+    }
+
+    void add_watch_commands() {
+        heading_ = "Watch it";
+        command(app_, "status", "Say whether the cluster is safe, and what to do if not. Exits 0 only if it is",
+                [this] {
+                    Session session(session_);
+                    return status(session, wait_) ? EXIT_SUCCESS : EXIT_FAILURE;
+                })
+            .add_flag("--wait", wait_, "Wait until it is healthy, for up to --timeout");
+
+        CLI::App& ps = remote(app_, "ps", "List processes", [this](Session& session) { cli::ps(session, ps_); });
+        ps.add_option("PREFIX,--prefix", ps_.prefix, "Only names that start so, such as meter/");
+        ps.add_flag("--parked", ps_.parked, "Only those whose handler failed");
+        ps.add_option("--sort", ps_.sort, "The order")
+            ->check(CLI::IsMember({"name", "busy", "events"}))
+            ->capture_default_str();
+        ps.add_option("--limit", ps_.limit, "How many")->check(CLI::Range(1U, most_listed))->capture_default_str();
+        ps.add_option("--after", ps_.after, "The next page: only names after this one");
+
+        CLI::App& top = remote(app_, "top", "Show the busiest boxes and processes, live",
+                               [this](Session& session) { cli::top(session, top_); });
+        top.add_option("PREFIX,--prefix", top_.prefix, "Only names that start so");
+        top.add_option("--limit", top_.limit, "How many of each")
+            ->check(CLI::Range(1U, most_listed))
+            ->capture_default_str();
+        top.add_option("--interval", top_.interval_seconds, "Seconds between pictures")
+            ->check(CLI::Range(0.1, most_seconds).description(""))
+            ->capture_default_str();
+        top.add_option("-n,--count", top_.count, "Stop after so many; by default one, or at a terminal never");
+    }
+
+    void add_process_commands() {
+        heading_ = "Work with a process";
+        CLI::App& send = remote(app_, "send", "Give a process an input, exactly once",
+                                [this](Session& session) { cli::send(session, send_); });
+        add_process_name(send, send_.process);
+        send.add_option("MESSAGE", send_.message, "The message's type, such as Reading")->required();
+        send.add_option("JSON", send_.body, "Its fields, or - to read them from standard input")->capture_default_str();
+        CLI::Option* producer = send.add_option("--producer", send_.producer, "Number the input as this producer's");
+        producer->needs(send.add_option("--seq", send_.seq, "That number, from 1")->needs(producer));
+        send.add_option("--key", send_.key, "An idempotency key: a repeat within 24 hours is not applied")
+            ->excludes(producer);
+
+        CLI::App& tail =
+            remote(app_, "tail", "Follow a process's output", [this](Session& session) { cli::tail(session, tail_); });
+        add_process_name(tail, tail_.process);
+        CLI::Option* after =
+            tail.add_option("--after", tail_.after, "Start after this record; 0 shows all that are kept");
+        tail.add_option("-n,--last", tail_.last, "Start with so many past records")
+            ->capture_default_str()
+            ->excludes(after);
+        tail.add_option("--count", tail_.count, "Stop after so many records");
+        tail.add_flag_callback(
+            "--no-follow", [this] { tail_.follow = false; }, "Stop at the latest record");
+
+        add_process_name(remote(app_, "inspect", "Show a process's state and boxes",
+                                [this](Session& session) { inspect(session, name_); }),
+                         name_);
+        add_process_name(remote(app_, "kill", "End a process and free its state",
+                                [this](Session& session) { cli::kill(session, name_); }),
+                         name_);
+        CLI::App& resume = remote(app_, "resume", "Let a parked process go on",
+                                  [this](Session& session) { cli::resume(session, name_, skip_); });
+        add_process_name(resume, name_);
+        resume.add_flag("--skip", skip_, "Drop the event that failed, and do not run it again");
+    }
+
+    void add_admin_commands() {
+        heading_ = "Change the cluster";
+        remote(app_, "deploy", "Switch every process to new code, keeping its state",
+               [this](Session& session) { deploy(session, path_); })
+            .add_option("FILE", path_, "The module")
+            ->required();
+
+        CLI::App& recover = remote(app_, "recover", "Go on without boxes whose disks are gone for good. May lose data",
+                                   [this](Session& session) { cli::recover(session, names_, confirmed_); });
+        recover.add_option("BOX,--gone", names_, "The boxes that will never return")->delimiter(',');
+        recover.add_flag("--yes", confirmed_, "Accept the risk without being asked");
+
+        remote(app_, "rotate", "Replace the authority and every box's keys, in three steps, without a stop", rotate);
+    }
+
+    void add_box_commands() {
+        CLI::App& box = command(app_, "box", "Add, drain or remove a box", nullptr);
+        CLI::App& add = remote(box, "add", "Make room for a new box and write its configuration",
+                               [this](Session& session) { add_box(session, add_box_); });
+        add.add_option("BOX,--box", add_box_.box, "NAME=ADDRESS:PORT")->required();
+        add.add_option("--nodes", add_box_.nodes, "Its nodes; by default as on the first box")
+            ->check(CLI::Range(1, +most_nodes));
+
+        CLI::App& drain = remote(box, "drain", "Move every copy off a box, and wait until that is done",
+                                 [this](Session& session) { drain_box(session, name_, !no_wait_); });
+        drain.add_option("BOX", name_, "Its name")->required();
+        drain.add_flag("--no-wait", no_wait_, "Return as soon as the draining has begun");
+
+        remote(box, "remove", "Forget a drained or dead box for good",
+               [this](Session& session) { remove_box(session, name_); })
+            .add_option("BOX", name_, "Its name")
+            ->required();
+    }
+
+    void add_token_commands() {
+        CLI::App& token = command(app_, "token", "Create, list or revoke tokens", nullptr);
+        CLI::App& create = remote(token, "create", "Make a token and print its secret, which is shown only once",
+                                  [this](Session& session) { create_token(session, token_); });
+        create.add_option("NAME", token_.name, "Who it is for")->required();
+        create.add_option("--role", token_.role, "Each includes those before it")
+            ->check(CLI::IsMember({"read", "send", "admin"}))
+            ->capture_default_str();
+        create.add_option("--prefix", token_.prefix, "Only processes whose names start so");
+        remote(token, "list", "List the tokens", list_tokens);
+        remote(token, "revoke", "End a token and its streams",
+               [this](Session& session) { revoke_token(session, name_); })
+            .add_option("NAME", name_, "The token's name")
+            ->required();
+    }
+
+    void add_tools() {
+        heading_ = "Develop";
+        command(app_, "new", "Write a small project with a failover test",
+                [this] { return new_project(path_, session_.json); })
+            .add_option("DIR", path_, "A new folder, which also names the project")
+            ->required();
+        CLI::App& replay = command(app_, "replay", "Run a process again from a box's disk, and show each event",
+                                   [this] { return cli::replay(replay_, session_.cluster_file, session_.json); });
+        add_process_name(replay, replay_.process);
+        replay
+            .add_option("--data", replay_.data, "A box's data folder; by default those of the cluster that `up` made")
+            ->type_name("PATH")
+            ->allow_extra_args(false);
+        replay.add_flag("--run-faults", replay_.run_faults, "Also run an event that crashed, for a debugger to catch");
+        command(app_, "bench", "Load a cluster, inject a fault and check every answer", nullptr);  // Run by main.
+
+        heading_ = "";  // Hides those that only Tandem itself runs.
+        command(app_, "check-module", "", [this] { return run_check_module(path_); })
+            .add_option("FILE", path_)
+            ->required();
+        command(app_, "describe-module", "", [this] { return run_describe_module(path_); })
+            .add_option("FILE", path_)
+            ->required();
+    }
+
+    CLI::App app_{"Tandem runs millions of small processes on a cluster, and hides the death of its machines.",
+                  "tandem"};
+    std::map<const CLI::App*, std::function<int()>> actions_;
+    std::string heading_;
+
+    SessionOptions session_;
+    UpOptions up_;
+    PsOptions ps_;
+    TopOptions top_;
+    SendOptions send_;
+    TailOptions tail_;
+    AddBoxOptions add_box_;
+    TokenOptions token_;
+    ReplayArguments replay_;
+    std::filesystem::path path_;
+    std::filesystem::path data_;
+    std::vector<int> cpus_;
+    std::string name_;
+    std::vector<std::string> names_;
+    std::uint16_t box_count_ = 5;
+    std::uint16_t first_port_ = 7400;
+    bool wait_ = false;
+    bool no_wait_ = false;
+    bool skip_ = false;
+    bool confirmed_ = false;
+};
+
+}  // namespace
+
+int run_command_line(int argc, char** argv) {
+    return CommandLine().run(argc, argv);
+}
+
+}  // namespace tandem::cli

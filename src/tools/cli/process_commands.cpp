@@ -1,0 +1,137 @@
+#include "tools/cli/process_commands.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <iostream>
+#include <iterator>
+#include <sstream>
+
+#include "client/rest/output_reader.hpp"
+#include "io/config/keys.hpp"
+#include "tools/cli/terminal.hpp"
+
+namespace tandem::cli {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+
+constexpr std::size_t widest_payload = 2000;
+
+std::string fresh_key() {
+    constexpr std::size_t digits = 32;
+    return make_token().substr(0, digits);
+}
+
+// Gives up only while no box has ever answered. After that a tail outlasts any outage.
+std::uint64_t latest_record(Session& session, const std::string& process) {
+    session.client().call({.target = rest::process_path(process) + "?state=false"});  // Fails fast if no box runs.
+    rest::OutputReader reader(session.client().cluster(), process, std::nullopt);
+    for (const Instant deadline = steady_now() + session.timeout(); steady_now() < deadline;) {
+        reader.next(1ms);
+        if (const auto position = reader.position()) return *position;
+    }
+    throw std::runtime_error(fmt::format("no box could open the output of {} in time ({})", process, reader.trouble()));
+}
+
+void print_record(const rest::Event& event, bool as_json) {
+    const json::value data = rest::parse_json(event.data);
+    if (event.name == "gap") {
+        if (as_json) return say(R"({{"gap":{}}})", event.data);
+        return say("(records {} to {} are no longer kept)", count_at(data, "first"), count_at(data, "last"));
+    }
+    // Spliced as text, so that every number keeps its digits.
+    if (as_json) return say(R"({{"id":{},{})", event.id.value_or(0), event.data.substr(1));
+    say("{}  {} {}", event.id.value_or(0), text_at(data, "type"), brief(field(data, "body"), widest_payload));
+}
+
+void print_parking(const std::string& process, const json::value& parked) {
+    const json::value& event = field(parked, "event");
+    say("PARKED on {} {}, with {} waiting:", text_at(event, "type"), brief(field(event, "body"), widest_payload),
+        count_of(count_at(parked, "waiting"), "event", "events"));
+    std::istringstream reason(text_at(parked, "reason"));
+    for (std::string line; std::getline(reason, line);) say("  {}", line);
+    say("`tandem resume {}` runs that event again, after a deploy perhaps; --skip drops it.", process);
+}
+
+}  // namespace
+
+void send(Session& session, const SendOptions& options) {
+    rest::Request request{"POST",
+                          rest::process_path(options.process) + "/inputs/" + rest::percent_encode(options.message),
+                          options.body == "-" ? std::string(std::istreambuf_iterator(std::cin), {}) : options.body};
+    const bool own_key = options.producer.empty() && options.key.empty();
+    const std::string key = own_key ? fresh_key() : options.key;
+    if (options.producer.empty()) {
+        request.headers = {{"Idempotency-Key", key}};
+    } else {
+        request.headers = {{"Tandem-Producer", options.producer}, {"Tandem-Seq", std::to_string(options.seq)}};
+    }
+    try {
+        const rest::Response response = session.ask(request);
+        const json::value answer = response.json();
+        // With a key that only this run knows, a duplicate is this run's own earlier try.
+        std::string sentence = own_key ? "saved" : text_at(answer, "status");
+        if (answer.as_object().contains("reply")) sentence += ", reply: " + brief(answer.at("reply"), widest_payload);
+        session.report(response, sentence);
+    } catch (const rest::Unreachable& error) {
+        if (!session.client().was_repeated()) throw;
+        throw std::runtime_error(fmt::format("{}\nThe input may or may not be saved. It is safe to send it again{}",
+                                             error.what(), own_key ? " with --key " + key : ""));
+    }
+}
+
+void tail(Session& session, const TailOptions& options) {
+    const std::uint64_t latest = latest_record(session, options.process);
+    const std::uint64_t after = options.after.value_or(latest - std::min(latest, options.last));
+    rest::OutputReader reader(session.client().cluster(), options.process, after);
+    bool warned = false;
+    for (std::uint64_t shown = 0; shown != options.count && (options.follow || reader.position() < latest);) {
+        if (const auto event = reader.next(3s)) {
+            print_record(*event, session.wants_json());
+            if (event->name.empty()) ++shown;
+        } else if (!warned && !reader.trouble().empty()) {
+            complain(fmt::format("out of touch, and still trying ({})", reader.trouble()));
+        }
+        warned = !reader.trouble().empty();
+    }
+}
+
+void inspect(Session& session, const std::string& process) {
+    constexpr unsigned too_large = 413;
+    const std::string path = rest::process_path(process);
+    const rest::Response whole = session.client().call({.target = path});
+    if (!whole.ok() && whole.status != too_large) throw std::runtime_error(whole.problem());
+    const rest::Response response = whole.ok() ? whole : session.ask({.target = path + "?state=false"});
+    if (session.wants_json()) return say_json(response.body);
+    const json::value answer = response.json();
+    say("{} is in shard {}, on {} (primary first)", process, count_at(answer, "shard"),
+        fmt::join(json::value_to<std::vector<std::string>>(answer.at("boxes")), ", "));
+    say("It has handled {} and emitted {}.", count_of(count_at(answer, "events"), "event", "events"),
+        count_of(count_at(answer, "records"), "record", "records"));
+    if (const json::object* state = field(answer, "state").if_object()) {
+        Table table;
+        for (const auto& [name, value] : *state) table.add({"", name, brief(value)});
+        table.print();
+    }
+    if (!whole.ok()) say("  (not shown: {})", whole.problem());
+    if (field(answer, "parked").is_object()) print_parking(process, answer.at("parked"));
+}
+
+void kill(Session& session, const std::string& process) {
+    session.report(session.ask({"DELETE", rest::process_path(process), "", {{"Idempotency-Key", fresh_key()}}}),
+                   fmt::format("Killed {}. Its next message starts it afresh.", process));
+}
+
+void resume(Session& session, const std::string& process, bool skip) {
+    const rest::Request request{"POST",
+                                rest::process_path(process) + "/resume",
+                                json::serialize(json::object{{"skip", skip}}),
+                                {{"Idempotency-Key", fresh_key()}}};
+    session.report(
+        session.ask(request),
+        fmt::format("Resumed {}, {}.", process, skip ? "without the event that failed" : "from the event that failed"));
+}
+
+}  // namespace tandem::cli

@@ -1,0 +1,34 @@
+// The commands that act on one process. Each throws if it fails.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "tools/cli/session.hpp"
+
+namespace tandem::cli {
+
+struct SendOptions {
+    std::string process;
+    std::string message;
+    std::string body = "{}";  // "-" reads standard input.
+    std::string key;          // Without a key or a producer, a fresh key makes the command's own retries harmless.
+    std::string producer;
+    std::uint64_t seq = 0;
+};
+void send(Session& session, const SendOptions& options);
+
+struct TailOptions {
+    std::string process;
+    std::uint64_t last = 10;
+    std::optional<std::uint64_t> after;
+    std::optional<std::uint64_t> count;
+    bool follow = true;
+};
+void tail(Session& session, const TailOptions& options);
+
+void inspect(Session& session, const std::string& process);
+void kill(Session& session, const std::string& process);
+void resume(Session& session, const std::string& process, bool skip);
+
+}  // namespace tandem::cli

@@ -1,0 +1,75 @@
+// `tandem recover`: says what is at risk, and makes sure of all that can be seen from here.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <set>
+
+#include "tools/cli/admin_commands.hpp"
+#include "tools/cli/boxes.hpp"
+#include "tools/cli/terminal.hpp"
+
+namespace tandem::cli {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+
+// The operator's machine may reach a box that the cluster does not.
+void require_silence(const ClusterFile& cluster, const std::vector<BoxAddress>& boxes) {
+    const auto answers = statuses_at(cluster, endpoints_of(boxes), 2s);
+    for (std::size_t place = 0; place < boxes.size(); ++place) {
+        if (!answers[place]) continue;
+        throw std::runtime_error(
+            fmt::format("{} is running, so it is not gone. Reconnect it to the others, or stop it", boxes[place].name));
+    }
+}
+
+// A minority that is cut off stops by itself. A majority cannot tell this from the death of the others.
+void warn_of_majority(const json::value& status, const std::vector<std::string>& gone) {
+    const std::size_t members = members_of(status).size();
+    const std::size_t named = std::set(gone.begin(), gone.end()).size();
+    if (2 * named <= members) return;
+    fmt::print(
+        stderr,
+        "These are {} of the {} boxes: a majority. If they are only cut off, they are serving now, and will go on\n"
+        "as a second cluster. Nothing here can see or stop that, and all that they acknowledge will be lost.\n"
+        "Switch them off first.\n\n",
+        named, members);
+}
+
+void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
+    fmt::print(stderr,
+               "{}Shards that wait for a disk, or whose log has a hole, will go on from the best copy that is left.\n"
+               "If the lost disks held the only up-to-date copy of a shard, acknowledged inputs are lost, and output\n"
+               "that readers have seen may be contradicted. A shard with no copy left starts empty.\n"
+               "This cannot be undone. If a box can still be started with its disk, do that instead.\n",
+               gone.empty() ? "" : printable(fmt::format("{} will be removed for good. ", fmt::join(gone, ", "))));
+    if (confirmed) return;
+    if (::isatty(STDIN_FILENO) == 0) throw std::runtime_error("nothing was changed. To accept this risk, add --yes");
+    fmt::print(stderr, "Type 'recover' to go on: ");
+    std::string answer;
+    if (!std::getline(std::cin, answer) || answer != "recover") throw std::runtime_error("nothing was changed");
+}
+
+}  // namespace
+
+void recover(Session& session, const std::vector<std::string>& gone, bool confirmed) {
+    const json::value status = session.status();
+    if (gone.empty() && count_at(field(status, "shards"), "lost") == 0) {
+        throw std::runtime_error(
+            "name the boxes whose disks will never return. `tandem status` says which are awaited");
+    }
+    std::vector<BoxAddress> boxes;
+    boxes.reserve(gone.size());
+    for (const std::string& name : gone) boxes.push_back(address_of(box_named(status, name)));
+    warn_of_majority(status, gone);
+    confirm_recovery(gone, confirmed);
+    require_silence(session.client().cluster(), boxes);
+    const rest::Response response =
+        session.change({"POST", "/v1/recover", json::serialize(json::object{{"gone", json::value_from(gone)}})});
+    for (const BoxAddress& box : boxes) forget_box(session, box);
+    session.report(response, "Recovering. `tandem status --wait` returns when the cluster is healthy.");
+}
+
+}  // namespace tandem::cli

@@ -1,0 +1,56 @@
+// What every command that talks to a cluster starts from.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "client/rest/client.hpp"
+
+namespace tandem::cli {
+
+struct SessionOptions {
+    std::filesystem::path cluster_file;
+    std::string token;  // In place of the file's.
+    double timeout_seconds = 30;
+    bool json = false;
+};
+
+class Session {
+public:
+    explicit Session(SessionOptions options);
+
+    // These throw the cluster's reason if it refuses.
+    rest::Response ask(const rest::Request& request, Duration expected = std::chrono::seconds(2));
+    // From a box that is in touch with a majority, if there is one.
+    rest::Response ask_status();
+    boost::json::value status() { return ask_status().json(); }
+    // For a change that takes time, or that a repeat would find already made: a live box is found first, then given
+    // time to answer.
+    rest::Response change(const rest::Request& request);
+
+    // Prints the answer itself with --json, and otherwise the sentence.
+    void report(const rest::Response& answer, std::string_view sentence) const;
+
+    [[nodiscard]] bool wants_json() const { return options_.json; }
+    [[nodiscard]] Duration timeout() const;
+    [[nodiscard]] const std::filesystem::path& cluster_file() const { return options_.cluster_file; }
+    [[nodiscard]] rest::Client& client() { return client_; }
+
+private:
+    SessionOptions options_;
+    rest::Client client_;
+};
+
+// Asks every endpoint at once. An answer is missing if it did not come in time.
+std::vector<std::optional<rest::Response>> statuses_at(const ClusterFile& cluster,
+                                                       std::span<const std::string> endpoints, Duration patience);
+
+// Fields of an answer. One that is absent or null reads as empty, or as zero.
+const boost::json::value& field(const boost::json::value& object, std::string_view name);
+std::string text_at(const boost::json::value& object, std::string_view name);
+std::uint64_t count_at(const boost::json::value& object, std::string_view name);
+const boost::json::array& list_at(const boost::json::value& object, std::string_view name);
+
+}  // namespace tandem::cli

@@ -1,0 +1,127 @@
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <thread>
+
+#include "tools/cli/terminal.hpp"
+#include "tools/cli/watch_commands.hpp"
+
+namespace tandem::cli {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+
+bool is_healthy(const json::value& status) {
+    return field(status, "healthy") == true;
+}
+
+std::string shards_in_words(const json::value& shards) {
+    std::string words = fmt::format("{} of {} have three complete copies", grouped(count_at(shards, "safe")),
+                                    grouped(count_at(shards, "total")));
+    for (const char* state : {"degraded", "stopped", "lost", "moving"}) {
+        if (count_at(shards, state) > 0) words += fmt::format(", {} {}", grouped(count_at(shards, state)), state);
+    }
+    return words;
+}
+
+std::string etcd_in_words(const json::value& etcd) {
+    if (field(etcd, "quorum") != true) return "no quorum";
+    return fmt::format("{} of {} seats, led by {}", list_at(etcd, "seats").size(), count_at(etcd, "wanted"),
+                       text_at(etcd, "leader"));
+}
+
+std::string processes_in_words(const json::value& status) {
+    const std::uint64_t parked = count_at(status, "parked");
+    return grouped(count_at(status, "processes")) + (parked > 0 ? fmt::format(", {} PARKED", grouped(parked)) : "");
+}
+
+std::string code_in_words(const json::value& status) {
+    const std::string module = text_at(status, "module");
+    const std::string deploying = text_at(status, "deploying");
+    return (module.empty() ? "none; see `tandem deploy`" : module) +
+           (deploying.empty() ? "" : ", deploying " + deploying);
+}
+
+void print_summary(const json::value& status) {
+    Table table;
+    table.add({"Shards", shards_in_words(field(status, "shards"))});
+    table.add({"Processes", processes_in_words(status)});
+    table.add({"Module", code_in_words(status)});
+    table.add({"etcd", etcd_in_words(field(status, "etcd"))});
+    table.add({"Seen from", text_at(status, "answered_by")});
+    table.print();
+}
+
+void print_boxes(const json::value& status) {
+    Table table;
+    table.add({"BOX", "STATE", "ADDRESS", "PRIMARIES", "BACKUPS", "NOTE"});
+    for (const json::value& box : list_at(status, "boxes")) {
+        const std::string state = text_at(box, "state");
+        if (state == "removed") continue;
+        std::string note = text_at(box, "fault");
+        if (state != "down" && field(box, "reachable") != true) note = "not heard";
+        if (note.empty() && field(box, "name") == field(status, "coordinator")) note = "coordinator";
+        table.add({text_at(box, "name"), state, text_at(box, "address") + ":" + text_at(box, "port"),
+                   grouped(count_at(box, "primaries")), grouped(count_at(box, "backups")), note});
+    }
+    table.print();
+}
+
+void print_parked(Session& session) {
+    constexpr std::uint32_t few = 5;
+    say_line("");
+    ps(session, {.limit = few, .parked = true});
+}
+
+// Last, where the eye rests, however many boxes there are.
+void print_verdict(const json::value& status) {
+    say_line(verdict_of(status));
+    for (const json::value& line : list_at(status, "advice")) say("  - {}", brief(line, std::string::npos));
+    for (const json::value& alert : list_at(status, "alerts"))
+        say("  ! {}: {}", text_at(alert, "box"), text_at(alert, "text"));
+}
+
+}  // namespace
+
+std::string verdict_of(const json::value& status) {
+    const json::value& shards = field(status, "shards");
+    const std::uint64_t stopped = count_at(shards, "stopped") + count_at(shards, "lost");
+    const std::uint64_t spare = count_at(status, "can_lose");
+    const std::string margin =
+        spare == 0 ? "Losing another box may stop processes."
+                   : fmt::format("It can lose {} at once and carry on.", count_of(spare, "box", "boxes"));
+    if (is_healthy(status)) return "The cluster is healthy. " + margin;
+    if (count_at(status, "map_version") == 0) return "The cluster is NOT healthy: it has not started yet.";
+    if (stopped > 0)
+        return fmt::format("The cluster is NOT healthy: {} stopped.", count_of(stopped, "shard has", "shards have"));
+    return "The cluster is NOT healthy. " + margin;
+}
+
+bool status(Session& session, bool wait) {
+    const Instant deadline = steady_now() + (wait ? session.timeout() : Duration{});
+    std::optional<rest::Response> response;
+    for (;; std::this_thread::sleep_for(100ms)) {
+        try {
+            response = session.ask_status();
+            if (is_healthy(response->json()) || steady_now() >= deadline) break;
+        } catch (const rest::Unreachable&) {
+            if (steady_now() >= deadline) throw;
+        }
+    }
+    const json::value status = response->json();
+    if (session.wants_json()) {
+        say_json(response->body);
+        return is_healthy(status);
+    }
+    print_boxes(status);
+    say_line("");
+    print_summary(status);
+    // A listing needs every shard to answer.
+    if (is_healthy(status) && count_at(status, "parked") > 0) print_parked(session);
+    say_line("");
+    print_verdict(status);
+    return is_healthy(status);
+}
+
+}  // namespace tandem::cli

@@ -1,0 +1,34 @@
+// The commands that look at the whole cluster. Each throws if it gets no answer.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "tools/cli/session.hpp"
+
+namespace tandem::cli {
+
+// Returns whether the cluster is healthy. With `wait`, it looks again until it is or the timeout has passed.
+bool status(Session& session, bool wait);
+
+// One line: whether it is safe, and how many boxes it can lose.
+std::string verdict_of(const boost::json::value& status);
+
+struct PsOptions {
+    std::string prefix;
+    std::string sort = "name";
+    std::string after;
+    std::uint32_t limit = 50;
+    bool parked = false;
+};
+void ps(Session& session, const PsOptions& options);
+
+struct TopOptions {
+    std::string prefix;
+    std::uint32_t limit = 10;
+    double interval_seconds = 1;
+    std::optional<std::uint64_t> count;  // By default one picture, or at a terminal no end.
+};
+void top(Session& session, const TopOptions& options);
+
+}  // namespace tandem::cli

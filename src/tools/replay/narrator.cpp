@@ -1,0 +1,133 @@
+#include "tools/replay/narrator.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <array>
+
+#include "module/schema/json.hpp"
+#include "runtime/deploy/versions.hpp"
+#include "tools/replay/changes.hpp"
+
+[[gnu::noinline]] void tandem_replay_event(std::uint64_t number) {
+    asm volatile("" : : "r"(number));  // Keeps the call and its argument from being optimised away.
+}
+
+namespace tandem {
+namespace {
+
+constexpr std::size_t longest_text = 400;
+constexpr std::size_t most_changes_as_text = 20;
+
+std::string json_string(std::string_view text) {
+    Buffer json;
+    schema::append_json_string(text, json);
+    return std::string(json.view());
+}
+
+std::string shortened(std::string_view text) {
+    if (text.size() <= longest_text) return std::string(text);
+    return fmt::format("{}... ({} bytes)", text.substr(0, longest_text), text.size());
+}
+
+std::string time_text(WallTime time) {
+    const auto second = std::chrono::floor<std::chrono::seconds>(time);
+    return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(second.time_since_epoch().count()), (time - second).count());
+}
+
+std::string state_json(const runtime::Process* process) {
+    if (process == nullptr || !process->instance) return "null";
+    Buffer state;
+    Buffer json;
+    process->save_state(state);
+    const runtime::ProcessType& type = process->instance.type();
+    const auto problem = schema::value_to_json(type.program->schema(), type.description->state, state.view(), json);
+    return problem ? json_string(*problem) : std::string(json.view());
+}
+
+}  // namespace
+
+void Narrator::begin() {
+    say_state("begin", shard_.position == Position{} ? "At the beginning" : "In the latest snapshot");
+}
+
+void Narrator::end() {
+    say_state("end", fmt::format("After {} event{}", events_, events_ == 1 ? "" : "s"));
+}
+
+void Narrator::before_event(const runtime::Process& process, const runtime::Event& event) {
+    if (process.name != options_.process) return;
+    constexpr std::array causes{"input", "message", "timer", "exit"};
+    const std::string_view cause = causes.at(static_cast<std::size_t>(event.cause));
+    const std::string time = time_text(shard_.now);
+    const std::string message = message_json(event.message);
+    const auto entry = static_cast<std::uint64_t>(shard_.position.index);
+    const std::string from = event.cause == runtime::Cause::message ? fmt::format(" from {}", event.sender) : "";
+    ++events_;
+    say(fmt::format("#{} {} entry {}: {}{} {}", events_, time, entry, cause, from, shortened(message)), "event",
+        fmt::format(R"("number":{},"time":"{}","entry":{},"cause":"{}","sender":{},"message":{})", events_, time, entry,
+                    cause, json_string(event.sender), message));
+    state_before_ = state_json(&process);
+    tandem_replay_event(events_);
+}
+
+void Narrator::on_effect(const runtime::Process& process, Effect effect, std::string_view detail, ByteView message) {
+    if (process.name != options_.process) return;
+    const std::string json = message_json(message);
+    const auto tell = [&](std::string_view kind, std::string_view words, std::string_view member) {
+        say(fmt::format("    {}{} {}", words, detail, shortened(json)), kind,
+            fmt::format(R"({}"message":{})", member, json));
+    };
+    switch (effect) {
+        case Effect::sent:
+            return tell("send", "sends to ", fmt::format(R"("to":{},)", json_string(detail)));
+        case Effect::emitted:
+            return tell("record", "emits record ", fmt::format(R"("number":{},)", detail));
+        case Effect::replied:
+            return tell("reply", "replies", "");
+        case Effect::scheduled:
+            return tell("timer", "sets a timer for ", fmt::format(R"("after":"{}",)", detail));
+    }
+}
+
+void Narrator::after_event(const runtime::Process& process, bool exits) {
+    if (process.name != options_.process) return;
+    std::vector<Change> changes = changes_between(state_before_, state_json(&process));
+    const std::size_t count = changes.size();
+    if (!options_.json) changes.resize(std::min(count, most_changes_as_text));
+    for (const auto& [path, before, after] : changes) {
+        say(fmt::format("    {}: {} -> {}", path, shortened(before), shortened(after)), "change",
+            fmt::format(R"("field":{},"before":{},"after":{})", json_string(path), before, after));
+    }
+    if (count > changes.size()) options_.say(fmt::format("    and {} more changes", count - changes.size()));
+    if (exits) say("    exits", "exit", "");
+}
+
+void Narrator::on_parked(const runtime::Process& process) {
+    if (process.name != options_.process) return;
+    const std::string& reason = process.ties->parked.value().reason;
+    const std::string time = time_text(shard_.now);
+    say(fmt::format("{} parks: {}", time, reason.substr(0, reason.find('\n'))), "park",
+        fmt::format(R"("time":"{}","reason":{})", time, json_string(reason)));
+}
+
+void Narrator::say(std::string_view text, std::string_view kind, std::string_view json_members) const {
+    if (!options_.json) return options_.say(text);
+    options_.say(fmt::format(R"({{"kind":"{}"{}{}}})", kind, json_members.empty() ? "" : ",", json_members));
+}
+
+void Narrator::say_state(std::string_view kind, std::string_view lead_in) const {
+    const std::string state = state_json(shard_.processes.find(options_.process));
+    say(fmt::format("{}, {} is {}", lead_in, options_.process, state == "null" ? "not running" : shortened(state)),
+        kind, fmt::format(R"("entry":{},"state":{})", static_cast<std::uint64_t>(shard_.position.index), state));
+}
+
+std::string Narrator::message_json(ByteView message) const {
+    const runtime::Program* const program = program_knowing(shard_, programs_, schema::fingerprint_in(message));
+    if (program == nullptr) return "null";
+    Buffer json;
+    const schema::Problem problem = schema::message_to_json(program->schema(), message, json);
+    return problem ? json_string(*problem) : std::string(json.view());
+}
+
+}  // namespace tandem

@@ -1,0 +1,38 @@
+// Tells the story of one process as its shard's log is executed. Each line goes out as soon as it is known, so the
+// last ones before a crash name the event.
+#pragma once
+
+#include "runtime/execute/turn.hpp"
+#include "tools/replay/replay.hpp"
+
+// Called just before each of the process's events, for a debugger to break at.
+extern "C" void tandem_replay_event(std::uint64_t number);
+
+namespace tandem {
+
+class Narrator final : public runtime::Observer {
+public:
+    Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Programs& programs)
+        : options_(options), shard_(shard), programs_(programs) {}
+
+    void begin();
+    void end();
+
+    void before_event(const runtime::Process& process, const runtime::Event& event) override;
+    void on_effect(const runtime::Process& process, Effect effect, std::string_view detail, ByteView message) override;
+    void after_event(const runtime::Process& process, bool exits) override;
+    void on_parked(const runtime::Process& process) override;
+
+private:
+    void say(std::string_view text, std::string_view kind, std::string_view json_members) const;
+    void say_state(std::string_view kind, std::string_view lead_in) const;
+    [[nodiscard]] std::string message_json(ByteView message) const;
+
+    const ReplayOptions& options_;
+    runtime::ShardState& shard_;
+    runtime::Programs& programs_;
+    std::uint64_t events_ = 0;
+    std::string state_before_;  // As JSON.
+};
+
+}  // namespace tandem

@@ -1,0 +1,29 @@
+// `tandem replay NAME`: runs a process's shard again from its latest snapshot, and tells what that process did at each
+// event. It only reads the disks, so it is safe beside a running cluster, and it runs the handlers in the calling
+// thread, so a debugger can step through them: `break tandem_replay_event if number == 7`.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "replication/repair/chain.hpp"
+#include "runtime/node_core.hpp"
+
+namespace tandem {
+
+struct ReplayOptions {
+    std::string process;
+    bool json = false;        // An object on each line, in place of text for people.
+    bool run_faults = false;  // Run an event that parked its process, so that a debugger catches the crash.
+    std::function<void(std::string_view line)> say;  // Lines hold users' text as it is.
+};
+
+// From whichever of these boxes' data folders has the shard furthest. Throws std::runtime_error, saying why, if none
+// has it or if the replay cannot reach the end of the log.
+void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, const ReplayOptions& options);
+
+void replay_chain(const Chain& chain, const NodeOptions& node, const ReplayOptions& options);
+
+}  // namespace tandem

@@ -1,0 +1,155 @@
+#include "tools/sim/cluster.hpp"
+
+#include "base/check.hpp"
+
+namespace tandem::sim {
+
+using namespace std::chrono_literals;
+
+Cluster::Cluster(Options options)
+    : options_(std::move(options)),
+      world_(options_.seed, options_.wake_delay, options_.trace),
+      network_(world_, options_, *this),
+      machines_(options_.boxes),
+      hosts_(options_.boxes),
+      map_store_(world_, options_, network_, hosts_) {
+    for (BoxId box = 0; box < options_.boxes; ++box) start(box);
+}
+
+bool Cluster::run_until(const std::function<bool()>& done, Duration limit) {
+    for (const Instant end = world_.now() + limit; !done(); run_for(5ms)) {
+        if (world_.now() >= end) return false;
+    }
+    return true;
+}
+
+bool Cluster::healthy() const {
+    const auto holds_a_copy = [&](const Member& member) {
+        const Host* host = hosts_[member.box];
+        return member.complete && host != nullptr && !host->frozen() && host->may_serve() &&
+               map().boxes[member.box].serves();
+    };
+    return map_store_.has_every_seat() && std::ranges::all_of(map().shards, [&](const ShardPlan& plan) {
+               return std::cmp_greater_equal(std::ranges::count_if(plan.members, holds_a_copy), copies_per_shard);
+           });
+}
+
+Client& Cluster::add_client(std::string_view name, BoxId box) {
+    return clients_.emplace_back(world_, options_, hosts_, name, box);
+}
+
+std::optional<std::string> Cluster::change(const change::Any& change) {
+    const auto* removal = std::get_if<change::RemoveBox>(&change);
+    // A real box answers its own removal with 503, and the command line goes on to the next.
+    const std::optional<BoxId> leaving = removal == nullptr ? std::nullopt : find_box(map(), removal->name);
+    const auto asked = std::ranges::find_if(hosts_, [&](const Host* host) {
+        return host != nullptr && !host->frozen() && !(leaving && host == hosts_[*leaving]);
+    });
+    if (asked == hosts_.end()) return "no box is running";
+    const auto result = std::make_shared<std::optional<std::string>>("unknown: the box that was asked did not answer");
+    (*asked)->request(change, [result](const std::optional<std::string>& refusal) { *result = refusal; });
+    run_until([&] { return result.use_count() == 1; }, 10s);
+    return *result;
+}
+
+BoxId Cluster::add_box() {
+    const BoxId box = box_count();
+    const std::string name = fmt::format("b{}", box);
+    machines_.emplace_back();
+    hosts_.push_back(nullptr);
+    if (const auto refusal = change(change::AddBox{name, name, 0})) world_.fail("{} was not added: {}", name, *refusal);
+    start(box);
+    return box;
+}
+
+void Cluster::crash(BoxId box) {
+    if (hosts_[box] == nullptr) return;
+    power_off(box);
+    world_.trace("b{} resets its links", box);
+    reset_links(box);
+}
+
+void Cluster::power_off(BoxId box) {
+    if (hosts_[box] == nullptr) return;
+    world_.trace("b{} dies", box);
+    std::exchange(hosts_[box], nullptr)->die();
+    network_.forget(box);
+}
+
+void Cluster::start(BoxId box) {
+    if (hosts_[box] != nullptr) return;
+    const bool restart = world_.now() != Instant{};
+    const Site site{world_, options_, network_, machines_[box], box, world_.random().between(1s, 1000s)};
+    hosts_[box] = every_host_.emplace_back(std::make_unique<Host>(site, map_store_, hosts_.size())).get();
+    if (!restart) return;
+    world_.trace("b{} starts", box);
+    reset_links(box);
+}
+
+void Cluster::reset_links(BoxId box) {
+    for (BoxId peer = 0; peer < box_count(); ++peer) {
+        if (peer != box && network_.passes(box, peer)) tell_link_broke(peer, box);
+    }
+}
+
+void Cluster::pause(BoxId box, Duration length) {
+    if (hosts_[box] == nullptr) return;
+    world_.trace("b{} pauses for {:.3f} s", box, seconds(length));
+    hosts_[box]->freeze_until(world_.now() + length);
+}
+
+void Cluster::set_disk_stuck(BoxId box, bool stuck) {
+    if (hosts_[box] == nullptr) return;
+    world_.trace("b{}'s disk {}", box, stuck ? "sticks" : "works again");
+    hosts_[box]->set_disk_stuck(stuck);
+}
+
+void Cluster::partition(const std::vector<BoxId>& side) {
+    world_.trace("cut off: b{}", fmt::join(side, " b"));
+    for (BoxId other = 0; other < box_count(); ++other) {
+        if (std::ranges::count(side, other) > 0) continue;
+        for (const BoxId box : side) {
+            network_.cut(box, other);
+            network_.cut(other, box);
+        }
+    }
+}
+
+void Cluster::reconnect(BoxId box) {
+    world_.trace("b{} is linked again", box);
+    for (BoxId other = 0; other < box_count(); ++other) {
+        network_.heal(box, other);
+        network_.heal(other, box);
+    }
+}
+
+std::uint64_t Cluster::divergences() const {
+    std::uint64_t count = 0;
+    for (const auto& host : every_host_) {
+        for (LaneId lane = 0; lane < options_.lanes; ++lane) count += host->lane(lane).figures().divergences;
+    }
+    return count;
+}
+
+std::vector<std::string> Cluster::alerts() const {
+    std::vector<std::string> alerts;
+    for (const auto& host : every_host_) {
+        for (LaneId lane = 0; lane < options_.lanes; ++lane)
+            std::ranges::move(host->lane(lane).figures().alerts, std::back_inserter(alerts));
+    }
+    return alerts;
+}
+
+void Cluster::deliver(Packet packet, Instant at) {
+    TANDEM_CHECK(packet.to.box < hosts_.size());
+    if (Host* host = hosts_[packet.to.box]) host->deliver(std::move(packet), at);
+}
+
+// A reset travels like a packet, so it comes after what its sender had sent before.
+void Cluster::tell_link_broke(BoxId told, BoxId peer) {
+    world_.after(2 * options_.network_delay, [this, told, peer] {
+        if (hosts_[told] != nullptr) hosts_[told]->on_link_broke(peer);
+    });
+}
+
+}  // namespace tandem::sim

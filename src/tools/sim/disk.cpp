@@ -1,0 +1,97 @@
+#include "tools/sim/disk.hpp"
+
+namespace tandem::sim {
+
+void Disk::damage(Random& random) {
+    if (random.chance(0.3)) map = nullptr;
+    for (auto& [shard, files] : shards) {
+        if (random.chance(0.2)) files = {.entries = std::move(files.entries)};
+        if (random.chance(0.5))
+            std::erase_if(files.entries, [&](const StoredEntry& /*entry*/) { return random.chance(0.2); });
+    }
+}
+
+WriteNumber SimStore::append(ShardId shard, Position position, ByteView entry) {
+    open_.push_back({shard, {position, std::string(entry)}});
+    return open_number_;
+}
+
+void SimStore::save_snapshot(ShardId shard, Position position, BinPtr state) {
+    operations_.emplace_back([this, shard, position, state = std::move(state)] {
+        Disk::Files& files = disk_.shards[shard];
+        files.snapshot_position = position;
+        files.snapshot = std::make_shared<const std::string>(state->view());
+        std::erase_if(files.entries, [&](const Disk::StoredEntry& entry) { return entry.position <= position; });
+        listener_.on_snapshot_saved(shard, position);
+    });
+}
+
+void SimStore::read(ShardId shard, std::uint64_t ticket) {
+    ++reads_waiting_;
+    operations_.emplace_back([this, shard, ticket] {
+        --reads_waiting_;
+        const Disk::Files& files = disk_.shards[shard];
+        Holdings holdings{files.snapshot_position, files.snapshot ? *files.snapshot : std::string(), {}};
+        for (const Disk::StoredEntry& entry : files.entries) holdings.entries += entry.bytes;
+        listener_.on_read(shard, ticket, std::move(holdings));
+    });
+}
+
+void SimStore::drop(ShardId shard) {
+    // Entries go at once, so that those appended after this call are spared.
+    if (const auto files = disk_.shards.find(shard); files != disk_.shards.end()) files->second.entries.clear();
+    operations_.emplace_back([this, shard] {
+        const auto files = disk_.shards.find(shard);
+        if (files != disk_.shards.end()) files->second = {.entries = std::move(files->second.entries)};
+    });
+}
+
+void SimStore::flush() {
+    if (writing_.empty() && !open_.empty()) {
+        writing_.swap(open_);
+        write_began_ = world_.now();
+        ++open_number_;
+    }
+    if (stuck_) return;
+    if (!writing_.empty() && !std::exchange(write_posted_, true))
+        thread_.post(completion_time(), [this] { finish_write(); });
+    if (!operations_.empty() && !std::exchange(operation_posted_, true))
+        thread_.post(completion_time(), [this] { finish_operation(); });
+}
+
+void SimStore::finish_write() {
+    write_posted_ = false;
+    if (stuck_) return;
+    std::vector<ShardId> pinning;
+    for (auto& [shard, entry] : writing_) {
+        std::vector<Disk::StoredEntry>& entries = disk_.shards[shard].entries;
+        entries.push_back(std::move(entry));
+        if (entries.size() % options_.entries_per_snapshot == 0) pinning.push_back(shard);
+    }
+    writing_.clear();
+    listener_.on_synced(open_number_ - 1);
+    for (const ShardId shard : pinning) listener_.on_snapshot_wanted(shard);
+}
+
+void SimStore::finish_operation() {
+    operation_posted_ = false;
+    // Reads and saves are quick beside a sync, so a few go together.
+    for (int done = 0; done < 8 && !stuck_ && !operations_.empty(); ++done) {
+        const Job operation = std::move(operations_.front());
+        operations_.pop_front();
+        operation();
+    }
+}
+
+void SimStore::set_stuck(bool stuck) {
+    stuck_ = stuck;
+    thread_.wake(world_.now());
+}
+
+void SimStore::tear() {
+    writing_.resize(world_.random().below(writing_.size() + 1));
+    for (auto& [shard, entry] : writing_) disk_.shards[shard].entries.push_back(std::move(entry));
+    writing_.clear();
+}
+
+}  // namespace tandem::sim

@@ -1,0 +1,82 @@
+// A box's disk, and the Store through which one run of a lane uses it. It gives no more than Store promises: only what
+// has been reported as done is sure to survive the host, and entries are trimmed as early as is allowed.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/store.hpp"
+#include "tools/sim/options.hpp"
+
+namespace tandem::sim {
+
+// What is durable. It outlives the box's hosts, and a copy of it is an old disk.
+struct Disk {
+    struct StoredEntry {
+        Position position;
+        std::string bytes;
+    };
+    struct Files {
+        Position snapshot_position;
+        Blob snapshot;
+        std::vector<StoredEntry> entries;
+    };
+    Blob map;
+    std::map<ShardId, Files> shards;
+
+    // Loses files and entries here and there, as flipped bits do once checksums have found them.
+    void damage(Random& random);
+};
+
+class SimStore final : public Store {
+public:
+    // Completions run on `thread`.
+    SimStore(World& world, const Options& options, Thread& thread, Disk& disk, StoreListener& listener)
+        : world_(world), options_(options), thread_(thread), disk_(disk), listener_(listener) {}
+
+    WriteNumber append(ShardId shard, Position position, ByteView entry) override;
+    void save_snapshot(ShardId shard, Position position, BinPtr state) override;
+    void read(ShardId shard, std::uint64_t ticket) override;
+    void drop(ShardId shard) override;
+
+    // At the end of each turn: starts the next journal write and file operation, if none is in flight.
+    void flush();
+    void set_stuck(bool stuck);
+    void slow_down(Duration per_sync) { slowness_ = per_sync; }
+    // When the last sync that began slowly ends, which may be after the disk is quick again.
+    [[nodiscard]] Instant slow_until() const { return slow_until_; }
+    // How long the oldest write has waited for its sync.
+    [[nodiscard]] Duration stall() const { return writing_.empty() ? Duration{} : world_.now() - write_began_; }
+    [[nodiscard]] std::size_t reads_waiting() const { return reads_waiting_; }
+    // The host has died. Some of the write in flight may have reached the disk.
+    void tear();
+
+private:
+    using Write = std::vector<std::pair<ShardId, Disk::StoredEntry>>;
+
+    void finish_write();
+    void finish_operation();
+    Instant completion_time() {
+        if (slowness_ > Duration{}) slow_until_ = std::max(slow_until_, world_.now() + slowness_);
+        return world_.now() + slowness_ + world_.random().between(options_.sync_delay / 4, options_.sync_delay);
+    }
+
+    World& world_;
+    const Options& options_;
+    Thread& thread_;
+    Disk& disk_;
+    StoreListener& listener_;
+    Write open_;
+    Write writing_;
+    WriteNumber open_number_ = 1;
+    Instant write_began_;
+    Duration slowness_{};
+    Instant slow_until_;
+    std::deque<Job> operations_;
+    std::size_t reads_waiting_ = 0;
+    bool write_posted_ = false;
+    bool operation_posted_ = false;
+    bool stuck_ = false;
+};
+
+}  // namespace tandem::sim

@@ -1,0 +1,209 @@
+#include "tools/sim/lane_threads.hpp"
+
+#include "protocol/gateway_frames.hpp"
+#include "tools/sim/describe.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration stuck_node = 2s;
+constexpr Duration node_watch_interval = 250ms;
+constexpr std::uint64_t request_ids = std::uint64_t{1} << 35U;
+
+std::string take_all(Buffer& buffer) {
+    std::string bytes(buffer.view());
+    buffer.clear();
+    return bytes;
+}
+
+NodeOptions node_options(const Options& options, NodeShelf& shelf) {
+    const auto source = [&options](ModuleHash hash) {
+        return hash == Options::first_module ? options.module : options.modules_to_deploy.at(hash);
+    };
+    return {options.shards, options.module ? Options::first_module : ModuleHash{},
+            source,         options.handler_clock,
+            &shelf,         eager_spill()};
+}
+
+}  // namespace
+
+GatewayThread::GatewayThread(const Site& site, LaneThread& lane)
+    : Thread(site.world),
+      site_(site),
+      lane_(lane),
+      dispatcher_(site.options.shards, site.world.random().below(request_ids)) {}
+
+void GatewayThread::on_link_broke(BoxId peer) {
+    post_soon([this, peer] {
+        Buffer frame;
+        wire::put_frame<to_gateway::Any>(frame, to_gateway::LinkBroke{peer});
+        dispatcher_.deliver(frame.view());
+    });
+}
+
+Instant GatewayThread::end_turn() {
+    if (world().now() >= tick_at_) {
+        dispatcher_.tick();
+        tick_at_ = never;
+    }
+    if (!dispatcher_.outbox().empty()) lane_.take_from_gateway(take_all(dispatcher_.outbox()));
+    if (const auto interval = dispatcher_.tick_interval()) tick_at_ = std::min(tick_at_, world().now() + *interval);
+    return tick_at_;
+}
+
+NodeThread::NodeThread(const Site& site, LaneThread& lane)
+    : Thread(site.world), lane_(lane), core_(std::make_unique<NodeCore>(node_options(site.options, lane.shelf()))) {}
+
+void NodeThread::take(std::string orders) {
+    post_soon([this, orders = std::move(orders)] {
+        if (core_->receive(orders, reports_) != orders.size()) world().fail("a node could not read its orders");
+    });
+}
+
+void NodeThread::kill() {
+    stop();
+    core_.reset();
+}
+
+void NodeThread::retire() {
+    kill();
+    retired_ = true;
+}
+
+Instant NodeThread::end_turn() {
+    if (core_->has_backlog()) core_->work(reports_);
+    if (!reports_.empty()) {
+        lane_.take_from_node(*this, take_all(reports_));
+        if (per_turn_ > Duration{}) pause_until(world().now() + per_turn_);
+    }
+    return core_->has_backlog() ? world().now() + 1ms : never;
+}
+
+LaneThread::LaneThread(const Site& site, LaneId id, Thread& control, Agent& agent)
+    : Thread(site.world),
+      site_(site),
+      self_{site.box, id},
+      control_(control),
+      agent_(agent),
+      store_(site.world, site.options, *this, site.machine.disk, lane_),
+      lane_(self_, site.options.nodes_per_lane, *this, store_, site.options.lane_tuning),
+      gateway_(site, *this),
+      node_outboxes_(site.options.nodes_per_lane) {
+    while (nodes_.size() < node_outboxes_.size()) nodes_.push_back(start_node());
+    wake(world().now());
+}
+
+NodeThread* LaneThread::start_node() {
+    return every_node_.emplace_back(std::make_unique<NodeThread>(site_, *this)).get();
+}
+
+void LaneThread::deliver(Packet packet, Instant at) {
+    post(at, [this, from = packet.from, bytes = std::move(packet.bytes)] {
+        if (world().traces(Trace::frames))
+            world().trace("b{} from b{}:{}", self_.box, from.box, describe_frames<peer::Any>(bytes));
+        lane_.on_packet(from, bytes);
+    });
+}
+
+void LaneThread::adopt(const MapPtr& map) {
+    post_soon([this, map] {
+        if (world().traces(Trace::frames)) world().trace("b{} adopts map {}", self_.box, map->version);
+        lane_.on_map(map);
+        gateway_.post_soon([this, map] { gateway_.dispatcher().set_map(map); });
+    });
+}
+
+void LaneThread::take_from_gateway(std::string frames) {
+    post_soon([this, frames = std::move(frames)] { lane_.on_gateway_frames(frames); });
+}
+
+void LaneThread::take_from_node(const NodeThread& node, std::string frames) {
+    post_soon([this, &node, frames = std::move(frames)] {
+        if (node.retired()) return;
+        if (world().traces(Trace::frames))
+            world().trace("b{} from its node:{}", self_.box, describe_frames<from_node::Any>(frames));
+        lane_.on_node_frames(frames);
+    });
+}
+
+void LaneThread::die() {
+    stop();
+    store_.tear();
+    gateway_.stop();
+    for (NodeThread* node : nodes_) node->retire();
+}
+
+void LaneThread::freeze_until(Instant end) {
+    pause_until(end);
+    gateway_.pause_until(end);
+    for (NodeThread* node : nodes_) node->pause_until(end);
+}
+
+void LaneThread::kill_node(NodeId id) {
+    NodeThread* victim = nodes_[id];
+    victim->kill();
+    post(world().now() + world().random().between(1ms, 30ms), [this, id, victim] {
+        if (victim->retired()) return;
+        victim->retire();
+        nodes_[id] = start_node();
+        node_outboxes_[id].clear();
+        lane_.on_node_restarted(id);
+    });
+}
+
+void LaneThread::begin_turn() {
+    // A node that was frozen together with its host gets the time to catch up.
+    if (world().now() - std::exchange(last_turn_, world().now()) > node_watch_interval) {
+        watch_nodes_at_ = world().now() + stuck_node;
+    }
+    lane_.begin_turn(site_.steady(), WallTime(site_.steady().time_since_epoch() + agent_.clock_offset()));
+}
+
+Instant LaneThread::end_turn() {
+    // As on the beat, some turns leave their entries open.
+    lane_.end_turn(world().random().chance(0.2) ? Lane::Entries::leave_open : Lane::Entries::close);
+    flush();
+    if (std::optional<LaneReport> report = lane_.take_report()) {
+        report->disk_stall = store_.stall();
+        control_.post_soon(
+            [this, sent = std::move(*report)] { agent_.on_lane_report(self_.lane, sent, site_.steady()); });
+    }
+    if (world().now() >= watch_nodes_at_) restart_stuck_nodes();
+    return site_.world_time(lane_.next_turn());
+}
+
+void LaneThread::restart_stuck_nodes() {
+    watch_nodes_at_ = world().now() + node_watch_interval;
+    const std::vector<Duration> lags = lane_.node_lags();
+    for (NodeId id = 0; id < static_cast<NodeId>(lags.size()); ++id) {
+        if (lags[id] < stuck_node) continue;
+        world().trace("b{} restarts a stuck node", self_.box);
+        kill_node(id);
+    }
+}
+
+Buffer& LaneThread::peer_outbox(Endpoint peer, Traffic traffic) {
+    const auto outbox = peer_outboxes_.try_emplace({peer, traffic}).first;
+    if (outbox->second.empty()) used_outboxes_.push_back(outbox);
+    return outbox->second;
+}
+
+void LaneThread::flush() {
+    for (const auto outbox : used_outboxes_) {
+        const auto [peer, traffic] = outbox->first;
+        const Service service = traffic == Traffic::log ? Service::log : Service::bulk;
+        if (!outbox->second.empty()) site_.network.send({self_, peer, service, take_all(outbox->second)});
+    }
+    used_outboxes_.clear();
+    for (NodeId id = 0; id < static_cast<NodeId>(nodes_.size()); ++id) {
+        if (!node_outboxes_[id].empty()) nodes_[id]->take(take_all(node_outboxes_[id]));
+    }
+    if (!gateway_outbox_.empty()) {
+        gateway_.post_soon([this, frames = take_all(gateway_outbox_)] { gateway_.dispatcher().deliver(frames); });
+    }
+    store_.flush();
+}
+
+}  // namespace tandem::sim

@@ -1,0 +1,135 @@
+// The simulated threads around one production lane: its own, its gateway's and its nodes'.
+#pragma once
+
+#include "cluster/agent.hpp"
+#include "gateway/dispatch/dispatcher.hpp"
+#include "protocol/heap_shelf.hpp"
+#include "replication/lane.hpp"
+#include "runtime/node_core.hpp"
+#include "tools/sim/disk.hpp"
+#include "tools/sim/network.hpp"
+
+namespace tandem::sim {
+
+// What a box keeps from one run of its host to the next.
+struct Machine {
+    Disk disk;
+    Duration clock_error{};
+};
+
+// Where a host runs.
+struct Site {
+    World& world;
+    const Options& options;
+    Network& network;
+    Machine& machine;
+    BoxId box = 0;
+    Duration
+        uptime{};  // At the world's start. It differs between hosts, whose steady clocks mean nothing to each other.
+
+    [[nodiscard]] Instant steady() const { return world.now() + uptime; }
+    [[nodiscard]] Instant world_time(Instant steady_time) const { return steady_time - uptime; }
+};
+
+class LaneThread;
+
+class GatewayThread final : public Thread {
+public:
+    GatewayThread(const Site& site, LaneThread& lane);
+
+    // For jobs on this thread.
+    Dispatcher& dispatcher() { return dispatcher_; }
+    void on_link_broke(BoxId peer);
+
+private:
+    void begin_turn() override { dispatcher_.set_time(site_.steady()); }
+    Instant end_turn() override;
+
+    const Site& site_;
+    LaneThread& lane_;
+    Dispatcher dispatcher_;
+    Instant tick_at_ = never;
+};
+
+class NodeThread final : public Thread {
+public:
+    NodeThread(const Site& site, LaneThread& lane);
+
+    void take(std::string orders);
+    // Makes each turn take that long, so that work queues up.
+    void slow_down(Duration per_turn) { per_turn_ = per_turn; }
+    // Its last reports may still arrive.
+    void kill();
+    [[nodiscard]] bool retired() const { return retired_; }
+    void retire();
+
+private:
+    Instant end_turn() override;
+
+    LaneThread& lane_;
+    std::unique_ptr<NodeCore> core_;
+    Buffer reports_;
+    Duration per_turn_{};
+    bool retired_ = false;
+};
+
+// So that the small backlogs of a simulation take the way that large ones do.
+inline SpillOptions eager_spill() {
+    return {.memory_bytes = 256, .page_bytes = 64};
+}
+
+class LaneThread final : public Thread, private Ports {
+public:
+    // `agent` belongs to the thread `control`.
+    LaneThread(const Site& site, LaneId id, Thread& control, Agent& agent);
+
+    void deliver(Packet packet, Instant at);
+    void adopt(const MapPtr& map);
+    void take_from_gateway(std::string frames);
+    void take_from_node(const NodeThread& node, std::string frames);
+
+    void die();
+    void freeze_until(Instant end);
+    // The host starts another soon.
+    void kill_node(NodeId id);
+
+    GatewayThread& gateway() { return gateway_; }
+    NodeThread& node(NodeId id) { return *nodes_[id]; }
+    HeapShelf& shelf() override { return shelf_; }
+    SimStore& store() { return store_; }
+    LaneFigures figures() { return lane_.take_figures(); }
+
+private:
+    void begin_turn() override;
+    Instant end_turn() override;
+    void flush();
+    void restart_stuck_nodes();
+    NodeThread* start_node();
+
+    Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
+    bool is_congested(Endpoint peer) override { return site_.network.is_congested(self_, peer); }
+    Buffer& node_outbox(NodeId node) override { return node_outboxes_[node]; }
+    Buffer& gateway_outbox() override { return gateway_outbox_; }
+    Spill& spill() override { return spill_; }
+    std::uint64_t random_seed() override { return world().random().bits(); }
+
+    const Site& site_;
+    Endpoint self_;
+    Thread& control_;
+    Agent& agent_;
+    HeapShelf shelf_;
+    Spill spill_{eager_spill()};
+    SimStore store_;
+    Lane lane_;
+    GatewayThread gateway_;
+    std::vector<std::unique_ptr<NodeThread>> every_node_;  // The dead ones too.
+    std::vector<NodeThread*> nodes_;
+    std::map<std::pair<Endpoint, Traffic>, Buffer> peer_outboxes_;
+    std::vector<decltype(peer_outboxes_)::iterator> used_outboxes_;
+    std::vector<Buffer> node_outboxes_;
+    Buffer gateway_outbox_;
+    Instant last_turn_;
+    Instant watch_nodes_at_;
+};
+
+}  // namespace tandem::sim

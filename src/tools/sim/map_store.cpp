@@ -1,0 +1,144 @@
+#include "tools/sim/map_store.hpp"
+
+#include "base/box_ids.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "tools/sim/describe.hpp"
+#include "tools/sim/map_rules.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t seat_count = 5;
+constexpr Duration upkeep_interval = 20ms;
+constexpr Duration seat_patience = 1500ms;
+
+Map new_cluster(const Options& options) {
+    std::vector<Box> founders;
+    for (BoxId box = 0; box < options.boxes; ++box)
+        founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
+    return first_map(std::move(founders), options.shards, options.lanes, "first");
+}
+
+}  // namespace
+
+MapStore::MapStore(World& world, const Options& options, Network& network, const std::vector<Host*>& hosts)
+    : world_(world), options_(options), network_(network), hosts_(hosts) {
+    map_ = std::make_shared<const Map>(new_cluster(options));
+    world_.after({}, [this] { keep_up(); });
+}
+
+bool MapStore::reaches(BoxId from, const Seat& seat) const {
+    return hosts_[seat.box] == seat.host && !seat.host->frozen() && network_.connected(from, seat.box);
+}
+
+bool MapStore::can_lead(BoxId box) const {
+    const auto own = std::ranges::find(seats_, box, &Seat::box);
+    if (down_ || own == seats_.end() || !reaches(box, *own)) return false;
+    return std::cmp_greater(2 * std::ranges::count_if(seats_, [&](const Seat& seat) { return reaches(box, seat); }),
+                            seats_.size());
+}
+
+bool MapStore::has_quorum() const {
+    const auto alive = std::ranges::count_if(seats_, [&](const Seat& seat) { return hosts_[seat.box] == seat.host; });
+    return std::cmp_greater(2 * alive, seats_.size());
+}
+
+bool MapStore::has_every_seat() const {
+    const auto running = static_cast<std::size_t>(std::ranges::count_if(hosts_, std::identity{}));
+    return leader_ && seats_.size() >= std::min(seat_count, running) &&
+           std::ranges::all_of(seats_, [&](const Seat& seat) { return hosts_[seat.box] == seat.host; });
+}
+
+void MapStore::try_swap(BoxId from, Host& host, std::uint64_t expected, Blob bytes) {
+    const auto linked = [this, from] {
+        if (!leader_ || !can_lead(*leader_)) return false;
+        return std::ranges::any_of(seats_,
+                                   [&](const Seat& seat) { return reaches(from, seat) && reaches(*leader_, seat); });
+    };
+    if (!linked()) return;
+    const Duration delay = world_.random().between(options_.swap_delay / 4, options_.swap_delay);
+    world_.after(delay, [=, this, &host, bytes = std::move(bytes)] {
+        if (!linked() && world_.random().chance(0.5)) return;
+        if (map_->version == expected) {
+            MapPtr next = decode_map(*bytes);
+            if (!next) return world_.fail("b{} proposed a malformed map", from);
+            for (const std::string& breach : breaches_of_rules(*map_, *next))
+                world_.fail("map {}: {}", next->version, breach);
+            store(std::move(next), bytes);
+        }
+        if (linked()) host.on_stored_map(bytes_, world_.now() + options_.network_delay);
+    });
+}
+
+void MapStore::store(MapPtr map, Blob bytes) {
+    for (ShardId shard = 0; world_.traces(Trace::events) && shard < map->shards.size(); ++shard) {
+        if (map->shards[shard] == map_->shards[shard]) continue;
+        world_.trace("map {}: shard {}: {}", map->version, shard, describe_plan(map->shards[shard]));
+    }
+    map_ = std::move(map);
+    bytes_ = std::move(bytes);
+}
+
+void MapStore::keep_up() {
+    world_.after(upkeep_interval, [this] { keep_up(); });
+    if (leader_ && can_lead(*leader_)) return replace_seats();
+    if (std::exchange(leader_, std::nullopt)) elect_at_ = world_.now() + world_.random().between(120ms, 220ms);
+    if (!has_quorum()) return found_afresh();
+    if (world_.now() < elect_at_) return;
+    const BoxId candidate = world_.random().among(seats_).box;
+    const auto able = std::ranges::find_if(seats_, [&](const Seat& seat) { return can_lead(seat.box); });
+    if (able == seats_.end()) return;
+    leader_ = can_lead(candidate) ? candidate : able->box;
+    for (Seat& seat : seats_) seat.seen = std::max(seat.seen, world_.now() - seat_patience / 2);
+    world_.trace("the map store elects b{}", *leader_);
+}
+
+void MapStore::replace_seats() {
+    for (Seat& seat : seats_) {
+        if (reaches(leader_.value_or(0), seat)) seat.seen = world_.now();
+    }
+    std::erase_if(seats_, [&](const Seat& seat) { return world_.now() - seat.seen > seat_patience; });
+    seat_running_boxes();
+}
+
+void MapStore::seat_running_boxes() {
+    for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()) && seats_.size() < seat_count; ++box) {
+        const Seat seat{box, hosts_[box], world_.now()};
+        const bool free = seat.host != nullptr && std::ranges::count(seats_, box, &Seat::box) == 0;
+        if (free && reaches(leader_.value_or(box), seat)) seats_.push_back(seat);
+    }
+}
+
+void MapStore::found_afresh() {
+    std::vector<Host*> founders;
+    std::optional<BoxId> first;
+    for (const BoxId box : box_ids(map_->boxes.size())) {
+        const Box& listed = map_->boxes[box];
+        if (listed.state == BoxState::removed || (recover_ && std::ranges::count(recover_->gone, listed.name) > 0))
+            continue;
+        first = first.value_or(box);
+        if (box >= hosts_.size() || hosts_[box] == nullptr || !reaches(*first, {box, hosts_[box], {}})) {
+            found_at_ = world_.now() + 400ms;
+            return;
+        }
+        founders.push_back(hosts_[box]);
+    }
+    if (world_.now() < found_at_ || down_) return;
+    const auto version_at = [](Host* host) { return host->agent().newest() ? host->agent().newest()->version : 0; };
+    const MapPtr newest = std::ranges::max(founders, {}, version_at)->agent().newest();
+    // If no box has a map, none has acted on one.
+    Map seed = newest ? refounded(*newest) : new_cluster(options_);
+    if (recover_ && apply_change(seed, *recover_)) world_.fail("a founding refused to go on without the boxes named");
+    recover_.reset();
+    world_.trace("the map store is founded with map {}", seed.version);
+    store(std::make_shared<const Map>(seed), std::make_shared<const std::string>(encode_map(seed)));
+    for (Host* host : founders) host->agent().fence(seed.founding);
+    for (Host* host : founders) host->on_stored_map(bytes_, world_.now() + options_.network_delay);
+    seats_.clear();
+    seat_running_boxes();
+    leader_ = world_.random().among(seats_).box;
+}
+
+}  // namespace tandem::sim

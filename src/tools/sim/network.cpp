@@ -1,0 +1,97 @@
+#include "tools/sim/network.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration retransmission_timeout = 200ms;
+constexpr Duration longest_retransmission = 800ms;
+constexpr std::size_t large_packet = 200;
+
+std::uint64_t link_of(const Packet& packet) {
+    std::uint64_t link = 0;
+    for (const std::uint64_t part : {packet.from.box, packet.from.lane, packet.to.box, packet.to.lane})
+        link = link << 15U | part;
+    return link << 2U | static_cast<std::uint64_t>(packet.service);
+}
+
+}  // namespace
+
+void Network::send(Packet packet) {
+    if (packet.service == Service::control) control_bytes_[packet.from.box] += packet.bytes.size();
+    const auto cut = cuts_.find({packet.from.box, packet.to.box});
+    if (cut == cuts_.end()) return carry(std::move(packet));
+    cut->second.push_back(std::move(packet));
+}
+
+Weather Network::weather_between(BoxId one, BoxId other) const {
+    Weather sum;
+    for (const auto& [box, weather] : weather_) {
+        if (one == other || (box != one && box != other)) continue;
+        sum = {sum.loss + weather.loss, sum.delay + weather.delay, sum.scramble + weather.scramble,
+               sum.garble + weather.garble, sum.per_kilobyte + weather.per_kilobyte};
+    }
+    return sum;
+}
+
+void Network::carry(Packet packet) {
+    Random& random = world_.random();
+    const Weather weather = weather_between(packet.from.box, packet.to.box);
+    Instant at = world_.now() + weather.delay + random.between(options_.network_delay / 4, options_.network_delay);
+    // A packet that follows a lost one gives its loss away. Otherwise only a timeout does, and that doubles.
+    if (random.chance(weather.loss)) {
+        if (packet.service == Service::control) ++control_packets_lost_[{packet.from.box, packet.to.box}];
+        at += random.chance(0.5) ? random.between(1ms, 50ms) : retransmission_timeout;
+        for (Duration wait = 2 * retransmission_timeout; wait <= longest_retransmission && random.chance(weather.loss);
+             wait *= 2)
+            at += wait;
+    }
+    if (packet.service == Service::bulk && packet.bytes.size() > large_packet && random.chance(weather.garble)) {
+        packet.bytes.back() = static_cast<char>(~packet.bytes.back());
+    }
+    if (random.chance(weather.scramble)) return;
+    if (random.chance(weather.scramble)) receiver_.deliver(packet, at + random.between(0ms, 2s));
+    if (random.chance(weather.scramble)) return receiver_.deliver(std::move(packet), at + random.between(0ms, 300ms));
+
+    Instant& last = last_arrival_[link_of(packet)];
+    last = std::max(last, at) + Duration(1s) * packet.bytes.size() / options_.link_bytes_per_second;
+    last += weather.per_kilobyte * packet.bytes.size() / 1000;
+    receiver_.deliver(std::move(packet), last);
+}
+
+std::int64_t Network::control_packets_lost(BoxId from, BoxId to) const {
+    const auto lost = control_packets_lost_.find({from, to});
+    return lost == control_packets_lost_.end() ? 0 : lost->second;
+}
+
+bool Network::is_congested(Endpoint from, Endpoint to) const {
+    const auto last = last_arrival_.find(link_of({from, to, Service::log}));
+    if (last == last_arrival_.end()) return false;
+    // What is merely on its way over a long link is no backlog.
+    return last->second - world_.now() - weather_between(from.box, to.box).delay > options_.congested_beyond;
+}
+
+void Network::heal(BoxId from, BoxId to) {
+    auto cut = cuts_.extract({from, to});
+    if (cut.empty() || cut.mapped().empty()) return;
+    if (world_.random().chance(0.5)) {
+        for (Packet& packet : cut.mapped()) carry(std::move(packet));
+    } else {
+        receiver_.tell_link_broke(from, to);
+        receiver_.tell_link_broke(to, from);
+    }
+}
+
+void Network::heal_all() {
+    while (!cuts_.empty()) heal(cuts_.begin()->first.first, cuts_.begin()->first.second);
+    weather_.clear();
+}
+
+void Network::forget(BoxId box) {
+    for (auto& [ends, waiting] : cuts_) {
+        if (ends.first == box) waiting.clear();
+    }
+}
+
+}  // namespace tandem::sim

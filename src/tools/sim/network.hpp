@@ -1,0 +1,76 @@
+// The links between boxes. Like TCP, each delivers in order, late rather than never, and reports a break when it has
+// lost something. A scrambled box is worse than any real link: it loses, repeats and reorders without a word.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "tools/sim/options.hpp"
+
+namespace tandem::sim {
+
+enum class Service : std::uint8_t { control, log, bulk };
+
+struct Packet {
+    Endpoint from;
+    Endpoint to;
+    Service service = Service::control;
+    std::string bytes;
+};
+
+// What is wrong with every link of one box.
+struct Weather {
+    double loss = 0;      // The share of packets that wait for a retransmission, and hold up those behind them.
+    Duration delay{};     // Added to each packet.
+    double scramble = 0;  // The share that is lost; as many are repeated, and as many overtaken.
+    double garble = 0;    // The share of large bulk packets in which a byte is flipped, past every link's checksum.
+    Duration
+        per_kilobyte{};  // Added to the time that a link takes to send, as when heavy loss keeps TCP's window small.
+};
+
+class Network {
+public:
+    class Receiver {
+    public:
+        virtual ~Receiver() = default;
+        virtual void deliver(Packet packet, Instant at) = 0;
+        virtual void tell_link_broke(BoxId told, BoxId peer) = 0;
+    };
+
+    Network(World& world, const Options& options, Receiver& receiver)
+        : world_(world), options_(options), receiver_(receiver) {}
+
+    void send(Packet packet);
+
+    // One way.
+    void cut(BoxId from, BoxId to) { cuts_.try_emplace({from, to}); }
+    // What waited behind the cut then arrives or, if the link broke meanwhile, is lost.
+    void heal(BoxId from, BoxId to);
+    void heal_all();
+    // Drops what a dead box had yet to get through.
+    void forget(BoxId box);
+    void set_weather(BoxId box, Weather weather) { weather_[box] = weather; }
+    [[nodiscard]] bool connected(BoxId one, BoxId other) const { return passes(one, other) && passes(other, one); }
+    [[nodiscard]] bool passes(BoxId from, BoxId to) const { return !cuts_.contains({from, to}); }
+    // Whether more waits on that link than it should be given.
+    [[nodiscard]] bool is_congested(Endpoint from, Endpoint to) const;
+
+    // Payload only, by sender.
+    [[nodiscard]] std::uint64_t control_bytes(BoxId box) { return control_bytes_[box]; }
+    [[nodiscard]] std::int64_t control_packets_lost(BoxId from, BoxId to) const;
+
+private:
+    [[nodiscard]] Weather weather_between(BoxId one, BoxId other) const;
+    void carry(Packet packet);
+
+    World& world_;
+    const Options& options_;
+    Receiver& receiver_;
+    std::map<std::pair<BoxId, BoxId>, std::vector<Packet>> cuts_;
+    std::map<BoxId, Weather> weather_;
+    boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
+    boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
+    std::map<std::pair<BoxId, BoxId>, std::int64_t> control_packets_lost_;
+};
+
+}  // namespace tandem::sim

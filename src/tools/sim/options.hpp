@@ -1,0 +1,44 @@
+// The shape and the speeds of a simulated cluster.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/tuning.hpp"
+#include "protocol/requests.hpp"
+#include "replication/tuning.hpp"
+#include "tools/sim/world.hpp"
+
+namespace tandem {
+class Module;
+}
+
+namespace tandem::sim {
+
+struct Options {
+    std::uint64_t seed = 1;
+    BoxId boxes = 5;
+    LaneId lanes = 1;
+    NodeId nodes_per_lane = 2;
+    std::uint32_t shards = 10;
+    std::shared_ptr<const Module> module;                                   // What every shard starts with.
+    std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
+    Trace trace = Trace::off;
+    Instant (*handler_clock)() = nullptr;  // Without one, no handler ever seems slow.
+
+    // Each of these takes a random time up to the one given.
+    Duration wake_delay{100};
+    Duration network_delay{500};
+    Duration sync_delay{4'000};
+    Duration swap_delay{15'000};
+
+    std::size_t link_bytes_per_second = std::size_t{100} << 20U;
+    Duration congested_beyond{160'000};  // A link that needs this long for what it holds.
+    std::size_t entries_per_snapshot = 50;
+    Tuning lane_tuning;
+    ClusterTuning cluster_tuning;
+
+    static constexpr ModuleHash first_module{1};
+};
+
+}  // namespace tandem::sim

@@ -1,0 +1,203 @@
+#include <tandem/test_kit.hpp>
+
+#include "module/module.hpp"
+#include "tools/sim/cluster.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration patience = 60s;
+constexpr int most_boxes = 1000;
+
+sim::Options simulator_options(abi::Entry module, const TestOptions& options) {
+    if (std::cmp_less(options.boxes, copies_per_shard) || options.boxes > most_boxes) {
+        throw std::invalid_argument(fmt::format("a test cluster has {} to {} boxes", copies_per_shard, most_boxes));
+    }
+    return {.seed = options.seed,
+            .boxes = static_cast<BoxId>(options.boxes),
+            .shards = static_cast<std::uint32_t>(2 * options.boxes),
+            .module = Module::linked(module)};
+}
+
+}  // namespace
+
+class TestCluster::Simulation {
+public:
+    Simulation(abi::Entry module, const TestOptions& options)
+        : cluster(simulator_options(module, options)), client(cluster.add_client("test")) {
+        wait("the cluster to start", [&] { return cluster.healthy(); });
+    }
+
+    [[noreturn]] void fail(std::string_view cause) const {
+        throw std::runtime_error(fmt::format("{} (seed {})", cause, cluster.options().seed));
+    }
+
+    void wait(std::string_view what, const std::function<bool()>& done) {
+        const bool finished = cluster.run_until([&] { return done() || !cluster.problems().empty(); }, patience);
+        require_no_problem();
+        if (!finished) fail(fmt::format("waited a simulated minute for {}; are too many boxes down?", what));
+    }
+
+    void run_for(Duration time) {
+        cluster.run_for(time);
+        require_no_problem();
+    }
+
+    [[nodiscard]] BoxId box(int number) const {
+        if (number < 0 || number >= cluster.box_count()) fail(fmt::format("there is no box {}", number));
+        return static_cast<BoxId>(number);
+    }
+
+    [[nodiscard]] const schema::Schema& schema() const { return cluster.options().module->schema(); }
+
+    // The result is filled with the reply, which may be empty, once the input is saved.
+    std::shared_ptr<std::optional<std::string>> submit(std::string_view process, ByteView message) {
+        require_acceptable(process, message);
+        auto reply = std::make_shared<std::optional<std::string>>();
+        client.send(std::string(process), message, [this, reply](const answer::Any& any) {
+            if (const auto* saved = std::get_if<answer::Saved>(&any)) *reply = saved->reply;
+            if (const auto* duplicate = std::get_if<answer::Duplicate>(&any)) *reply = duplicate->reply;
+            if (const auto* refused = std::get_if<answer::Refused>(&any)) {
+                cluster.world().fail("an input was refused: {}", refused->detail);
+            }
+        });
+        return reply;
+    }
+
+    // Waits for the answer, and passes it to `use` if it is an Answer.
+    template <class Answer>
+    void ask(std::string_view process, const request::Any& request, std::function<void(const Answer&)> use) {
+        // The client keeps only a weak hold, since an answer may come after the wait has been given up.
+        const auto pending = std::make_shared<decltype(use)>(std::move(use));
+        client.call(cluster.shard_of(process), request, [weak = std::weak_ptr(pending)](const answer::Any& any) {
+            const auto waiting = weak.lock();
+            if (!waiting) return;
+            if (const auto* answer = std::get_if<Answer>(&any)) (*waiting)(*answer);
+            *waiting = nullptr;
+        });
+        wait(fmt::format("an answer about {}", process), [&] { return !*pending; });
+    }
+
+    sim::Cluster cluster;
+    sim::Client& client;
+
+private:
+    void require_no_problem() const {
+        if (!cluster.problems().empty()) fail(cluster.problems().front());
+        if (cluster.divergences() != 0) fail("two copies of a process differ, so a handler is not deterministic");
+    }
+
+    // What a gateway checks before it passes an input on.
+    void require_acceptable(std::string_view process, ByteView message) const {
+        const std::string_view type = process.substr(0, process.find('/'));
+        const schema::Process* const receiver = schema().find_process(type);
+        if (receiver == nullptr) fail(schema::explain_unknown_process(schema(), type));
+        if (const schema::Problem problem = schema::validate_input(schema(), *receiver, message)) fail(*problem);
+    }
+};
+
+TestCluster::TestCluster(abi::Entry module, TestOptions options)
+    : simulation_(std::make_unique<Simulation>(module, options)) {}
+
+TestCluster::~TestCluster() = default;
+
+void TestCluster::run_until_saved() {
+    simulation_->wait("inputs to be saved", [&] { return simulation_->client.unanswered() == 0; });
+}
+
+void TestCluster::run_for(std::chrono::microseconds time) {
+    simulation_->run_for(time);
+}
+
+void TestCluster::skip(std::chrono::microseconds time) {
+    constexpr Duration for_boxes_to_agree = 2s;
+    run_until_saved();
+    sim::Cluster& cluster = simulation_->cluster;
+    const Duration step = std::max(time - for_boxes_to_agree, Duration{});
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).clock_error += step;
+    run_for(time - step);
+}
+
+int TestCluster::primary_of(std::string_view process) {
+    const sim::Cluster& cluster = simulation_->cluster;
+    simulation_->wait(fmt::format("{} to have a primary", process), [&] {
+        const ShardPlan& plan = cluster.plan_of(process);
+        return plan.has_primary() && cluster.host(plan.primary()) != nullptr;
+    });
+    return cluster.plan_of(process).primary();
+}
+
+void TestCluster::kill(int box) {
+    simulation_->cluster.power_off(simulation_->box(box));
+}
+
+void TestCluster::restart(int box) {
+    simulation_->cluster.start(simulation_->box(box));
+}
+
+void TestCluster::pause(int box, std::chrono::microseconds time) {
+    simulation_->cluster.pause(simulation_->box(box), time);
+}
+
+bool TestCluster::is_running(std::string_view process) {
+    bool running = false;
+    simulation_->ask<answer::State>(process, request::Read{process, false}, [&](const auto&) { running = true; });
+    return running;
+}
+
+std::optional<std::string> TestCluster::why_parked(std::string_view process) {
+    std::optional<std::string> reason;
+    simulation_->ask<answer::State>(process, request::Read{process, false}, [&](const answer::State& state) {
+        if (state.process.parked) reason = state.process.parked->reason;
+    });
+    return reason;
+}
+
+void TestCluster::submit_encoded(std::string_view process, std::string_view message) {
+    simulation_->submit(process, message);
+}
+
+std::string TestCluster::call_encoded(std::string_view process, std::string_view message,
+                                      std::uint32_t reply_fingerprint) {
+    const auto result = simulation_->submit(process, message);
+    simulation_->wait(fmt::format("{} to reply", process), [&] { return result->has_value(); });
+    const std::string reply = result->value_or("");
+    if (schema::fingerprint_in(reply) == reply_fingerprint) return reply.substr(schema::fingerprint_size);
+    if (const schema::Message* other = simulation_->schema().find_message(schema::fingerprint_in(reply))) {
+        simulation_->fail(fmt::format("{} replied with another type: {}", process, other->name));
+    }
+    const std::optional<std::string> parked = why_parked(process);
+    simulation_->fail(fmt::format("{} did not reply{}", process, parked ? ", and is parked: " + *parked : ""));
+}
+
+std::string TestCluster::encoded_state(std::string_view process) {
+    std::optional<std::string> bytes;
+    simulation_->ask<answer::State>(process, request::Read{process},
+                                    [&](const answer::State& state) { bytes = state.state; });
+    if (!bytes) simulation_->fail(fmt::format("{} is not running", process));
+    return *bytes;
+}
+
+// The subscription that the last answer opens is never renewed, so it lapses by itself.
+std::vector<std::string> TestCluster::encoded_output(std::string_view process) {
+    std::vector<std::string> records;
+    RecordNumber after = 0;
+    for (bool more = true; std::exchange(more, false);) {
+        simulation_->ask<answer::Subscribed>(process, request::Subscribe{process, after}, [&](const auto& answer) {
+            after = answer.after;
+            for (wire::Reader reader(answer.records); !reader.done(); ++after) {
+                records.push_back(reader.get<std::string>());
+            }
+            more = answer.more;
+        });
+    }
+    return records;
+}
+
+void TestCluster::require_decoded(bool decoded, std::string_view type) const {
+    if (!decoded) simulation_->fail(fmt::format("the process's answer is not a {}", type));
+}
+
+}  // namespace tandem
