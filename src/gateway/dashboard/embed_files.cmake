@@ -6,7 +6,7 @@ foreach(path IN LISTS FILES)
     string(REGEX REPLACE "(..)" "\\\\x\\1" escaped "${hex}")
     string(APPEND entries "        {\"${name}\", \"${escaped}\"sv},\n")
 endforeach()
-file(WRITE ${OUTPUT} "#include \"gateway/dashboard_files.hpp\"
+file(WRITE ${OUTPUT} "#include \"gateway/http/dashboard_files.hpp\"
 
 std::span<const tandem::gateway::EmbeddedFile> tandem::gateway::dashboard_files() {
     using namespace std::string_view_literals;
