@@ -16,6 +16,19 @@ using ShardId = std::uint32_t;
 enum class Epoch : std::uint32_t {};     // Raised by each change of a shard's members. The first is 1.
 enum class LogIndex : std::uint64_t {};  // The first entry is 1.
 
+// One primary's time in office: an epoch in the high half, and a ballot within it. What 0.4.0 logged has epoch zero.
+enum class Term : std::uint64_t {};
+using Ballot = std::uint32_t;
+
+constexpr Term term_of(Epoch epoch, Ballot ballot) {
+    return Term{static_cast<std::uint64_t>(epoch) << 32U | ballot};
+}
+constexpr Epoch epoch_of(Term term) {
+    return static_cast<Epoch>(static_cast<std::uint64_t>(term) >> 32U);
+}
+constexpr Ballot ballot_of(Term term) {
+    return static_cast<Ballot>(term);
+}
 constexpr Epoch next(Epoch epoch) {
     return Epoch{static_cast<std::uint32_t>(epoch) + 1};
 }
@@ -29,9 +42,9 @@ constexpr std::uint64_t operator-(LogIndex later, LogIndex earlier) {
     return static_cast<std::uint64_t>(later) - static_cast<std::uint64_t>(earlier);
 }
 
-// Names one entry for good, because an epoch has one primary. {0, 0} is a shard's empty beginning.
+// Names one entry for good, because a term has one primary. {0, 0} is a shard's empty beginning.
 struct Position {
-    Epoch epoch{};
+    Term term{};
     LogIndex index{};
     friend auto operator<=>(const Position&, const Position&) = default;
 };

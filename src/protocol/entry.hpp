@@ -19,9 +19,9 @@ using SendNumber = std::uint64_t;
 struct Entry {
     ShardId shard = 0;
     Position position;
-    Epoch previous_epoch{};  // Of the entry before this one. These links let recovery splice logs from several disks.
-    WallTime time;           // Never below the time of the entry before.
-    ByteView events;         // Frames of event::Any.
+    Term previous_term{};  // Of the entry before this one. These links let recovery splice logs from several disks.
+    WallTime time;         // Never below the time of the entry before.
+    ByteView events;       // Frames of event::Any.
 };
 
 // Calls `handle(entry, its_bytes)` for each of the concatenated entries. False if they end in a malformed one.
@@ -45,7 +45,7 @@ struct Step {
 
 namespace event {
 
-// Opens each epoch.
+// Opens each term.
 struct Begin {
     wire::Fixed64 seed{};
     // An operator let the shard go on from a log that may lack committed entries. Its send numbers must jump to
@@ -53,10 +53,14 @@ struct Begin {
     bool after_loss = false;
 };
 
-// What format 1 logged. The entries from here to the next Begin run by that format's rules.
-struct BeginFormat1 {
-    Begin begin;
+// What 0.4.0 logged. The entries from here to the next Begin run by that version's rules.
+struct BeginFormat2 {
+    wire::Fixed64 seed{};
+    bool after_loss = false;  // Send numbers jump to the entry's term, shifted left by 40.
 };
+
+// Holds a tag that no released version logs.
+struct Unused {};
 
 // A Parcel from another shard. The host has already dropped repeats and closed gaps.
 struct Message {
@@ -98,7 +102,7 @@ struct Note {
     ByteView payload;
 };
 
-using Any = std::variant<BeginFormat1, Message, Request, Tick, Confirmed, Park, Note, Begin>;
+using Any = std::variant<Unused, Message, Request, Tick, Confirmed, Park, Note, BeginFormat2, Begin>;
 
 }  // namespace event
 

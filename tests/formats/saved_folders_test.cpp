@@ -132,7 +132,7 @@ TEST_P(SavedFolders, OpenWhole) {
     for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(1, 2), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(2), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tandem::support

@@ -39,7 +39,7 @@ std::string block_of(ByteView payload) {
 }
 
 std::string entry_of(std::uint64_t index, ByteView events) {
-    return wire::encode(Entry{0, {Epoch{1}, LogIndex{index}}, Epoch{index > 1 ? 1U : 0U}, WallTime(1h), events});
+    return wire::encode(Entry{0, {Term{1}, LogIndex{index}}, Term{index > 1 ? 1U : 0U}, WallTime(1h), events});
 }
 
 // The input is a block's payload, and also the rubbish after that block.

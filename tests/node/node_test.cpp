@@ -40,7 +40,7 @@ public:
         const auto key = static_cast<ProducerId>(index_);
         wire::put_frame<request::Any>(request, request::Input{process, key, 0, encode_message(Wreck{way})});
         wire::put_frame<event::Any>(events, event::Request{{}, 1, request.view()});
-        order(to_node::Execute{wire::encode(Entry{0, {Epoch{1}, index_}, {}, {}, events.view()})});
+        order(to_node::Execute{wire::encode(Entry{0, {Term{1}, index_}, {}, {}, events.view()})});
     }
 
     bool has_executed_all() {

@@ -63,7 +63,7 @@ TEST(Commit, EntriesWaitForACongestedLinkAndThenGoUnasked) {
 }
 
 TEST(Birth, ASnapshotOfAnEarlierAttemptIsNeverLoaded) {
-    Shard shard(Holdings{{Epoch{0}, LogIndex{1}}, "abandoned", {}});
+    Shard shard(Holdings{{Term{0}, LogIndex{1}}, "abandoned", {}});
     shard.boxes[0].lane.on_node_restarted(0);
     shard.run();
     shard.submit(3, "a");

@@ -194,7 +194,7 @@ private:
         Shard& shard = shards_[id];
         shard.index = shard.index + 1;
         const WallTime time(1600us * shard.messages);
-        order(to_node::Execute{wire::encode(Entry{id, {Epoch{1}, shard.index}, Epoch{1}, time, events_.view()})});
+        order(to_node::Execute{wire::encode(Entry{id, {Term{1}, shard.index}, Term{1}, time, events_.view()})});
         events_.clear();
     }
 

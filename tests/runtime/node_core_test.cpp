@@ -20,7 +20,7 @@ protected:
     void queue_entry(ShardId shard, std::uint64_t index, const auto& event) {
         Buffer events;
         wire::put_frame<event::Any>(events, event);
-        queue(to_node::Execute{wire::encode(Entry{shard, {Epoch{1}, LogIndex{index}}, {}, {}, events.view()})});
+        queue(to_node::Execute{wire::encode(Entry{shard, {Term{1}, LogIndex{index}}, {}, {}, events.view()})});
     }
 
     void flush() {
@@ -94,7 +94,7 @@ TEST_F(Node, ALongEntryOnALargeShardRunsEveryEvent) {
                 request, request::Input{name_on(0, static_cast<int>(nth)), {}, index, encode_message(Script{})});
             wire::put_frame<event::Any>(events, event::Request{{}, nth, request.view()});
         }
-        queue(to_node::Execute{wire::encode(Entry{0, {Epoch{1}, LogIndex{index}}, {}, {}, events.view()})});
+        queue(to_node::Execute{wire::encode(Entry{0, {Term{1}, LogIndex{index}}, {}, {}, events.view()})});
     }
     queue(to_node::Lead{});
     flush();
@@ -153,7 +153,7 @@ TEST_F(Node, ASnapshotWithAnyByteFlippedIsRefused) {
         damaged[place] ^= 0x10;
         ASSERT_THAT(complaint_about(damaged), HasSubstr("checksum"));
     }
-    EXPECT_THAT(complaint_about(with_checksum("\x03")), HasSubstr("format 3"));
+    EXPECT_THAT(complaint_about(with_checksum("\x04")), HasSubstr("format 4"));
 }
 
 TEST_F(Node, AMutatedSnapshotWithAGoodChecksumIsRefusedOrReadSafely) {

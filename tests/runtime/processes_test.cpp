@@ -87,26 +87,6 @@ TEST_F(Processes, AnEntryWithMoreParcelsThanNumbersLosesNothingOfItsOwnOrOfTheNe
     EXPECT_EQ(rig.state(b).total, 440);
 }
 
-TEST_F(Processes, ALogOfFormat1KeepsItsNumbersAndDrawsUntilTheNextEpoch) {
-    Rig old(first_version, /*in_format_1=*/true);
-    old.run(a, {{emit_random}, {send_each, 3, b}, {add, 1}});
-    old.reload_backup(0);
-    old.restart(0);
-    old.stopped = {1};
-    old.run(beside_a, {{emit_random}, {send_each, 2, b}, {add, 1}});
-    EXPECT_THAT(old.shards[0].undelivered, ElementsAre(testing::Key(std::pair(4, 1)), testing::Key(std::pair(5, 1))));
-    // The first two values of SplitMix64 from the seed zero.
-    EXPECT_EQ(static_cast<std::uint64_t>(old.records(a).at(0).number), 0xE220A8397B1DCDAFU);
-    EXPECT_EQ(static_cast<std::uint64_t>(old.records(beside_a).at(0).number), 0x6E789E6AA1B965F4U);
-
-    old.fail_over();
-    old.run(a, {{send_each, 3, b}, {add, 1}});
-    EXPECT_THAT(old.shards[0].undelivered, SizeIs(5 + 1));
-    old.stopped.clear();
-    old.pass(100ms);
-    EXPECT_EQ(old.state(b).total, 8);
-}
-
 TEST_F(Processes, OneThatMessagesItselfForEverStarvesNobody) {
     rig.run(a, {{spin, 1}});
     rig.run(beside_a, {{after, 150}, {send, 0, name_on(0, 2)}, {add, 1}});

@@ -32,15 +32,15 @@ void Rig::order(NodeCore& node, const Order& order) {
     hear(reports.view(), &node == primary_.get());
 }
 
-Rig::Rig(ModuleHash first_module, bool in_format_1) {
+Rig::Rig(ModuleHash first_module, bool in_format_2) {
     NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     primary_ = std::make_unique<NodeCore>(options);
     options.spill = {spill_file, 0, 1000};  // Unlike the other node's, since that must not make them differ.
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
         replay(shard);
-        if (in_format_1) {
-            log(shard, event::BeginFormat1{});
+        if (in_format_2) {
+            log(shard, event::BeginFormat2{});
         } else {
             begin_epoch(shard);
         }
@@ -103,7 +103,7 @@ void Rig::take_outputs(ShardId from, ByteView outputs) {
 void Rig::append(ShardId id, ByteView events) {
     Shard& shard = shards[id];
     shard.position.index = shard.position.index + 1;
-    shard.entries.push_back(wire::encode(Entry{id, shard.position, shard.position.epoch, now, events}));
+    shard.entries.push_back(wire::encode(Entry{id, shard.position, shard.position.term, now, events}));
     order(*primary_, to_node::Execute{shard.entries.back()});
     order(*backup_, to_node::Execute{shard.entries.back()});
     park_after_faults(id);
@@ -135,8 +135,8 @@ void Rig::replay(ShardId id) {
 }
 
 void Rig::begin_epoch(ShardId shard) {
-    Epoch& epoch = shards[shard].position.epoch;
-    epoch = next(epoch);
+    const Epoch epoch = next(epoch_of(shards[shard].position.term));
+    shards[shard].position.term = term_of(epoch, 0);
     log(shard, event::Begin{wire::Fixed64{static_cast<std::uint64_t>(epoch) * shard_count + shard}});
 }
 

@@ -48,7 +48,7 @@ protected:
     Retention retention{writes_in_lap * write_bytes};
     std::set<Serial> segments;
     Serial serial = 0;
-    Position position{Epoch{1}, {}};
+    Position position{Term{1}, {}};
     std::uint64_t snapshot_bytes = 10;
     std::set<ShardId> ignore_once;
 };

@@ -17,7 +17,7 @@
 namespace tandem::storage {
 
 inline Position at(std::uint64_t index) {
-    return {Epoch{1}, LogIndex{index}};
+    return {Term{1}, LogIndex{index}};
 }
 
 inline std::string events_of(ShardId shard, std::uint64_t index, std::size_t bytes) {
@@ -62,7 +62,7 @@ protected:
     void append(ShardId shard, std::size_t bytes = 100) {
         const std::uint64_t index = ++last[shard];
         const std::string events = events_of(shard, index, bytes);
-        appended = store->append(shard, at(index), wire::encode(Entry{shard, at(index), Epoch{1}, {}, events}));
+        appended = store->append(shard, at(index), wire::encode(Entry{shard, at(index), Term{1}, {}, events}));
     }
 
     void save(ShardId shard, std::uint64_t index, ByteView state) {

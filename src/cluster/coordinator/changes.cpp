@@ -149,6 +149,7 @@ std::optional<BoxId> find_box(const Map& map, std::string_view name) {
 
 Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, const std::string& module) {
     Map map{.version = 1, .lanes = lanes, .boxes = std::move(founders), .shards = std::vector<ShardPlan>(shards)};
+    for (Box& box : map.boxes) box.enlisted = true;
     map.modules.first = map.modules.current = module;
     if (!module.empty()) map.modules.known.push_back(module);
     return map;

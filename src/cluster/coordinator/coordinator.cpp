@@ -175,7 +175,7 @@ void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
 
 // Without a majority, the only change allowed is one that names enough boxes as gone to make one.
 std::optional<std::string> Coordinator::objection_to(const change::Any& change, const Map& map, Instant now) const {
-    std::vector<BoxId> left = roster_.boxes();
+    std::vector<BoxId> left = roster_.counted();
     if (const auto* recover = std::get_if<change::Recover>(&change)) {
         for (const std::string& name : recover->gone) {
             const std::optional<BoxId> box = find_box(map, name);

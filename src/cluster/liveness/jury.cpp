@@ -86,7 +86,7 @@ void Jury::on_new_map(const Map* before, const Map& map, Instant now) {
 }
 
 bool Jury::hears_majority(Instant now) const {
-    const auto count = std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
+    const auto count = std::ranges::count_if(roster_.counted(), [&](BoxId box) {
         return box < witnesses_.size() && now - witnesses_[box].received < tuning_.silence / 2;
     });
     return roster_.is_majority(static_cast<std::size_t>(count));

@@ -29,13 +29,16 @@ Instant time_of(std::uint8_t age, Instant written) {
 Roster::Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch)
     : self_(self), out_of_touch_(out_of_touch), boxes_(known_boxes) {
     std::iota(boxes_.begin(), boxes_.end(), BoxId{0});
+    counted_ = boxes_;
     find_neighbours(known_boxes);
 }
 
 bool Roster::follow(const Map& map) {
     std::vector<BoxId> boxes;
     std::vector<BoxId> serving;
+    counted_.clear();
     for (const BoxId id : box_ids(map.boxes.size())) {
+        if (map.boxes[id].counts()) counted_.push_back(id);
         if (map.boxes[id].state != BoxState::removed) boxes.push_back(id);
         if (map.boxes[id].serves()) serving.push_back(id);
     }
@@ -137,7 +140,7 @@ bool Roster::hears_of(BoxId box, Instant now) const {
 
 bool Roster::in_touch(Instant now) const {
     return is_majority(
-        static_cast<std::size_t>(std::ranges::count_if(boxes_, [&](BoxId box) { return hears_of(box, now); })));
+        static_cast<std::size_t>(std::ranges::count_if(counted_, [&](BoxId box) { return hears_of(box, now); })));
 }
 
 }  // namespace tandem

@@ -23,7 +23,9 @@ public:
     [[nodiscard]] std::size_t size() const { return heard_.size(); }
     // Without the removed ones.
     [[nodiscard]] const std::vector<BoxId>& boxes() const { return boxes_; }
-    [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > boxes_.size(); }
+    // Those of which a majority is taken.
+    [[nodiscard]] const std::vector<BoxId>& counted() const { return counted_; }
+    [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > counted_.size(); }
     // Neighbours watch each other. A box has about six that serve, however large the cluster or its losses.
     [[nodiscard]] const std::vector<BoxId>& neighbours(BoxId box) const { return neighbours_[box]; }
 
@@ -44,6 +46,7 @@ private:
     BoxId self_;
     Duration out_of_touch_;
     std::vector<BoxId> boxes_;
+    std::vector<BoxId> counted_;
     std::vector<BoxId> serving_;
     std::vector<std::vector<BoxId>> neighbours_;
     std::vector<Instant> heard_;

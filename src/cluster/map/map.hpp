@@ -65,8 +65,13 @@ struct Box {
     BoxFault fault = BoxFault::none;
     std::uint8_t strikes = 0;  // Recent failures. Each doubles the time for which it must look well to be readmitted.
     WallTime since;            // When `state` last changed.
+    bool enlisted = false;     // From its founding or its first admission, until it has been drained.
+    bool set_aside = false;    // It is not keeping up, so it is given no lead, no seat and no coordinating.
+    std::string zone;          // Empty if it names none.
 
     [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
+    // Towards majorities and foundings. A box that holds nothing does not.
+    [[nodiscard]] bool counts() const { return enlisted && state != BoxState::removed; }
     friend bool operator==(const Box&, const Box&) = default;
 };
 
@@ -105,6 +110,7 @@ struct Map {
     std::vector<std::uint64_t> changes_made;  // The ids of the latest operator's changes, so that none is made twice.
     // Drawn at the very first founding. Founders that all lost their disks, and began again, have another.
     std::uint64_t origin = 0;
+    std::uint8_t spares = 1;  // Members that a shard has beyond the three that a commit needs: 0 or 1.
 
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;

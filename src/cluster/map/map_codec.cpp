@@ -5,11 +5,13 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "base/wire.hpp"
+#include "cluster/map/map_of_0_4.hpp"
 
 namespace tandem {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
+constexpr std::uint32_t format_of_0_4 = 1;
 constexpr std::size_t largest_map = std::size_t{64} << 20U;
 
 struct Envelope {
@@ -50,14 +52,14 @@ std::string encode_map(const Map& map) {
 
 MapPtr decode_map(ByteView bytes) {
     const auto envelope = wire::decode<Envelope>(bytes);
-    if (!envelope || envelope->format != format_version) return nullptr;
+    if (!envelope || (envelope->format != format_version && envelope->format != format_of_0_4)) return nullptr;
     const ByteView packed = envelope->packed;
     if (envelope->checksum != wire::Fixed64{hash64(packed)}) return nullptr;
     const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
     if (size > largest_map) return nullptr;
     std::string plain(size, '\0');
     if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) return nullptr;
-    auto map = wire::decode<Map>(plain);
+    auto map = envelope->format == format_version ? wire::decode<Map>(plain) : convert_map_of_0_4(plain);
     if (!map || !well_formed(*map)) return nullptr;
     return std::make_shared<const Map>(std::move(*map));
 }

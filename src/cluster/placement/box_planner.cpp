@@ -42,6 +42,7 @@ private:
         Box& edited = draft_.edit().boxes[id];
         edited.state = state;
         edited.since = time_;
+        if (state != BoxState::down) edited.enlisted = state != BoxState::drained;
         if (state != BoxState::down) draft_.note(fmt::format("box {} is {}", edited.name, word_for(state)));
         return edited;
     }

@@ -11,10 +11,10 @@
 namespace tandem::storage {
 
 // Covers the encoding of entries too.
-constexpr std::uint32_t disk_format = 2;
+constexpr std::uint32_t disk_format = 3;
 
 constexpr bool is_readable(std::uint32_t format) {
-    return format >= 1 && format <= disk_format;
+    return format >= 2 && format <= disk_format;
 }
 
 struct BlockPlace {

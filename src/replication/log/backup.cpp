@@ -11,7 +11,7 @@ bool Backup::heed(BoxId from, Epoch epoch, LogIndex committed) {
         return false;
     }
     // Nothing commits in this epoch without this member, so the first commit point heard is where the epoch began.
-    if (!std::exchange(log_has_begun_, true)) replica_.start_log_after({Epoch{}, committed});
+    if (!std::exchange(log_has_begun_, true)) replica_.start_log_after({Term{}, committed});
     if (committed > replica_.log().durable()) {
         replica_.mark_damaged("it lacks committed entries");
         return false;
@@ -32,7 +32,7 @@ void Backup::take(const Entry& entry, ByteView bytes) {
     if (index != matched_ + 1) return;  // A repeat, or beyond a gap that the next probe will find.
     if (index <= replica_.log().last()) {
         // Cutting only what differs matters: an entry that is already here may be committed without anyone knowing.
-        if (replica_.log().epoch_at(index) == entry.position.epoch) {
+        if (replica_.log().term_at(index) == entry.position.term) {
             matched_ = index;
             return acknowledge();
         }

@@ -23,9 +23,7 @@ public:
     [[nodiscard]] LogIndex committed() const { return committed_; }
     [[nodiscard]] LogIndex durable() const { return durable_; }
     [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
-    [[nodiscard]] Epoch epoch_at(LogIndex index) const {
-        return index == base_.index ? base_.epoch : slot(index).epoch;
-    }
+    [[nodiscard]] Term term_at(LogIndex index) const { return index == base_.index ? base_.term : slot(index).term; }
 
     // The entries in (after, through].
     [[nodiscard]] ByteView between(LogIndex after, LogIndex through) const {
@@ -35,7 +33,7 @@ public:
     void append(const Entry& entry, ByteView bytes, WriteNumber write) {
         TANDEM_CHECK(entry.position.index == last() + 1);
         bytes_.append(bytes);
-        slots_.push_back({forgotten_bytes_ + bytes_.size(), write, entry.position.epoch});
+        slots_.push_back({forgotten_bytes_ + bytes_.size(), write, entry.position.term});
     }
 
     void cut_after(LogIndex index) {
@@ -56,7 +54,7 @@ public:
 
     void forget_committed() {
         const std::size_t size = end_of(committed_);
-        const Position base{epoch_at(committed_), committed_};
+        const Position base{term_at(committed_), committed_};
         for (auto count = committed_ - base_.index; count > 0; --count) slots_.pop_front();
         shrinker_.consume(bytes_, size);
         forgotten_bytes_ += size;
@@ -67,7 +65,7 @@ private:
     struct Slot {
         std::uint64_t end = 0;
         WriteNumber write = 0;
-        Epoch epoch{};
+        Term term{};
     };
 
     [[nodiscard]] const Slot& slot(LogIndex index) const {

@@ -55,8 +55,8 @@ void Primary::seal() {
     if (events_.empty()) return;
     const Log& log = replica_.log();
     const Entry entry{.shard = replica_.shard(),
-                      .position = {replicator_->epoch(), log.last() + 1},
-                      .previous_epoch = log.epoch_at(log.last()),
+                      .position = {term_of(replicator_->epoch(), 0), log.last() + 1},
+                      .previous_term = log.term_at(log.last()),
                       .time = replica_.time(),
                       .events = events_.view()};
     lane_.scratch.clear();

@@ -15,7 +15,7 @@ public:
         for (const Holdings& disk : disks) {
             if (disk.snapshot_position != Position{}) snapshots_[disk.snapshot_position] = disk.snapshot;
             for_each_entry(disk.entries, [&](const Entry& entry, ByteView bytes) {
-                all.push_back({entry.position, {entry.previous_epoch, entry.position.index - 1}, bytes});
+                all.push_back({entry.position, {entry.previous_term, entry.position.index - 1}, bytes});
             });
         }
         // A predecessor sorts before its entry, so one pass decides them all.

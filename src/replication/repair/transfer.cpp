@@ -93,7 +93,8 @@ void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
     for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
         // A snapshot from an earlier epoch might end before the joiner's log begins.
         Upload& upload = at->second;
-        if (!upload.content.state && upload.epoch == snapshot.position.epoch) begin(at->first, upload, snapshot);
+        if (!upload.content.state && upload.epoch == epoch_of(snapshot.position.term))
+            begin(at->first, upload, snapshot);
     }
 }
 

@@ -31,15 +31,19 @@ class EventRunner {
 public:
     explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
 
-    void operator()(const event::BeginFormat1& old) {
-        (*this)(old.begin);
-        shard_.in_format_1 = true;
+    void operator()(const event::Unused& /*unused*/) { throw std::runtime_error("an entry is of an unknown format"); }
+
+    void operator()(const event::BeginFormat2& begin) {
+        shard_.random = static_cast<std::uint64_t>(begin.seed);
+        if (begin.after_loss) shard_.outbox.skip_numbers_to(static_cast<SendNumber>(shard_.position.term) << 40U);
+        shard_.in_format_2 = true;
     }
 
     void operator()(const event::Begin& begin) {
         shard_.random = static_cast<std::uint64_t>(begin.seed);
-        if (begin.after_loss) shard_.outbox.skip_numbers_to(static_cast<SendNumber>(shard_.position.epoch) << 40U);
-        shard_.in_format_1 = false;
+        if (begin.after_loss)
+            shard_.outbox.skip_numbers_to(static_cast<SendNumber>(epoch_of(shard_.position.term)) << 40U);
+        shard_.in_format_2 = false;
     }
 
     void operator()(const event::Message& message) {
@@ -137,7 +141,7 @@ void execute(Turn& turn, const Entry& entry) {
     }
     if (!shard.local.letters.empty()) charge_leftovers(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);
-    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag, shard.in_format_1);
+    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag);
     if (turn.outputs != nullptr) turn.outputs->append(sends);
     turn.workspace.postbag.clear();
 }

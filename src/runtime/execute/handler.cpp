@@ -91,7 +91,7 @@ public:
     }
 
     std::uint64_t random() {
-        const std::uint64_t value = next_random(shard_.in_format_1 ? shard_.random : own_stream());
+        const std::uint64_t value = next_random(own_stream());
         digest_number(value);
         return value;
     }

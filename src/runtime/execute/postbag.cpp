@@ -38,11 +38,6 @@ SendNumber Postbag::pack(SendNumber after, SendNumber closing, Buffer& sends) {
     return highest;
 }
 
-SendNumber Postbag::pack_singly(SendNumber after, Buffer& sends) const {
-    for (const Item& item : items_) put_parcel({&item, 1}, item.size, ++after, sends);
-    return after;
-}
-
 void Postbag::put_parcel(std::span<const Item> items, std::size_t bytes, SendNumber number, Buffer& sends) const {
     wire::put_frame<output::Any>(sends, output::Send{items[0].to, number, {}});
     sends.truncate(sends.size() - 1);  // The empty payload's length, so that the letters are copied only once.

@@ -24,11 +24,9 @@ public:
     [[nodiscard]] bool empty() const { return items_.empty(); }
     void clear();
 
-    // Both append output::Send frames with numbers above `after`, and return the highest of those.
+    // Appends output::Send frames with numbers above `after`, and returns the highest of those.
     // A shard's last parcel is numbered `closing`, so a receiver that has it refuses whatever a replay adds.
     SendNumber pack(SendNumber after, SendNumber closing, Buffer& sends);
-    // As in format 1: a send for each letter, counted in the order of execution.
-    SendNumber pack_singly(SendNumber after, Buffer& sends) const;
 
 private:
     struct Item {

@@ -213,8 +213,8 @@ ByteView verified(ByteView snapshot) {
 
 std::uint32_t read_format(wire::Reader& in) {
     const auto format = in.get<std::uint32_t>();
-    if (format == 0 || format > snapshot_format) {
-        throw std::runtime_error(fmt::format("the snapshot is of format {}, and this version reads formats 1 to {}",
+    if (format < 2 || format > snapshot_format) {
+        throw std::runtime_error(fmt::format("the snapshot is of format {}, and this version reads formats 2 to {}",
                                              format, snapshot_format));
     }
     return format;
@@ -225,7 +225,7 @@ std::uint32_t read_format(wire::Reader& in) {
 void save_snapshot(ShardState& shard, Buffer& out) {
     const std::size_t start = out.size();
     wire::put(out, snapshot_format);
-    wire::put(out, shard.in_format_1);
+    wire::put(out, shard.in_format_2);
     save_head(shard, out);
     shard.digests.save(out);
     shard.outbox.save(out);
@@ -247,10 +247,10 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     }
     wire::Reader in(verified(snapshot));
     const std::uint32_t format = read_format(in);
-    shard.in_format_1 = format == 1 || in.get<bool>();
+    shard.in_format_2 = in.get<bool>() || format == 2;
     load_head(shard, in, workspace.programs);
     shard.digests.load(in);
-    shard.outbox.load(in, format, workspace.spill);
+    shard.outbox.load(in, workspace.spill);
     shard.keys.load(in);
     for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace);
     shard.subscriptions.load(in, shard.processes);

@@ -6,7 +6,7 @@
 
 namespace tandem::runtime {
 
-inline constexpr std::uint32_t snapshot_format = 2;  // Earlier ones are read too.
+inline constexpr std::uint32_t snapshot_format = 3;  // Format 2, of 0.4.0, is read too.
 
 void save_snapshot(ShardState& shard, Buffer& out);
 

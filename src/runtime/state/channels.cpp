@@ -42,15 +42,11 @@ void charge_authors(DebtChanges& changes, ByteView letters, Debt each) {
     }
 }
 
-ByteView Outbox::close_entry(Postbag& postbag, bool in_format_1) {
+ByteView Outbox::close_entry(Postbag& postbag) {
     const std::size_t start = recent_.size();
     const SendNumber after = std::max(last_number_, numbers_spent_);
-    if (in_format_1) {
-        last_number_ = numbers_spent_ = postbag.pack_singly(after, recent_);
-    } else {
-        numbers_spent_ += limits::send_numbers_per_entry;
-        if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, recent_);
-    }
+    numbers_spent_ += limits::send_numbers_per_entry;
+    if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, recent_);
     return recent_.view().substr(start);
 }
 
@@ -123,9 +119,9 @@ void Outbox::save(Buffer& out) const {
     }
 }
 
-void Outbox::load(wire::Reader& in, std::uint32_t format, Spill& spill) {
+void Outbox::load(wire::Reader& in, Spill& spill) {
     in.read(last_number_);
-    numbers_spent_ = format == 1 ? last_number_ : in.varint();
+    in.read(numbers_spent_);
     recent_.append(in.get<ByteView>());
     for (auto left = in.varint(); left != 0 && in.ok(); --left) {
         Backlog& backlog = lagging_[in.get<ShardId>()];

@@ -20,7 +20,7 @@ using DebtChanges = std::map<std::string, Debt, std::less<>>;
 class Outbox {
 public:
     // Called at the end of every entry. Returns its output::Send frames, which are valid until the next change.
-    ByteView close_entry(Postbag& postbag, bool in_format_1);
+    ByteView close_entry(Postbag& postbag);
 
     void skip_numbers_to(SendNumber number) { numbers_spent_ = std::max(numbers_spent_, number); }
 
@@ -35,7 +35,7 @@ public:
     void append_unconfirmed(Buffer& outputs) const;
 
     void save(Buffer& out) const;
-    void load(wire::Reader& in, std::uint32_t format, Spill& spill);
+    void load(wire::Reader& in, Spill& spill);
 
 private:
     struct LaggingSend {

@@ -30,7 +30,7 @@ struct ShardState {
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
     std::uint64_t last_timer = 0;
-    bool in_format_1 = false;  // It is replaying a log of that format, and must yield what that did.
+    bool in_format_2 = false;  // It is replaying a log of 0.4.0, and must yield what that did.
     Digests digests;
     LocalLetters local;
     Fifo<Process*> draining;  // Those that have mail to work off.
@@ -43,7 +43,7 @@ struct ShardState {
     Taken taken;
     ProcessTable processes;
 
-    std::uint64_t random = 0;  // The epoch's seed. In format 1, the state of the shard's one stream.
+    std::uint64_t random = 0;  // The term's seed.
     WallTime next_sampled_audit;
     WallTime next_slices;
     Keys keys;
