@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/fan_out.hpp"
+#include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/routes.hpp"
 #include "module/schema/evolution.hpp"
 

@@ -2,7 +2,7 @@
 // is first asked for a little more than its share, and only those that may hold more of the page are asked again.
 #include <fmt/format.h>
 
-#include "gateway/fan_out.hpp"
+#include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/process_json.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"

@@ -3,8 +3,8 @@
 
 #include <random>
 
+#include "gateway/dispatch/fan_out.hpp"
 #include "gateway/dispatch/state_reader.hpp"
-#include "gateway/fan_out.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/process_json.hpp"
 #include "gateway/http/routes.hpp"

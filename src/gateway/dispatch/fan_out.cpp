@@ -1,4 +1,4 @@
-#include "gateway/fan_out.hpp"
+#include "gateway/dispatch/fan_out.hpp"
 
 #include <numeric>
 
