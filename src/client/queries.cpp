@@ -52,6 +52,10 @@ void Queries::on(const to_client::Subscribed& frame) {
     if (query != open_.end() && !query->second.after) query->second.after = frame.after;
 }
 
+void Queries::on(const to_client::Reset& frame) {
+    if (const auto query = open_.find(frame.id); query != open_.end()) query->second.after = frame.after;
+}
+
 void Queries::on(const to_client::Record& frame) {
     const auto query = open_.find(frame.id);
     if (query == open_.end() || !query->second.on_record) return;

@@ -24,6 +24,7 @@ public:
     void detach() { outbox_ = nullptr; }
 
     void on(const to_client::Subscribed& frame);
+    void on(const to_client::Reset& frame);
     void on(const to_client::Record& frame);
     void on(const to_client::State& frame);
     void on(const to_client::Failed& frame);

@@ -88,7 +88,7 @@ struct Input {
     ByteView message;       // If empty, the number is used up and nothing is applied.
 };
 
-// Answered by Subscribed and then by Records and Missed, or ended by Failed.
+// Answered by Subscribed and then by Records, Missed and Reset, or ended by Failed.
 struct Subscribe {
     CallId id = 0;
     ByteView process;
@@ -106,7 +106,13 @@ struct Read {
     ByteView process;
 };
 
-using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read>;
+// Never answered. The client has the replies to its inputs through `seq`, so the cluster need not keep them.
+struct Received {
+    ByteView to;
+    std::uint64_t seq = 0;
+};
+
+using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received>;
 
 }  // namespace from_client
 
@@ -118,6 +124,8 @@ enum class Fault : std::uint8_t {
     not_found,     // The process is not running.
     busy,          // Not taken. Send it again, a little later.
     unknown,       // It may or may not have been taken. Send it again, to any box.
+    // Not taken, because a different input has that number. Nor is any later input to that process on this connection.
+    reused,
 };
 
 struct Welcome {
@@ -180,7 +188,14 @@ struct State {
     ByteView state;               // With no fingerprint.
 };
 
-using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State>;
+// The reader's position is not part of this history, as after a restore. Records follow from `after` + 1.
+struct Reset {
+    CallId id = 0;
+    std::uint64_t after = 0;
+};
+
+using Any =
+    std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State, Reset>;
 
 }  // namespace to_client
 }  // namespace tandem

@@ -31,6 +31,14 @@ struct FeedsTest : testing::Test {
     Feeds& feeds = rig.dispatcher.feeds();
 };
 
+TEST_F(FeedsTest, AReaderPastTheEndOfTheOutputIsReset) {
+    feeds.add(reader, "meter/1", 100);
+    const RequestId id = expect_subscribe(100);
+    rig.answer(id, answer::Subscribed{10});
+    emit(id, 11, 12);
+    EXPECT_THAT(reader.seen, ElementsAre("after 100", "reset to 10", "11", "12"));
+}
+
 TEST_F(FeedsTest, RepeatsAreDroppedAndAHoleIsFetched) {
     const RequestId id = start(reader, 4);
     emit(id, 5, 6);

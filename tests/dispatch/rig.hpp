@@ -120,6 +120,7 @@ public:
     void on_missed(RecordNumber first, RecordNumber last) override {
         seen.push_back("missed " + std::to_string(first) + "-" + std::to_string(last));
     }
+    void on_reset(RecordNumber after) override { seen.push_back("reset to " + std::to_string(after)); }
     [[nodiscard]] bool is_full() const override { return full; }
 
     std::vector<std::string> seen;

@@ -97,6 +97,8 @@ TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
     EXPECT_EQ(client.next<to_client::Failed>().fault, Fault::not_found);
     client.next<to_client::Describe>();
     client.next<to_client::Heartbeat>();
+    client.say(from_client::Subscribe{10, "tally/a", 100});
+    EXPECT_EQ(client.next<to_client::Reset>().after, 1);
 }
 
 TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {

@@ -26,8 +26,11 @@ TEST_F(Streams, StartWhereTheReaderAsks) {
     ASSERT_TRUE(call("POST", "/v1/inputs", line("a", 1) + "\n" + line("a", 2)).ok());
     Socket from_now = stream("a/output");
     Socket resumed = stream("a/output?after=0", authorization() + "Last-Event-ID: 1\r\n");
+    Socket of_another_history = stream("a/output?after=100");
+    EXPECT_EQ(next_event(of_another_history), "event: reset\nid: 2\ndata: {\"after\":2}\n\n");
     ASSERT_TRUE(add(3, R"({"amount":1})").ok());
 
+    EXPECT_EQ(next_event(of_another_history), total_event(3));
     EXPECT_EQ(next_event(before_the_process), total_event(1));
     EXPECT_EQ(next_event(resumed), total_event(2));
     EXPECT_EQ(next_event(from_now), "id: 2\n\n");

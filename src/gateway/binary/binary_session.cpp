@@ -121,6 +121,7 @@ private:
         void on_missed(RecordNumber first, RecordNumber last) override {
             session_.send(to_client::Missed{id_, first, last});
         }
+        void on_reset(RecordNumber after) override { session_.send(to_client::Reset{id_, after}); }
         [[nodiscard]] bool is_full() const override { return session_.note_if_full(); }
 
     private:
@@ -232,6 +233,8 @@ private:
         const Schema* senders = described == clients_types_.end() ? nullptr : described->second;
         return services_.catalog.input_from_binary(input.to, input.message, senders);
     }
+
+    void on_frame(const from_client::Received& /*received*/) { require_role(*token_, TokenRole::send); }
 
     void on_frame(const from_client::Subscribe& subscribe) {
         require_reach(*token_, subscribe.process);

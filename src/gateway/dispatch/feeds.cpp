@@ -132,8 +132,9 @@ void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
     for (FeedReader* reader : feed.readers) {
         if (!std::exchange(reader->started_, true)) reader->on_start(asked);
         if (subscribed.after > asked) reader->on_missed(asked + 1, subscribed.after);
+        if (subscribed.after < asked) reader->on_reset(subscribed.after);
     }
-    feed.position = std::max(asked, subscribed.after);
+    feed.position = subscribed.after;
     pass_on(feed, subscribed.after + 1, subscribed.records);
     if (!pause_full_readers(feed)) return;
     if (subscribed.more) return subscribe(feed);

@@ -23,6 +23,8 @@ public:
     virtual void on_record(RecordNumber number, ByteView message) = 0;
     // These records are no longer kept.
     virtual void on_missed(RecordNumber first, RecordNumber last) = 0;
+    // The output ends before the reader's position, as after a restore. Records follow `after`.
+    virtual void on_reset(RecordNumber after) = 0;
     // Asked after each answer's records. If true, the reader gets no more until Feeds::resume.
     [[nodiscard]] virtual bool is_full() const = 0;
 

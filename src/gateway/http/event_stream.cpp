@@ -86,6 +86,11 @@ public:
         append_id(last).append(fmt::format("data: {{\"first\":{},\"last\":{}}}\n\n", first, last));
     }
 
+    void on_reset(RecordNumber after) override {
+        events().append("event: reset\n");
+        append_id(after).append(fmt::format("data: {{\"after\":{}}}\n\n", after));
+    }
+
     [[nodiscard]] bool is_full() const override { return reader_is_behind(events_.size()); }
 
 private:

@@ -46,7 +46,7 @@ void OutputLog::trim(WallTime now, const Retention& retention) {
 }
 
 answer::Subscribed OutputLog::read(RecordNumber after) const {
-    if (after >= latest_) return {.after = after};
+    if (after >= latest_) return {.after = latest_};
     after = std::max(after, blocks_.front().first - 1);
     const Block& block = *std::prev(std::ranges::upper_bound(blocks_, after + 1, {}, &Block::first));
     wire::Reader records(records_.view().substr(block.offset - blocks_.front().offset));

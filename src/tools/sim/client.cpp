@@ -85,6 +85,9 @@ public:
             connection_.client.world_.fail("records {} to {} of {} are not kept", first, last, stream_.process);
         });
     }
+    void on_reset(RecordNumber after) override {
+        connection_.client.world_.fail("the output of {} went back to record {}", stream_.process, after);
+    }
     [[nodiscard]] bool is_full() const override { return !connection_.client.reading_; }
 
 private:
