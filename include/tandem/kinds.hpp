@@ -74,6 +74,18 @@ constexpr void explain_refusal() {
                   "duration, time, or std::array, vector, deque, map, set, optional or pair.");
 }
 
+// Only a container's items are saved, so nothing else about it may differ from one to the next.
+template <class T>
+constexpr void require_nothing_but_items() {
+    static_assert(std::is_empty_v<typename T::allocator_type>,
+                  "Tandem cannot save an allocator that has a state. Use the default allocator.");
+    if constexpr (is_a<T, std::set> || is_a<T, std::map>) {
+        static_assert(std::is_empty_v<typename T::key_compare>,
+                      "Tandem cannot save an order that is chosen at run time: the container would come back in "
+                      "another. Use a comparison with no members, such as std::greater<>, or a sorted vector.");
+    }
+}
+
 template <class T>
 constexpr Kind classify() {
     if constexpr (std::is_const_v<T>) {
@@ -92,10 +104,13 @@ constexpr Kind classify() {
         static_assert(std::tuple_size_v<T> != 0, "Tandem cannot save an array of no elements.");
         return Kind::array;
     } else if constexpr (is_a<T, std::vector> || is_a<T, std::deque>) {
+        require_nothing_but_items<T>();
         return Kind::list;
     } else if constexpr (is_a<T, std::set>) {
+        require_nothing_but_items<T>();
         return Kind::set;
     } else if constexpr (is_a<T, std::map>) {
+        require_nothing_but_items<T>();
         return Kind::map;
     } else if constexpr (is_a<T, std::optional>) {
         return Kind::optional;

@@ -36,7 +36,7 @@ void ModuleExchange::set_map(MapPtr map) {
 }
 
 void ModuleExchange::upload(Blob bytes, std::function<void(UploadResult)> done) {
-    store(std::move(bytes), [this, done = std::move(done)](const UploadResult& result) {
+    store(std::move(bytes), ModuleStore::Origin::user, [this, done = std::move(done)](const UploadResult& result) {
         if (!result.module) return done(result);
         uploads_.push_back({result.module, done, steady_now() + upload_limit, {self_}});
         advance();
@@ -64,11 +64,12 @@ void ModuleExchange::on_frame(BoxId from, const errand::WantModule& want) {
 }
 
 void ModuleExchange::on_frame(BoxId from, const errand::ModuleFile& file) {
-    store(std::make_shared<const std::string>(file.bytes), [this, from](const UploadResult& result) {
-        if (!result.module) return spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
-        links_.send(from, errand::HaveModule{result.module->name});
-        links_.flush();
-    });
+    store(std::make_shared<const std::string>(file.bytes), ModuleStore::Origin::cluster,
+          [this, from](const UploadResult& result) {
+              if (!result.module) return spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
+              links_.send(from, errand::HaveModule{result.module->name});
+              links_.flush();
+          });
 }
 
 void ModuleExchange::on_frame(BoxId from, const errand::HaveModule& have) {
@@ -78,11 +79,11 @@ void ModuleExchange::on_frame(BoxId from, const errand::HaveModule& have) {
     advance();
 }
 
-void ModuleExchange::store(Blob bytes, std::function<void(UploadResult)> done) {
-    worker_.post([this, bytes = std::move(bytes), done = std::move(done)] {
+void ModuleExchange::store(Blob bytes, ModuleStore::Origin origin, std::function<void(UploadResult)> done) {
+    worker_.post([this, bytes = std::move(bytes), origin, done = std::move(done)] {
         UploadResult result;
         try {
-            result.module = store_.add(*bytes);
+            result.module = store_.add(*bytes, origin);
             on_arrival_();
         } catch (const std::runtime_error& error) {
             result = {.kind = ChangeResult::Kind::refused, .detail = error.what()};

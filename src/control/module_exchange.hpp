@@ -35,7 +35,7 @@ private:
     };
 
     // Stores the bytes on the worker, and then calls `done` on the errands' thread.
-    void store(Blob bytes, std::function<void(UploadResult)> done);
+    void store(Blob bytes, ModuleStore::Origin origin, std::function<void(UploadResult)> done);
     void fetch(const std::string& name);
     void advance();
     // True once the upload has ended.

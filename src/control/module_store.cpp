@@ -23,11 +23,11 @@ private:
 };
 
 // In a child, because loading a module runs its constructors.
-std::string describe(const std::filesystem::path& describer, const std::filesystem::path& file) {
+std::string run(const std::filesystem::path& describer, const std::string& command, const std::filesystem::path& file) {
     const Capture output;
     const Capture errors;
     os::Child child({.program = describer,
-                     .arguments = {"describe-module", file},
+                     .arguments = {command, file},
                      .descriptors = {{output.fd(), STDOUT_FILENO}, {errors.fd(), STDERR_FILENO}}});
     pollfd ended{.fd = child.fd(), .events = POLLIN};
     if (TEMP_FAILURE_RETRY(::poll(&ended, 1, describe_limit_ms)) != 1) {
@@ -53,14 +53,15 @@ StoredModulePtr ModuleStore::find(const std::string& name) const {
     return found == modules_.end() ? nullptr : found->second;
 }
 
-StoredModulePtr ModuleStore::add(ByteView bytes) {
+StoredModulePtr ModuleStore::add(ByteView bytes, Origin origin) {
     if (bytes.size() > largest_module) {
         throw std::runtime_error(fmt::format("a module may be {} MiB at most: strip it", largest_module >> 20U));
     }
     const std::string name = module_hash(bytes);
-    if (StoredModulePtr known = load(name)) return known;
+    if (StoredModulePtr known = origin == Origin::cluster ? load(name) : find(name)) return known;
     os::replace_file(file_of(name), bytes);
     try {
+        if (origin == Origin::user) run(describer_, "check-module", file_of(name));
         return admit(name);
     } catch (const std::runtime_error&) {
         std::filesystem::remove(file_of(name));
@@ -78,7 +79,8 @@ StoredModulePtr ModuleStore::load(const std::string& name) {
 }
 
 StoredModulePtr ModuleStore::admit(const std::string& name) {
-    auto module = std::make_shared<const StoredModule>(name, file_of(name), describe(describer_, file_of(name)));
+    auto module =
+        std::make_shared<const StoredModule>(name, file_of(name), run(describer_, "describe-module", file_of(name)));
     const std::lock_guard lock(mutex_);
     return modules_[name] = std::move(module);
 }

@@ -12,6 +12,9 @@ constexpr std::size_t largest_module = std::size_t{60} << 20U;  // It must fit i
 
 class ModuleStore {
 public:
+    // A module that the cluster has already was checked when it entered, perhaps by an earlier version's rules.
+    enum class Origin : std::uint8_t { user, cluster };
+
     // `describer` is the tandem program.
     ModuleStore(std::filesystem::path folder, std::filesystem::path describer);
 
@@ -21,7 +24,7 @@ public:
 
     // These wait for the disk and for a child, and are for one thread at a time.
     // Throws std::runtime_error with the reason if the module is refused, and then keeps nothing.
-    StoredModulePtr add(ByteView bytes);
+    StoredModulePtr add(ByteView bytes, Origin origin);
     // Null if the file is missing or damaged.
     StoredModulePtr load(const std::string& name);
 

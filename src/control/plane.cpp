@@ -29,7 +29,8 @@ MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, boo
     std::string module;
     const bool is_wanted = marked ? std::filesystem::exists(config.module) : !config.module.empty();
     if (journal.found().empty() && is_wanted && config.self < config.founders) {
-        module = modules.add(read_module_file(config.module))->name;
+        const auto origin = marked ? ModuleStore::Origin::cluster : ModuleStore::Origin::user;
+        module = modules.add(read_module_file(config.module), origin)->name;
     }
     std::vector<Box> founders;
     for (BoxId box = 0; box < config.founders; ++box) {

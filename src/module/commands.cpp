@@ -1,30 +1,43 @@
 #include "module/commands.hpp"
 
+#include <fmt/format.h>
+
 #include <iostream>
 
 #include "module/module.hpp"
+#include "module/module_file.hpp"
 
 namespace tandem {
 namespace {
 
-std::shared_ptr<const Module> load_or_explain(const std::filesystem::path& file) {
+int run(const std::function<void()>& command) {
     try {
-        return Module::load(file);
+        forget_environment();
+        command();
+        return std::cout.flush() ? 0 : 1;
     } catch (const std::exception& error) {
         std::cerr << error.what() << '\n';
-        return nullptr;
+        return 1;
     }
 }
 
 }  // namespace
 
 int run_check_module(const std::filesystem::path& file) {
-    return load_or_explain(file) ? 0 : 1;
+    const auto refuse_for = [&](const schema::Problem& problem) {
+        if (problem) throw std::runtime_error(fmt::format("{} is refused:\n{}", file.string(), *problem));
+    };
+    return run([&] {
+        const std::string content = read_module_file(file);
+        refuse_for(check_module(content));
+        const Library library = open_library(file);
+        Module::load(file, [&](const auto&) { return library; });
+        refuse_for(check_statics(content, base_of(library.get())));
+    });
 }
 
 int run_describe_module(const std::filesystem::path& file) {
-    const auto module = load_or_explain(file);
-    return module && std::cout << module->schema().encoded() << std::flush ? 0 : 1;
+    return run([&] { std::cout << Module::load(file)->schema().encoded(); });
 }
 
 }  // namespace tandem

@@ -8,8 +8,8 @@ namespace tandem {
 // `tandem check-module FILE`: checks it and loads it. Prints nothing if all is well.
 int run_check_module(const std::filesystem::path& file);
 
-// `tandem describe-module FILE`: also writes the description's bytes, for schema::Schema, to stdout. Hosts run this as
-// a child, because loading a module runs its constructors.
+// `tandem describe-module FILE`: writes the description's bytes, for schema::Schema, to stdout. Hosts run both as
+// children, because loading a module runs its constructors.
 int run_describe_module(const std::filesystem::path& file);
 
 }  // namespace tandem

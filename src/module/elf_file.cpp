@@ -71,14 +71,29 @@ std::optional<std::uint64_t> fixed_address(Dwarf_Die& variable) {
     return dwarf_formaddr(&indexed, &address) == 0 ? std::optional(address) : std::nullopt;
 }
 
-void collect_constants(Dwarf_Die unit, std::set<std::uint64_t>& constants) {
-    for (std::vector<Dwarf_Die> unvisited{unit}; !unvisited.empty();) {
-        Dwarf_Die die = unvisited.back();
+bool has_parameters(Dwarf_Die& function) {
+    Dwarf_Die child{};
+    for (int end = dwarf_child(&function, &child); end == 0; end = dwarf_siblingof(&child, &child)) {
+        if (dwarf_tag(&child) == DW_TAG_formal_parameter) return true;
+    }
+    return false;
+}
+
+void collect_declarations(Dwarf_Die unit, Declarations& declared) {
+    struct Entry {
+        Dwarf_Die die;
+        bool beside_parameters;
+    };
+    for (std::vector<Entry> unvisited{{unit, false}}; !unvisited.empty();) {
+        auto [die, beside_parameters] = unvisited.back();
         unvisited.pop_back();
-        if (Dwarf_Die sibling{}; dwarf_siblingof(&die, &sibling) == 0) unvisited.push_back(sibling);
-        if (Dwarf_Die child{}; dwarf_child(&die, &child) == 0) unvisited.push_back(child);
-        if (dwarf_tag(&die) != DW_TAG_variable) continue;
-        if (const auto address = fixed_address(die); address && is_declared_const(die)) constants.insert(*address);
+        if (Dwarf_Die sibling{}; dwarf_siblingof(&die, &sibling) == 0)
+            unvisited.push_back({sibling, beside_parameters});
+        if (dwarf_tag(&die) == DW_TAG_subprogram) beside_parameters = has_parameters(die);
+        if (Dwarf_Die child{}; dwarf_child(&die, &child) == 0) unvisited.push_back({child, beside_parameters});
+        const auto address = dwarf_tag(&die) == DW_TAG_variable ? fixed_address(die) : std::nullopt;
+        if (address && is_declared_const(die)) declared.constants.insert(*address);
+        if (address && beside_parameters) declared.beside_parameters.insert(*address);
     }
 }
 
@@ -146,15 +161,15 @@ std::vector<ElfCode> ElfFile::code() const {
     return sections;
 }
 
-std::optional<std::set<std::uint64_t>> ElfFile::constants() const {
+std::optional<Declarations> ElfFile::declarations() const {
     const std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf(dwarf_begin_elf(elf_.get(), DWARF_C_READ, nullptr), &dwarf_end);
     if (!dwarf) return std::nullopt;
-    std::set<std::uint64_t> constants;
+    Declarations declared;
     Dwarf_Die root{};
     for (Dwarf_CU* unit = nullptr; dwarf_get_units(dwarf.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
-        collect_constants(root, constants);
+        collect_declarations(root, declared);
     }
-    return constants;
+    return declared;
 }
 
 std::string demangle(const std::string& symbol) {

@@ -27,6 +27,12 @@ struct ElfCode {
     std::string_view bytes;
 };
 
+// What only debug information knows of variables, each by its address.
+struct Declarations {
+    std::set<std::uint64_t> constants;
+    std::set<std::uint64_t> beside_parameters;  // The statics of functions that have a parameter or a `this`.
+};
+
 class ElfFile {
 public:
     // Throws std::runtime_error if the bytes are anything else.
@@ -39,8 +45,7 @@ public:
     [[nodiscard]] std::vector<ElfSymbol> all_symbols() const;      // Empty if the file was stripped.
     [[nodiscard]] std::vector<std::string> needed_libraries() const;
     [[nodiscard]] std::vector<ElfCode> code() const;
-    // The addresses of the variables that were declared const. Only debug information knows; empty without it.
-    [[nodiscard]] std::optional<std::set<std::uint64_t>> constants() const;
+    [[nodiscard]] std::optional<Declarations> declarations() const;  // Empty without debug information.
 
 private:
     [[nodiscard]] std::vector<ElfSymbol> symbols_in(std::uint32_t section_type) const;

@@ -20,6 +20,7 @@ std::string_view objection_to(ZydisMnemonic mnemonic) {
             return "calls the kernel. Use ctx.emit(), and let a client do the rest";
         case ZYDIS_MNEMONIC_CPUID:
         case ZYDIS_MNEMONIC_RDPID:
+        case ZYDIS_MNEMONIC_XGETBV:
             return "differs from box to box. Send the value in a message";
         case ZYDIS_MNEMONIC_LDMXCSR:
         case ZYDIS_MNEMONIC_VLDMXCSR:

@@ -1,11 +1,9 @@
 #include "module/module.hpp"
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <stdexcept>
 
-#include "module/module_file.hpp"
 #include "module/schema/evolution.hpp"
 
 namespace tandem {
@@ -43,20 +41,12 @@ void BufferOutput::make_room(abi::Output* output, std::size_t count) {
     self.end = self.at + count + spare;
 }
 
-Module::Module(std::shared_ptr<void> library, abi::Entry entry)
+Module::Module(Library library, abi::Entry entry)
     : library_(std::move(library)), exports_(exports_of(entry)), schema_(from_abi(exports_->description)) {}
 
-std::shared_ptr<const Module> Module::load(const std::filesystem::path& file) {
-    if (const schema::Problem problem = check_module(read_module_file(file))) {
-        throw std::runtime_error(fmt::format("{} is refused:\n{}", file.string(), *problem));
-    }
-    // Absolute, because dlopen searches the system's folders for a bare name.
-    void* const handle = dlopen(std::filesystem::absolute(file).c_str(), RTLD_NOW | RTLD_LOCAL);
-    if (handle == nullptr) throw std::runtime_error(dlerror());
-    std::shared_ptr<void> library(handle, dlclose);
-    const auto entry = reinterpret_cast<abi::Entry>(dlsym(handle, abi::entry_symbol));
-    if (entry == nullptr) throw std::runtime_error(dlerror());
-    return std::shared_ptr<const Module>(new Module(std::move(library), entry));
+std::shared_ptr<const Module> Module::load(const std::filesystem::path& file, const LibraryOpener& open) {
+    const Library library = open(file);
+    return std::shared_ptr<const Module>(new Module(library, entry_of(library.get())));
 }
 
 std::shared_ptr<const Module> Module::linked(abi::Entry entry) {

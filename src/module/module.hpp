@@ -5,6 +5,7 @@
 #include <memory>
 #include <tandem/abi.hpp>
 
+#include "module/library.hpp"
 #include "module/schema/schema.hpp"
 
 namespace tandem {
@@ -36,8 +37,10 @@ inline ByteView from_abi(abi::Bytes bytes) {
 // Must outlive every process that it constructed.
 class Module {
 public:
-    // Runs check_module, and only then loads the file. Throws std::runtime_error with a message for the author.
-    static std::shared_ptr<const Module> load(const std::filesystem::path& file);
+    // Throws std::runtime_error with a message for the author. A module is checked once, when it enters a cluster, and
+    // not here: a later version's stricter rules must not keep a cluster from replaying its log.
+    static std::shared_ptr<const Module> load(const std::filesystem::path& file,
+                                              const LibraryOpener& open = open_library);
     // A module that is part of this program: see tandem_add_static_module and tandem::module_entry.
     static std::shared_ptr<const Module> linked(abi::Entry entry);
 
@@ -54,9 +57,9 @@ public:
                                                      ByteView state) const;
 
 private:
-    Module(std::shared_ptr<void> library, abi::Entry entry);
+    Module(Library library, abi::Entry entry);
 
-    std::shared_ptr<void> library_;
+    Library library_;
     const abi::Module* exports_;
     schema::Schema schema_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <tandem/abi.hpp>
 
 #include "base/hash.hpp"
@@ -40,14 +41,20 @@ void check_imports(const ElfFile& file, Offences& offences) {
     }
 }
 
-// Written once by the compiler's support code, the standard library or the SDK, or never read by a handler.
+// These keep tables and settings in their functions' statics, and never an argument.
+bool is_static_of_known_library(std::string_view symbol) {
+    constexpr std::array<std::string_view, 3> libraries{"_ZZNSt", "_ZZNKSt", "_ZZN5Eigen"};
+    return starts_with_any(symbol, libraries);
+}
+
+// Written once by the compiler's support code, a library or the SDK, or never read by a handler.
 bool is_harmless_variable(const ElfSymbol& symbol) {
     constexpr std::array<std::string_view, 5> support{"completed.", "DW.ref.", "__dso_handle", "signgam", "__signgam"};
     // A static's guard is judged with the static, and a temporary with the reference that keeps it.
     constexpr std::array<std::string_view, 2> guards_and_temporaries{"_ZGV", "_ZGR"};
-    constexpr std::array<std::string_view, 5> libraries{"_ZStL8__ioinit", "_ZZNSt", "_ZZNKSt", "_ZN6tandem6detail",
+    constexpr std::array<std::string_view, 3> libraries{"_ZStL8__ioinit", "_ZN6tandem6detail",
                                                         "_ZZN6tandem12module_entry"};
-    return symbol.size == 0 || starts_with_any(symbol.name, support) ||
+    return symbol.size == 0 || is_static_of_known_library(symbol.name) || starts_with_any(symbol.name, support) ||
            starts_with_any(symbol.name, guards_and_temporaries) || starts_with_any(symbol.name, libraries);
 }
 
@@ -58,12 +65,12 @@ void check_variables(const ElfFile& file, const std::vector<ElfSymbol>& symbols,
     });
     if (suspects.empty()) return;
     // A const std::string lies in writable memory too, because its constructor fills it in.
-    const auto constants = file.constants();
+    const auto declared = file.declarations();
     for (const ElfSymbol& symbol : suspects) {
-        if (constants && !symbol.is_thread_local && constants->contains(symbol.address)) continue;
+        if (declared && !symbol.is_thread_local && declared->constants.contains(symbol.address)) continue;
         offences.insert(fmt::format(
             "{} is a mutable global or static, which no snapshot would save. Make it a field of a process, or const{}",
-            demangle(symbol.name), constants ? "" : " and build with -g, as tandem_add_module does"));
+            demangle(symbol.name), declared ? "" : " and build with -g, as tandem_add_module does"));
     }
 }
 
@@ -78,6 +85,20 @@ void check_instructions(const ElfFile& file, const std::vector<ElfSymbol>& symbo
                                         instruction.advice));
         }
     }
+}
+
+// Nothing outside the processes changes, so a function with no parameters, not even `this`, has nothing to capture.
+// The name tells of all but `this`, also where Clang describes no parameters because it inlined every call.
+bool can_capture(const ElfSymbol& variable, const Declarations& declared) {
+    const std::string name = demangle(variable.name);
+    const std::size_t parameters_end = name.rfind(")::");
+    return parameters_end == std::string::npos || name[parameters_end - 1] != '(' ||
+           declared.beside_parameters.contains(variable.address);
+}
+
+schema::Problem problem_of(const Offences& offences) {
+    if (offences.empty()) return std::nullopt;
+    return fmt::format("  {}.", fmt::join(offences, ".\n  "));
 }
 
 }  // namespace
@@ -98,8 +119,34 @@ schema::Problem check_module(ByteView file_content) {
     } catch (const std::runtime_error& error) {
         offences = {error.what()};
     }
-    if (offences.empty()) return std::nullopt;
-    return fmt::format("  {}.", fmt::join(offences, ".\n  "));
+    return problem_of(offences);
+}
+
+schema::Problem check_statics(ByteView file_content, const char* base) {
+    const ElfFile file(file_content);
+    const std::vector<ElfSymbol> symbols = file.all_symbols();
+    // The static _ZZx is initialised on first use if it has a guard _ZGVZx, whose first byte is zero until then.
+    std::set<std::string> pending;
+    for (const ElfSymbol& guard : symbols) {
+        if (guard.is_writable_data && guard.name.starts_with("_ZGVZ") && base[guard.address] == 0) {
+            pending.insert("_ZZ" + guard.name.substr(sizeof "_ZGVZ" - 1));
+        }
+    }
+    // Boost's statics are held to being const like any other, and its numbers keep their constants in them.
+    std::erase_if(pending, [](const std::string& name) {
+        return is_static_of_known_library(name) || name.starts_with("_ZZN5boost") || name.starts_with("_ZZNK5boost");
+    });
+    if (pending.empty()) return std::nullopt;
+    const Declarations declared = file.declarations().value_or(Declarations{});
+    Offences offences;
+    for (const ElfSymbol& symbol : symbols) {
+        if (!pending.contains(symbol.name) || !can_capture(symbol, declared)) continue;
+        offences.insert(fmt::format(
+            "{} is a static that the first process to reach it would initialise for all the others. If it depends on "
+            "the process or the message, drop `static`. If not, make it constexpr, or move it out of the function",
+            demangle(symbol.name)));
+    }
+    return problem_of(offences);
 }
 
 std::string read_module_file(const std::filesystem::path& file) {

@@ -1,4 +1,4 @@
-// What can be known of a module's file without running any of it.
+// A module's file, and the check that it must pass to enter a cluster.
 #pragma once
 
 #include <filesystem>
@@ -14,6 +14,10 @@ std::string module_hash(ByteView file_content);
 // Whether the file is a module that will behave alike on every box. The problem has a line for each offence, which
 // names the symbol and what to use instead. Safe on any bytes.
 [[nodiscard]] schema::Problem check_module(ByteView file_content);
+
+// The rest of the check, for a file that passed and is now loaded at `base`: no static is left to be initialised from
+// whichever process reaches it first.
+[[nodiscard]] schema::Problem check_statics(ByteView file_content, const char* base);
 
 // Throws std::runtime_error, naming the file, if it cannot be read.
 std::string read_module_file(const std::filesystem::path& file);

@@ -1,9 +1,11 @@
 tandem_add_module(ordinary_module modules/ordinary.cpp)
 tandem_add_unchecked_module(careless_module modules/careless.cpp)
+tandem_add_unchecked_module(capturing_module modules/capturing.cpp)
 
 tandem_test(module tandem_module)
-add_dependencies(module_test ordinary_module careless_module)
+add_dependencies(module_test ordinary_module careless_module capturing_module)
 target_compile_definitions(module_test PRIVATE ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
+                                               CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
                                                CARELESS_MODULE="$<TARGET_FILE:careless_module>")
 
 # Each mistake in mistakes.cpp.in must fail to compile, with words that explain it.
@@ -17,5 +19,8 @@ expect_compile_error(MEMBER_LEFT_OUT "tandem_fields_must_list_every_member")
 expect_compile_error(NO_MEMBER_LISTED "TANDEM_FIELDS must list every member")
 expect_compile_error(POINTER "cannot save a pointer")
 expect_compile_error(UNORDERED "cannot save an unordered container")
+expect_compile_error(ORDER_IN_A_FUNCTION "order that is chosen at run time")
+expect_compile_error(ORDER_IN_A_MEMBER "order that is chosen at run time")
+expect_compile_error(ALLOCATOR "allocator that has a state")
 expect_compile_error(NO_FIELDS "Give a struct TANDEM_FIELDS")
 expect_compile_error(NO_HANDLER "for each message that it accepts")

@@ -4,6 +4,7 @@
 #include <iostream>
 #include <random>
 
+#include "module/commands.hpp"
 #include "module/driven_process.hpp"
 #include "module/module_file.hpp"
 #include "module/modules/probe.hpp"
@@ -11,10 +12,10 @@
 namespace tandem {
 namespace {
 
+using testing::AllOf;
 using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::Not;
-using testing::ThrowsMessage;
 
 Findings probe_ordinary_module() {
     DrivenProcess prober(Module::load(ORDINARY_MODULE), "prober");
@@ -23,7 +24,7 @@ Findings probe_ordinary_module() {
 }
 
 TEST(ModuleCheck, OrdinaryCppLoadsAndRuns) {
-    EXPECT_EQ(probe_ordinary_module().text, "L1 19W 3.14 1 1");
+    EXPECT_EQ(probe_ordinary_module().text, "L1 19W 3.14 1 1 2.02e+04");
 }
 
 // A death test of this style starts the program again, here with glibc's FMA and AVX2 code switched off.
@@ -41,20 +42,46 @@ TEST(ModuleCheck, MathGivesTheSameBitsOnAnOlderProcessor) {
 
 TEST(ModuleCheck, RefusalNamesEachSymbolAndWhatToUse) {
     const std::string refusal = check_module(read_module_file(CARELESS_MODULE)).value_or("");
-    for (const char* line :
-         {"system_clock::now\\(\\) reads the clock. Use ctx.now", "random_device[^\n]*Use ctx.random",
-          "std::thread[^\n]*ctx.send", "printf[^\n]*ctx.emit", "std::cout does input", "filebuf[^\n]*does input",
-          "getpid differs from box to box", "getuid is not known", "sinl gives different bits",
-          "global_total is a mutable global", "per_thread_total is a mutable", "cache is a mutable",
-          "::calls is a mutable", "rdtsc in cycles", "rdrand in hardware_random"}) {
+    for (const char* line : {"system_clock::now\\(\\) reads the clock. Use ctx.now",
+                             "random_device[^\n]*Use ctx.random",
+                             "std::thread[^\n]*ctx.send",
+                             "printf[^\n]*ctx.emit",
+                             "std::cout does input",
+                             "filebuf[^\n]*does input",
+                             "getpid differs from box to box",
+                             "getuid is not known",
+                             "sinl gives different bits",
+                             "global_total is a mutable global",
+                             "per_thread_total is a mutable",
+                             "cache is a mutable",
+                             "::calls is a mutable",
+                             "rdtsc in cycles",
+                             "rdrand in hardware_random",
+                             "fesetround uses floating-point settings",
+                             "set_new_handler[^\n]*share",
+                             "isatty is not known",
+                             "truncate is not known",
+                             "strfry is not known"}) {
         EXPECT_THAT(refusal, ContainsRegex(line));
     }
     EXPECT_THAT(refusal, Not(HasSubstr("innocent_constant")));
 }
 
-TEST(ModuleCheck, LoadingChecksFirst) {
-    EXPECT_THAT([] { Module::load(CARELESS_MODULE); }, ThrowsMessage<std::runtime_error>(HasSubstr("is refused")));
-    EXPECT_THAT([] { Module::load("no-such.so"); }, ThrowsMessage<std::runtime_error>(HasSubstr("no-such.so")));
+// In a child, because the command clears the environment.
+void expect_refusal(const char* file, const testing::Matcher<const std::string&>& words) {
+    EXPECT_EXIT(_exit(run_check_module(file)), testing::ExitedWithCode(1), words);
+}
+
+TEST(ModuleCheck, TheCommandChecksBeforeItLoads) {
+    expect_refusal(CARELESS_MODULE, HasSubstr("is refused"));
+    expect_refusal("no-such.so", HasSubstr("no-such.so"));
+}
+
+TEST(ModuleCheck, AStaticThatCouldKeepOneProcessesValueIsRefused) {
+    expect_refusal(CAPTURING_MODULE,
+                   AllOf(HasSubstr("::from_field is a static"), HasSubstr("::from_argument is a static"),
+                         HasSubstr("::from_this is a static"), HasSubstr("::from_capture is a static"),
+                         Not(HasSubstr("innocent"))));
 }
 
 TEST(ModuleCheck, OtherFilesAreRefused) {

@@ -35,6 +35,7 @@ constexpr Duration longest_burst{500};
 }  // namespace
 
 int run_node(int argc, char** argv) {
+    forget_environment();
     NodeOptions options;
     std::filesystem::path modules;
     std::filesystem::path spill;

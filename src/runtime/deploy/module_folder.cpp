@@ -8,9 +8,9 @@
 
 namespace tandem {
 
-ModuleSource modules_in(const std::filesystem::path& folder) {
-    return [folder](ModuleHash hash) {
-        return Module::load(folder / fmt::format("{:016x}.so", static_cast<std::uint64_t>(hash)));
+ModuleSource modules_in(const std::filesystem::path& folder, const LibraryOpener& open) {
+    return [folder, open](ModuleHash hash) {
+        return Module::load(folder / fmt::format("{:016x}.so", static_cast<std::uint64_t>(hash)), open);
     };
 }
 

@@ -31,6 +31,9 @@ struct Activity {
 
     // Call once the other fields are set.
     void enter(Running next) {
+        if (const auto hook = before_change.load(std::memory_order_relaxed)) [[unlikely]] {
+            hook(next);
+        }
         std::atomic_signal_fence(std::memory_order_seq_cst);
         serial.store(serial.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
         running.store(next, std::memory_order_relaxed);
@@ -38,6 +41,8 @@ struct Activity {
     }
     [[nodiscard]] bool in_step() const { return running.load(std::memory_order_relaxed) == Running::step; }
 
+    // Set only while the node's guard has something to do as user code begins or ends.
+    mutable std::atomic<void (*)(Running next)> before_change = nullptr;
     std::atomic<std::uint64_t> serial = 0;  // Tells one step or chore from the next.
     std::atomic<Running> running = Running::runtime;
     std::size_t state_bytes = 0;  // Being destroyed, loaded or saved, which earns more time and memory.

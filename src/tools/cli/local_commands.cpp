@@ -1,4 +1,5 @@
 #include "tools/cli/local_commands.hpp"
+#include "module/library.hpp"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -153,6 +154,7 @@ int replay(const ReplayArguments& arguments, const std::filesystem::path& cluste
         throw std::runtime_error(
             "replay reads a box's disk. Run it with --data PATH on a box that `tandem inspect` lists");
     }
+    forget_environment();  // As a node does.
     replay_from_disk(data,
                      {.process = arguments.process, .json = json, .run_faults = arguments.run_faults, .say = say_line});
     return EXIT_SUCCESS;

@@ -2,9 +2,11 @@
 #include <unistd.h>
 #include <x86intrin.h>
 
+#include <cfenv>
 #include <cmath>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <fstream>
 #include <iostream>
 #include <random>
@@ -37,6 +39,9 @@ struct Careless {
         sum += std::chrono::system_clock::now().time_since_epoch().count() + std::random_device()();
         sum += cycles() + hardware_random() + getpid() + getuid();
         sum += static_cast<std::uint64_t>(std::sin(static_cast<long double>(probe.rounds)));
+        std::fesetround(FE_UPWARD);
+        std::set_new_handler(nullptr);
+        sum += isatty(1) + truncate(strfry(std::string(innocent_constant).data()), 0);
         std::printf("%u\n", probe.rounds);
         std::cout << sum;
         std::ifstream(innocent_constant) >> sum;

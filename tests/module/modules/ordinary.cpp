@@ -52,6 +52,9 @@ std::string ordinary_text(std::uint32_t seed) {
     text << std::get<1>(mixed.back()) << ' ' << (*shared)() << units.at(seed % 2) << ' ' << std::setprecision(3)
          << std::stod(std::to_string(3.14159 * counts[greeting])) << ' '
          << std::regex_match(greeting, std::regex("a.*")) << ' ' << (std::normal_distribution()(generator) < 100);
+    __extension__ using Wide = __int128;
+    const Wide wide = Wide{seed} << 70U;
+    text << ' ' << static_cast<double>(wide / (wide / 7 + seed) + wide % (seed - 1));
     return text.str();
 }
 
