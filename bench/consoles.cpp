@@ -24,18 +24,18 @@ void Consoles::follow(std::shared_ptr<const Placement> placement) {
 
 void Consoles::poll(Instant now) {
     if (consoles_.empty()) return;
-    if (now >= next_check_) {
-        next_check_ = now + check_interval;
-        heartbeats_.check(now);
-        bring_one_home();
-    }
-    if (!homeless_.empty()) rehouse();
     std::array<epoll_event, 4096> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): the kernel fills it.
     const int count = ::epoll_wait(descriptor(), events.data(), events.size(), 0);
     for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(count, 0)))) {
         Console& console = consoles_[event.data.u64];
         if (console.socket) serve(console, *console.socket, now);
     }
+    if (now >= next_check_) {
+        next_check_ = now + check_interval;
+        heartbeats_.check(now);
+        bring_one_home();
+    }
+    if (!homeless_.empty()) rehouse();
 }
 
 // A few at a time, so that the thread keeps its schedule and no box's queue of new connections overflows.

@@ -26,7 +26,7 @@ public:
     // Call when `descriptor` is readable, and at least every `check_interval`.
     void poll(Instant now);
 
-    static constexpr Duration check_interval{10'000};
+    static constexpr Duration check_interval{5'000};
     [[nodiscard]] int descriptor() const { return epoll_.get(); }
     [[nodiscard]] std::size_t unattached() const { return consoles_.size() - attached_; }
     // How often a console has lost its box, and when such a one last had another.

@@ -14,12 +14,18 @@ Heartbeats::Heartbeats(const Access& access, OnLoss on_loss) : on_loss_(std::mov
 }
 
 void Heartbeats::check(Instant now) {
-    for (Box& box : boxes_) listen(box, now);
+    // A long gap between two checks is this thread's own stall, and accuses nobody.
+    const Duration gap = std::min(now - std::exchange(checked_, now), client_heartbeat_interval);
+    for (Box& box : boxes_) {
+        box.silence += gap;
+        listen(box, now);
+    }
     leave_silent_boxes(now);
 }
 
-Duration Heartbeats::Box::silence(Instant now) const {
-    return std::min(heartbeat ? heartbeat->silence() : Duration::max(), now - streamed);
+void Heartbeats::Box::hear(Instant now) {
+    const Duration broken = std::exchange(silence, {});
+    if (is_alive || broken < client::Patience::doubt_until(patience.at(now))) patience.note_silence(broken, now);
 }
 
 void Heartbeats::listen(Box& box, Instant now) {
@@ -27,8 +33,13 @@ void Heartbeats::listen(Box& box, Instant now) {
     if (!box.heartbeat) box.heartbeat.emplace(box.target, from_client::Hello{token_}, ClientOptions{}.silence, now);
     client::Connection& heartbeat = *box.heartbeat;
     const bool heard = heartbeat.receive(now, [](const auto&) {});
+    if (heard) box.is_pinged = false;
+    if (!box.is_pinged && box.silence >= client_heartbeat_interval) {
+        box.is_pinged = true;
+        heartbeat.ping();
+    }
     heartbeat.send();
-    box.patience.note_silence(heartbeat.take_broken_silence(), now);
+    if (heard) box.hear(now);
     if (heard && heartbeat.is_welcomed() && now >= box.shunned_until) box.is_alive = true;
     if (heartbeat.failure().empty()) return;
     leave(box, heartbeat.failure());
@@ -43,14 +54,14 @@ void Heartbeats::leave_silent_boxes(Instant now) {
     for (const Box& box : boxes_) {
         patiences.push_back(box.patience.at(now));
         alive += box.is_alive ? 1 : 0;
-        on_time += box.is_alive && box.silence(now) < 2 * client_heartbeat_interval ? 1 : 0;
+        on_time += box.is_alive && box.silence < client::Patience::ping_after(box.patience.at(now)) ? 1 : 0;
     }
     if (2 * on_time < alive) return;
     // What only one box has shown may be its own slowness. What two have shown is taken for the link's.
     std::ranges::nth_element(patiences, patiences.begin() + 1, std::greater());
     for (Box& box : boxes_) {
-        if (!box.is_alive || box.silence(now) < std::max(patiences[1], box.patience.at(now))) continue;
-        leave(box, "it fell silent");
+        if (!box.is_alive || box.silence < std::max(patiences[1], box.patience.at(now))) continue;
+        leave(box, client::fell_silent);
         box.shunned_until = now + 2s;  // Until its consoles have other boxes, since it may be only half dead.
     }
 }

@@ -1,8 +1,8 @@
 // Which boxes the consoles can use.
 //
-// A keepalive on every stream, frequent enough to notice a death in 200 ms, would cost more than the records do. So
-// the consoles share one heartbeat from each box, as the screens of one control room could. A box is left only while
-// most others are on time, since moving thousands of streams is the worst thing to do to a full link.
+// A keepalive on every stream, frequent enough to notice a death in 50 ms, would cost more than the records do. So the
+// consoles share one watch on each box, as the screens of one control room could, and ping one that is quiet. A box is
+// left only while most others are on time, since moving thousands of streams is the worst thing to do to a full link.
 #pragma once
 
 #include <deque>
@@ -23,7 +23,7 @@ public:
     // Call every few milliseconds.
     void check(Instant now);
     // What a console gets is a sign of life too.
-    void note_bytes(std::size_t box, Instant now) { boxes_[box].streamed = now; }
+    void note_bytes(std::size_t box, Instant now) { boxes_[box].hear(now); }
     void note_trouble(std::size_t box, std::string_view what);
 
     // Some box is alive, and the others have had their first chance. Otherwise all would crowd onto the quickest.
@@ -40,12 +40,13 @@ private:
         client::Target target;
         std::optional<client::Connection> heartbeat;
         client::Patience patience{ClientOptions{}.silence};
-        Instant streamed;  // When one of its consoles last got any bytes.
+        Duration silence{};  // On the heartbeat and on all its consoles.
+        bool is_pinged = false;
         bool is_alive = false;
         Instant next_attempt;
         Instant shunned_until;
 
-        [[nodiscard]] Duration silence(Instant now) const;
+        void hear(Instant now);
     };
 
     void listen(Box& box, Instant now);
@@ -55,6 +56,7 @@ private:
     OnLoss on_loss_;
     std::string token_;
     std::deque<Box> boxes_;
+    Instant checked_;
     std::size_t next_box_ = std::random_device{}();
     std::string trouble_;
 };

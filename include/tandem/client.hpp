@@ -3,7 +3,8 @@
 // boxes and resumes by itself.
 //
 // A Client belongs to one thread and starts none. Its work, callbacks included, happens inside `poll` and the calls
-// that wait. Link with Tandem::client.
+// that wait. After a fork the child's copy starts afresh under a new producer, or throws ClientError if inputs or
+// readers were open, since those are the parent's. Link with Tandem::client.
 #pragma once
 
 #include <chrono>
@@ -21,7 +22,21 @@ namespace tandem {
 
 class ClientError : public std::runtime_error {
 public:
-    using std::runtime_error::runtime_error;
+    enum class Kind : std::uint8_t {
+        refused,      // The request is invalid, and was not applied.
+        denied,       // The token is unknown, or does not allow this. Nothing was applied.
+        unavailable,  // No box served the call in time. It applied nothing.
+        unknown,      // An input may have been applied, or may yet be. Sending it again may apply it twice.
+        mismatch,     // The cluster's answer does not fit the C++ type. If it is a reply, its input was applied.
+    };
+
+    explicit ClientError(const std::string& message, Kind kind = Kind::refused)
+        : std::runtime_error(message), kind_(kind) {}
+
+    [[nodiscard]] Kind kind() const { return kind_; }
+
+private:
+    Kind kind_;
 };
 
 namespace client {
@@ -48,8 +63,8 @@ inline constexpr LocalType local_type{fingerprint_of<T>, &describe<T>};
 template <class T>
 T decode(std::string_view bytes) {
     T value{};
-    if (!decode_value(bytes, value)) throw ClientError("the cluster sent a malformed " + std::string(name_of<T>));
-    return value;
+    if (decode_value(bytes, value)) return value;
+    throw ClientError("the cluster sent a malformed " + std::string(name_of<T>), ClientError::Kind::mismatch);
 }
 
 }  // namespace client
@@ -66,9 +81,9 @@ struct ClientOptions {
     // The inputs that may await their outcome, and their total size. They are kept in memory to be sent again.
     std::size_t window = 100'000;
     std::size_t window_bytes = std::size_t{64} << 20U;
-    // A box that says nothing for this long is left, once another answers. A healthy one speaks every 50 ms.
-    // On a link that has shown longer silences the client waits longer.
-    std::chrono::milliseconds silence{150};
+    // A box that is awaited and says nothing for this long is left, once another answers. A healthy one speaks every
+    // 20 ms. On a link that has shown longer silences the client waits longer.
+    std::chrono::milliseconds silence{50};
     // A call that waits throws ClientError when nothing has been answered for this long. No input is given up.
     std::chrono::milliseconds patience{30'000};
     std::optional<std::size_t> first_endpoint;  // By default a random one.
@@ -82,8 +97,8 @@ public:
     // The struct's name without its namespace. Empty if there is no message, as when a handler did not reply.
     [[nodiscard]] std::string_view type() const;
 
-    // Empty unless the message's type has T's name. Fields are matched by name too, so T may be an older or newer
-    // version. Throws ClientError if one of its fields cannot hold the value.
+    // Empty unless the message's type has T's name. Fields are matched by name too, so T may leave some out.
+    // Throws ClientError if T has a field that the module lacks, or one that cannot hold the value.
     template <class T>
     [[nodiscard]] std::optional<T> as() const {
         if (auto same = decode_message<T>(message_)) return same;
@@ -104,14 +119,15 @@ struct Outcome {
     enum class Status : std::uint8_t {
         saved,    // Applied once, and on three disks.
         refused,  // Not applied. Later inputs carry on.
-        // The cluster was told to forget this client's numbers, so this input may or may not have been applied. All
-        // later ones to that process are turned down. A new Client starts afresh.
+        // The cluster's numbers for this client are no longer the client's own, so this input may or may not have been
+        // applied. All later ones to that process are turned down. A new Client starts afresh.
         abandoned,
     };
     Status status = Status::saved;
     std::string_view detail;
     // A failover can lose the reply, though never the input, if a later input to the same process was already sent.
     Received reply;
+    ClientError::Kind kind = ClientError::Kind::refused;  // Unless it is saved: what `call` would throw.
 
     [[nodiscard]] bool saved() const { return status == Status::saved; }
 };
@@ -120,6 +136,9 @@ struct Record {
     std::uint64_t number = 0;
     std::uint64_t missed = 0;  // How many records just before this one were no longer kept.
     Received body;
+    // The cluster went back to an earlier history, as after a restore. The records that this reader saw with this
+    // number and higher are not part of it.
+    bool reset = false;
 };
 
 enum class ReaderId : std::uint64_t {};
@@ -163,8 +182,9 @@ public:
     Reply ask(std::string_view process, const Message& message) {
         const std::string reply = exchange(process, client::local_type<Message>, encode_message(message));
         if (auto value = received(reply).as<Reply>()) return std::move(*value);
-        throw ClientError(std::string(process) + " saved the input but did not reply with a " +
-                          std::string(name_of<Reply>));
+        throw ClientError(
+            std::string(process) + " saved the input but did not reply with a " + std::string(name_of<Reply>),
+            ClientError::Kind::mismatch);
     }
 
     // The process's state, or nothing if it is not running. State needs only the fields that are wanted.
@@ -187,6 +207,7 @@ public:
     void flush();
 
     // For a program with its own event loop: call `poll` when this is readable, and at least every 50 ms.
+    // Polling every 10 ms makes it leave a dead box soonest.
     // It can change with each poll, and is -1 between connections.
     [[nodiscard]] int descriptor() const;
     [[nodiscard]] std::size_t endpoint() const;  // The place in Access::endpoints of the box in use.
@@ -200,7 +221,9 @@ private:
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
     Received received(std::string_view message);
 
-    std::unique_ptr<client::Session> session_;
+    [[nodiscard]] client::Session& session() const;
+
+    mutable std::unique_ptr<client::Session> session_;  // Replaced in the child of a fork.
 };
 
 }  // namespace tandem

@@ -8,6 +8,8 @@ namespace tandem::client {
 namespace {
 
 constexpr Duration pause_between_attempts = std::chrono::milliseconds(50);  // On one box.
+constexpr Duration pause_between_standbys = std::chrono::milliseconds(500);
+constexpr Duration look_interval_in_doubt = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -24,46 +26,101 @@ Boxes::Boxes(const Access& access, const ClientOptions& options, std::string pro
     current_.box = order_.front();
 }
 
-Boxes::Change Boxes::tend(Instant now) {
+Boxes::Change Boxes::tend(Instant now, bool is_awaited) {
     Change change;
     if (current() != nullptr && !current()->failure().empty()) leave(now, change);
-    if (current() != nullptr) patience_.note_silence(current()->take_broken_silence(), now);
-    is_searching_ = current() == nullptr || current()->silence() >= patience_.at(now);
-    if (is_searching_) hear_attempts(now, change);
-    if (is_searching_) {
-        start_attempts(now, change);
-    } else {
-        attempts_.clear();
+    if (former_) hear_former(now);
+    const Duration silence = awaited_silence(is_awaited);
+    if (current() != nullptr) {
+        patience_.note_silence(current()->take_broken_silence() - idle_silence_, now);
+        idle_silence_ = current()->silence() - silence;
     }
+    const Duration patience = patience_.at(now);
+    if (silence < Patience::ping_after(patience)) {
+        is_searching_ = has_pinged_ = false;
+        if (now >= next_look_) keep_one_standby(now, change);
+        return change;
+    }
+    is_searching_ = current() == nullptr || silence >= patience + current()->round_trip();
+    hear_attempts(now, change);
+    if (!std::exchange(has_pinged_, true)) ping_all();
+    if (is_searching_) search(now, change);
     return change;
+}
+
+// Endless if there is no connection.
+Duration Boxes::awaited_silence(bool is_awaited) const {
+    if (current() == nullptr) return Duration::max();
+    const Duration silence = current()->silence();
+    if (!is_awaited) return silence - std::min(silence, 2 * idle_client_heartbeat_interval);
+    return silence - std::min(silence, idle_silence_);
 }
 
 void Boxes::hear_attempts(Instant now, Change& change) {
     for (Attempt& attempt : attempts_) {
         Connection& connection = *attempt.connection;
-        connection.receive(now, [](const auto&) {});
+        if (connection.receive(now, [](const auto&) {}) && connection.is_welcomed()) attempt.has_answered = true;
         connection.send();
-        if (!connection.failure().empty()) {
-            give_up(attempt, now, change);
-        } else if (connection.is_welcomed()) {
-            if (current() != nullptr) leave(now, change);
-            current_ = std::move(attempt);
-            change.joined = true;
-            is_searching_ = false;
-            return;
-        }
+        if (!connection.failure().empty()) give_up(attempt, now, change);
     }
     std::erase_if(attempts_, [](const Attempt& attempt) { return !attempt.connection; });
 }
 
+void Boxes::hear_former(Instant now) {
+    const bool heard = former_->receive(now, [](const auto&) {});
+    if (heard) patience_.note_silence(former_->take_broken_silence() - former_idle_silence_, now);
+    const Duration silence = former_->silence() - former_idle_silence_;
+    if (heard || !former_->failure().empty() || silence >= Patience::doubt_until(patience_.at(now))) former_.reset();
+}
+
+void Boxes::keep_one_standby(Instant now, Change& change) {
+    next_look_ = now + client_heartbeat_interval;
+    hear_attempts(now, change);
+    if (attempts_.size() > 1) {
+        const auto rank = [](const Attempt& attempt) {
+            return std::pair(!attempt.connection->is_welcomed(), attempt.connection->silence());
+        };
+        std::iter_swap(attempts_.begin(), std::ranges::min_element(attempts_, {}, rank));
+        attempts_.resize(1);
+    }
+    if (!attempts_.empty() || now < next_standby_) return;
+    next_standby_ = now + pause_between_standbys;
+    start_attempt(now, change);
+}
+
+void Boxes::ping_all() {
+    if (current() != nullptr) current()->ping();
+    for (Attempt& attempt : attempts_) {
+        attempt.has_answered = false;
+        attempt.connection->ping();
+    }
+}
+
 // A slow attempt is joined by the next and not replaced, so a link with a long round trip needs no tuning.
-void Boxes::start_attempts(Instant now, Change& change) {
+void Boxes::search(Instant now, Change& change) {
+    const auto answered = std::ranges::find_if(attempts_, &Attempt::has_answered);
+    if (answered == attempts_.end()) {
+        const bool is_slow = attempts_.empty() || attempts_.back().connection->silence() >= patience_.at(now);
+        if (is_slow) start_attempt(now, change);
+        return;
+    }
+    if (current() != nullptr) leave(now, change);
+    current_ = std::move(*answered);
+    attempts_.erase(answered);
+    current()->take_broken_silence();  // It was idle.
+    idle_silence_ = current()->silence();
+    is_searching_ = has_pinged_ = false;
+    change.joined = true;
+}
+
+void Boxes::start_attempt(Instant now, Change& change) {
     for (std::size_t turn = 0; turn < order_.size(); ++turn) {
-        if (!attempts_.empty() && attempts_.back().connection->silence() < patience_.at(now)) return;
         const std::size_t box = order_.front();
         order_.pop_front();
         order_.push_back(box);
         if (now < boxes_[box].next_attempt || std::ranges::count(attempts_, box, &Attempt::box) != 0) continue;
+        // In a search a new connection to the same box may help, if it is the old one that is broken.
+        if (!is_searching_ && box == current_.box) continue;
         Attempt attempt{box, std::make_unique<Connection>(boxes_[box].target, from_client::Hello{token_, producer_},
                                                           silence_, now)};
         attempt.connection->send();
@@ -72,17 +129,22 @@ void Boxes::start_attempts(Instant now, Change& change) {
     }
 }
 
-void Boxes::give_up(Attempt& attempt, Instant now, Change& change) {
-    const std::unique_ptr<Connection> connection = std::move(attempt.connection);
+std::unique_ptr<Connection> Boxes::give_up(Attempt& attempt, Instant now, Change& change) {
+    std::unique_ptr<Connection> connection = std::move(attempt.connection);
     Box& box = boxes_[attempt.box];
     box.next_attempt = now + pause_between_attempts;
-    trouble_ = fmt::format("{}: {}", box.target.url, connection->failure());
-    if (connection->is_turned_away()) change.refusal = trouble_;
+    trouble_ =
+        fmt::format("{}: {}", box.target.url, connection->failure().empty() ? fell_silent : connection->failure());
+    // A standby that is turned away matters only once it is needed.
+    if (connection->is_turned_away() && is_searching_) change.refusal = trouble_;
+    return connection;
 }
 
 void Boxes::leave(Instant now, Change& change) {
+    is_searching_ = true;
     current()->abandon();
-    give_up(current_, now, change);
+    former_ = give_up(current_, now, change);
+    former_idle_silence_ = idle_silence_;
     change.left = true;
     ++moves_;
 }
@@ -90,12 +152,14 @@ void Boxes::leave(Instant now, Change& change) {
 void Boxes::wait(Duration longest) {
     descriptors_.clear();
     if (current() != nullptr) descriptors_.push_back(current()->interest());
+    if (!has_pinged_) return wait_for(descriptors_, std::min(longest, client_heartbeat_interval));
     for (const Attempt& attempt : attempts_) descriptors_.push_back(attempt.connection->interest());
-    wait_for(descriptors_, longest);
+    wait_for(descriptors_, std::min(longest, look_interval_in_doubt));
 }
 
 int Boxes::descriptor() const {
-    const Connection* const likely = attempts_.empty() ? current() : attempts_.back().connection.get();
+    const Connection* const likely =
+        is_searching_ && !attempts_.empty() ? attempts_.back().connection.get() : current();
     return likely == nullptr ? -1 : likely->interest().fd;
 }
 

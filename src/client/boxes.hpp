@@ -1,7 +1,9 @@
-// Keeps a client connected to one box that answers.
+// Keeps a client connected to one box that answers, with a standby connection to another so that a move needs no
+// handshake.
 //
-// Moving means sending every open input again, which is the worst thing to do to a link that is already full. So a
-// silent box is kept until another has answered in its place: if none does, the fault is the client's own link.
+// Moving means sending every open input again, which is the worst thing to do to a link that is already full. So when
+// the box in use goes quiet, it and the standby are pinged together, and it is left only if the standby alone answers.
+// If neither does, more boxes are tried and the connection is kept, since the fault may be the client's own link.
 #pragma once
 
 #include <deque>
@@ -23,10 +25,11 @@ public:
 
     // Null between connections. The caller sends and receives on it, and then calls `tend`.
     [[nodiscard]] Connection* current() const { return current_.connection.get(); }
-    Change tend(Instant now);
+    // `is_awaited`: the client has inputs or queries open.
+    Change tend(Instant now, bool is_awaited);
 
     [[nodiscard]] bool is_in_touch() const { return current() != nullptr && !is_searching_; }
-    // Sleeps until a connection is ready or the time has passed.
+    // Sleeps until a connection is ready, the time has passed or `tend` is due.
     void wait(Duration longest);
     // Of the connection that is most likely to speak next, or -1.
     [[nodiscard]] int descriptor() const;
@@ -44,11 +47,17 @@ private:
     struct Attempt {
         std::size_t box = 0;
         std::unique_ptr<Connection> connection;
+        bool has_answered = false;  // Since the latest ping.
     };
 
+    [[nodiscard]] Duration awaited_silence(bool is_awaited) const;
     void hear_attempts(Instant now, Change& change);
-    void start_attempts(Instant now, Change& change);
-    void give_up(Attempt& attempt, Instant now, Change& change);
+    void hear_former(Instant now);
+    void keep_one_standby(Instant now, Change& change);
+    void ping_all();
+    void search(Instant now, Change& change);
+    void start_attempt(Instant now, Change& change);
+    std::unique_ptr<Connection> give_up(Attempt& attempt, Instant now, Change& change);
     void leave(Instant now, Change& change);
 
     std::string token_;
@@ -58,7 +67,13 @@ private:
     std::vector<Box> boxes_;
     std::deque<std::size_t> order_;  // The next to try is first. Shuffled, so that a dead box's clients spread out.
     Attempt current_;
-    std::vector<Attempt> attempts_;  // Oldest first, and at most one for each box.
+    std::vector<Attempt> attempts_;       // Oldest first, and at most one for each box. While all is well, the standby.
+    std::unique_ptr<Connection> former_;  // Kept for a moment after a move, to learn whether the move was needless.
+    Duration idle_silence_{};             // The part of the current silence in which a gateway need not have spoken.
+    Duration former_idle_silence_{};
+    Instant next_look_;  // At the standby.
+    Instant next_standby_;
+    bool has_pinged_ = false;  // In the current silence.
     std::vector<pollfd> descriptors_;
     bool is_searching_ = true;
     std::uint64_t moves_ = 0;

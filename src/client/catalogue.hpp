@@ -25,6 +25,8 @@ public:
 
 private:
     const schema::Schema& schema_of(const LocalType& type);
+    schema::Problem check_fields(const schema::Schema& from, schema::TypeId type, const LocalType& wanted);
+    bool running_module_has_fields(const LocalType& wanted, std::string_view name);
     std::string transcode(const schema::Schema& from, schema::TypeId type, ByteView value, const LocalType& wanted);
 
     std::map<std::uint32_t, schema::Schema> local_;  // All three are by fingerprint.

@@ -26,8 +26,13 @@ Client::Client(Client&& other) noexcept = default;
 Client& Client::operator=(Client&& other) noexcept = default;
 Client::~Client() = default;
 
+client::Session& Client::session() const {
+    if (session_->is_inherited()) session_ = session_->start_afresh();
+    return *session_;
+}
+
 void Client::submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done) {
-    session_->submit(process, type, message, std::move(done));
+    session().submit(process, type, message, std::move(done));
 }
 
 // The result is shared with the callback, which lives on if the wait throws.
@@ -35,74 +40,77 @@ std::string Client::exchange(std::string_view process, const client::LocalType& 
     struct Result {
         std::optional<Outcome::Status> status;
         std::string bytes;
+        ClientError::Kind kind{};
     };
     const auto result = std::make_shared<Result>();
     submit(process, type, message, [result](const Outcome& outcome) {
-        *result = {outcome.status, std::string(outcome.saved() ? outcome.reply.message_ : outcome.detail)};
+        *result = {outcome.status, std::string(outcome.saved() ? outcome.reply.message_ : outcome.detail),
+                   outcome.kind};
     });
-    session_->wait_until([&] { return result->status.has_value(); });
+    session().wait_until([&] { return result->status.has_value(); }, ClientError::Kind::unknown);
     if (result->status == Outcome::Status::saved) return result->bytes;
-    throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->bytes));
+    throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->bytes), result->kind);
 }
 
 std::optional<std::string> Client::fetch_state(std::string_view process, const client::LocalType& type) {
     std::optional<std::string> state;
     bool is_answered = false;
-    const CallId id = session_->queries().read(process, [&](const to_client::State* answer) {
-        if (answer != nullptr) state = session_->catalogue().convert_state(process, *answer, type);
+    const CallId id = session().queries().read(process, [&](const to_client::State* answer) {
+        if (answer != nullptr) state = session().catalogue().convert_state(process, *answer, type);
         is_answered = true;
     });
     try {
-        session_->wait_until([&] { return is_answered; });
+        session().wait_until([&] { return is_answered; }, ClientError::Kind::unavailable);
     } catch (...) {
-        session_->queries().cancel(id);
+        session().queries().cancel(id);
         throw;
     }
     return state;
 }
 
 Received Client::received(std::string_view message) {
-    return {message, session_->catalogue()};
+    return {message, session().catalogue()};
 }
 
 ReaderId Client::follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record) {
-    return ReaderId{session_->queries().follow(process, after, std::move(on_record))};
+    return ReaderId{session().queries().follow(process, after, std::move(on_record))};
 }
 
 void Client::unfollow(ReaderId reader) {
-    session_->queries().cancel(static_cast<CallId>(reader));
+    session().queries().cancel(static_cast<CallId>(reader));
 }
 
 void Client::poll(std::chrono::microseconds wait) {
-    session_->poll(wait);
+    session().poll(wait);
 }
 
 void Client::flush() {
-    session_->wait_until([this] { return pending() == 0 && session_->queries().all_placed(); });
+    session().wait_until([this] { return pending() == 0 && session().queries().all_placed(); },
+                         pending() == 0 ? ClientError::Kind::unavailable : ClientError::Kind::unknown);
 }
 
 bool Client::has_room() const {
-    return session_->has_room();
+    return session().has_room();
 }
 
 std::size_t Client::pending() const {
-    return session_->inputs().size();
+    return session().inputs().size();
 }
 
 int Client::descriptor() const {
-    return session_->boxes().descriptor();
+    return session().boxes().descriptor();
 }
 
 std::size_t Client::endpoint() const {
-    return session_->boxes().endpoint();
+    return session().boxes().endpoint();
 }
 
 std::uint64_t Client::moves() const {
-    return session_->boxes().moves();
+    return session().boxes().moves();
 }
 
 const std::string& Client::producer() const {
-    return session_->producer();
+    return session().producer();
 }
 
 }  // namespace tandem

@@ -5,14 +5,9 @@
 #include <limits>
 
 namespace tandem::client {
-namespace {
-
-constexpr const char* fell_silent = "it fell silent";
-
-}  // namespace
 
 Connection::Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now)
-    : socket_(target), silence_limit_(20 * usual), listened_(now) {
+    : socket_(target), silence_limit_(std::max<Duration>(20 * usual, std::chrono::seconds(3))), listened_(now) {
     socket_.outgoing().append(client_preamble);
     outbox_.put(hello);
 }
@@ -20,6 +15,11 @@ Connection::Connection(const Target& target, const from_client::Hello& hello, Du
 void Connection::send() {
     outbox_.seal();
     socket_.send();
+}
+
+void Connection::ping() {
+    outbox_.put(from_client::Ping{});
+    send();
 }
 
 pollfd Connection::interest() const {
@@ -38,7 +38,7 @@ bool Connection::listen(Instant now) {
         if (is_welcomed_) broken_silence_ = std::max(broken_silence_, silence_);
         silence_ = {};
     }
-    if (silence_ >= silence_limit_ && failure().empty()) fail(fell_silent);
+    if (silence_ >= silence_limit_ && failure().empty()) fail(std::string(fell_silent));
     return heard;
 }
 
@@ -54,7 +54,6 @@ void Connection::on(const to_client::Goodbye& goodbye) {
 }
 
 void Connection::abandon() {
-    if (failure().empty()) fail(fell_silent);
     socket_.discard_on_close();
 }
 

@@ -11,6 +11,13 @@
 
 namespace tandem::client {
 
+constexpr std::string_view fell_silent = "it fell silent";
+
+// Of a fault that sending again cannot cure.
+inline ClientError::Kind kind_of(to_client::Fault fault) {
+    return fault == to_client::Fault::unauthorized ? ClientError::Kind::denied : ClientError::Kind::refused;
+}
+
 // Frames that are yet to be sent.
 class Outbox {
 public:
@@ -36,11 +43,14 @@ private:
 
 class Connection {
 public:
-    // It fails by itself only after twenty times the `usual` limit on silence. Leaving sooner is its owner's choice.
+    // It fails by itself only after 3 s of silence, or twenty times the `usual` limit. Leaving sooner is its owner's
+    // choice.
     Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now);
 
     Outbox& outbox() { return outbox_; }
     void send();
+    // Asks the gateway to speak now.
+    void ping();
 
     // Calls `handle` with each frame but Welcome and Goodbye, and returns whether any bytes had arrived.
     template <class Handler>
@@ -61,9 +71,10 @@ public:
     // The failure is one that every box would repeat.
     [[nodiscard]] bool is_turned_away() const { return is_turned_away_; }
     [[nodiscard]] Duration silence() const { return silence_; }
+    [[nodiscard]] Duration round_trip() const { return socket_.shortest_round_trip(); }
     // The longest silence since the last call after which the gateway, once it had said Welcome, spoke again.
     Duration take_broken_silence() { return std::exchange(broken_silence_, {}); }
-    // Gives up on a gateway, and on whatever has not reached it.
+    // Gives up on a gateway, and on whatever has not reached it. It can still be heard until this is destroyed.
     void abandon();
     [[nodiscard]] pollfd interest() const;
 

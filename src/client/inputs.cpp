@@ -9,6 +9,7 @@ using Status = Outcome::Status;
 
 constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
 constexpr std::size_t largest_kept_buffer = 256;
+constexpr std::size_t smallest_released_reply = 256;  // A smaller one is not worth a log entry.
 
 constexpr const char* numbers_lost =
     "the cluster no longer knows this client's earlier inputs to the process, so this one may or may not be applied";
@@ -112,7 +113,12 @@ void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
     if (call->copies == 0 && !call->status) {
         if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
             go_back(*call);
+        } else if (fault == to_client::Fault::reused) {
+            // Earlier copies of those behind it may have been applied, and so may the input that a blank stands for.
+            call->kind = kind_of(fault);
+            if (!std::exchange(call->to->abandoned, true) && !call->is_blank) conclude(*call, Status::refused, detail);
         } else if (!std::exchange(call->is_blank, true)) {
+            call->kind = kind_of(fault);
             keep(*call, detail);
             go_back(*call);
         } else {
@@ -174,6 +180,7 @@ void Inputs::report_first(Process& process) {
     process.first = call.next;
     if (process.unsent == &call) process.unsent = call.next;
     const Status status = call.status.value_or(Status::abandoned);
+    const ClientError::Kind kind = status == Status::refused ? call.kind : ClientError::Kind::unknown;
     const Client::OnOutcome done = std::exchange(call.done, nullptr);
     reported_ = call.bytes;
     bytes_ -= call.bytes.size();
@@ -182,8 +189,11 @@ void Inputs::report_first(Process& process) {
     free_.push_back(&call);
 
     const bool saved = status == Status::saved;
-    if (done) return done({status, saved ? ByteView{} : reported_, {saved ? reported_ : ByteView{}, catalogue_}});
-    if (!saved) throw ClientError(fmt::format("an input to {} was not saved: {}", process.name, reported_));
+    if (saved && reported_.size() >= smallest_released_reply && outbox_ != nullptr) {
+        outbox_->put(from_client::Received{process.name, call.seq});
+    }
+    if (done) return done({status, saved ? ByteView{} : reported_, {saved ? reported_ : ByteView{}, catalogue_}, kind});
+    if (!saved) throw ClientError(fmt::format("an input to {} was not saved: {}", process.name, reported_), kind);
 }
 
 }  // namespace tandem::client

@@ -47,9 +47,10 @@ private:
         Process* to = nullptr;  // Null while the call is free.
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
-        bool is_blank = false;    // It was refused, and is now sent with no message.
-        bool sent_first = false;  // All before it were saved when its latest copy was sent.
-        std::string bytes;        // The message; once it is blank or has a status, the reply or the detail.
+        bool is_blank = false;     // It was refused, and is now sent with no message.
+        bool sent_first = false;   // All before it were saved when its latest copy was sent.
+        ClientError::Kind kind{};  // Of a refusal.
+        std::string bytes;         // The message; once it is blank or has a status, the reply or the detail.
         Client::OnOutcome done;
     };
 

@@ -53,7 +53,10 @@ void Queries::on(const to_client::Subscribed& frame) {
 }
 
 void Queries::on(const to_client::Reset& frame) {
-    if (const auto query = open_.find(frame.id); query != open_.end()) query->second.after = frame.after;
+    const auto query = open_.find(frame.id);
+    if (query == open_.end()) return;
+    query->second.after = frame.after;
+    query->second.was_reset = true;
 }
 
 void Queries::on(const to_client::Record& frame) {
@@ -63,7 +66,10 @@ void Queries::on(const to_client::Record& frame) {
     if (frame.number <= after) return;
     query->second.after = frame.number;
     const auto on_record = query->second.on_record;
-    (*on_record)({.number = frame.number, .missed = frame.number - after - 1, .body = {frame.message, catalogue_}});
+    (*on_record)({.number = frame.number,
+                  .missed = frame.number - after - 1,
+                  .body = {frame.message, catalogue_},
+                  .reset = std::exchange(query->second.was_reset, false)});
 }
 
 void Queries::on(const to_client::State& frame) {
@@ -77,7 +83,7 @@ void Queries::on(const to_client::Failed& frame) {
     const auto ended = open_.extract(frame.id);
     if (!ended) return;
     if (frame.fault == Fault::not_found && ended.mapped().on_state) return ended.mapped().on_state(nullptr);
-    throw ClientError(fmt::format("cannot read {}: {}", ended.mapped().process, frame.detail));
+    throw ClientError(fmt::format("cannot read {}: {}", ended.mapped().process, frame.detail), kind_of(frame.fault));
 }
 
 }  // namespace tandem::client

@@ -18,6 +18,7 @@ public:
     CallId follow(std::string_view process, std::optional<std::uint64_t> after, Client::OnRecord on_record);
     CallId read(std::string_view process, OnState on_state);
     void cancel(CallId id);
+    [[nodiscard]] bool empty() const { return open_.empty(); }
     [[nodiscard]] bool all_placed() const;  // Whether every reader knows where its stream starts.
 
     void attach(Outbox& outbox);
@@ -38,6 +39,7 @@ private:
         std::optional<std::uint64_t> after;
         std::shared_ptr<Client::OnRecord> on_record;  // Shared, so that a callback can end its own reader.
         OnState on_state;
+        bool was_reset = false;  // Since its last record.
     };
 
     CallId open(Query query);

@@ -1,14 +1,18 @@
 #include "client/session.hpp"
 
 #include <fmt/core.h>
+#include <pthread.h>
 
 #include <algorithm>
+#include <atomic>
+#include <mutex>
 #include <random>
 
 namespace tandem::client {
 namespace {
 
 using namespace std::chrono_literals;
+using Kind = ClientError::Kind;
 
 constexpr Duration retry_interval = 10ms;
 constexpr std::size_t largest_input = max_client_batch_bytes - 2 * Outbox::full_batch;
@@ -18,10 +22,33 @@ std::string random_producer() {
     return fmt::format("client-{:08x}{:08x}{:08x}", entropy(), entropy(), entropy());
 }
 
+// Those that this process descends from. Comparing process ids would cost each input a system call.
+std::atomic<std::uint64_t> forks{0};
+
+std::uint64_t count_forks() {
+    static std::once_flag once;
+    std::call_once(once, [] { ::pthread_atfork(nullptr, nullptr, [] { ++forks; }); });
+    return forks;
+}
+
 }  // namespace
 
 Session::Session(const Access& access, const ClientOptions& options)
-    : options_(options), producer_(random_producer()), boxes_(access, options, producer_) {}
+    : access_(access),
+      options_(options),
+      forks_(count_forks()),
+      producer_(random_producer()),
+      boxes_(access, options, producer_) {}
+
+bool Session::is_inherited() const {
+    return forks_ != forks;
+}
+
+std::unique_ptr<Session> Session::start_afresh() const {
+    if (!is_awaiting() && !in_turn_) return std::make_unique<Session>(access_, options_);
+    throw ClientError(
+        "this Client had inputs or readers open at a fork, and they are the parent's: make a new Client in the child");
+}
 
 bool Session::has_room() const {
     return inputs_.size() == 0 || (inputs_.size() < options_.window && inputs_.bytes() < options_.window_bytes);
@@ -31,20 +58,21 @@ void Session::submit(std::string_view process, const LocalType& type, ByteView m
     if (process.size() + message.size() > largest_input) {
         throw ClientError(fmt::format("an input of {} bytes is too large to send", process.size() + message.size()));
     }
-    if (!has_room() && !in_turn_) wait_until([this] { return has_room(); });
+    if (!has_room() && !in_turn_) wait_until([this] { return has_room(); }, Kind::unavailable);
     catalogue_.use(type, boxes_.current() == nullptr ? nullptr : &boxes_.current()->outbox());
     inputs_.add(process, message, std::move(done));
 }
 
-void Session::wait_until(const std::function<bool()>& condition) {
+void Session::wait_until(const std::function<bool()>& condition, Kind doubt) {
     Instant progressed = steady_now();
     while (!condition()) {
         const std::uint64_t before = answers_;
         poll(client_heartbeat_interval);
         if (answers_ != before) progressed = steady_now();
         if (steady_now() - progressed < options_.patience) continue;
-        throw ClientError(fmt::format("no answer for {} ms, so the outcome is unknown; {}", options_.patience.count(),
-                                      boxes_.describe()));
+        throw ClientError(fmt::format("no answer for {} ms{}; {}", options_.patience.count(),
+                                      doubt == Kind::unknown ? ", so the outcome is unknown" : "", boxes_.describe()),
+                          doubt);
     }
 }
 
@@ -52,8 +80,8 @@ void Session::poll(Duration wait) {
     if (in_turn_) throw std::logic_error("a Client's callback must not poll or wait");
     const Instant start = steady_now();
     for (Instant now = start; !turn(now) && now - start < wait; now = steady_now()) {
-        const bool is_calm = boxes_.is_in_touch() && !inputs_.has_retries() && !queries_.has_retries();
-        boxes_.wait(std::min(wait - (now - start), is_calm ? 25ms : retry_interval));
+        const bool has_retries = inputs_.has_retries() || queries_.has_retries();
+        boxes_.wait(std::min(wait - (now - start), has_retries ? retry_interval : Duration::max()));
     }
 }
 
@@ -81,7 +109,7 @@ bool Session::turn(Instant now) {
 
 // Returns whether a box has welcomed the client.
 bool Session::tend_boxes(Instant now) {
-    const Boxes::Change change = boxes_.tend(now);
+    const Boxes::Change change = boxes_.tend(now, is_awaiting());
     if (change.left) {
         inputs_.detach();
         queries_.detach();
@@ -93,7 +121,11 @@ bool Session::tend_boxes(Instant now) {
         inputs_.attach(connection.outbox());
         connection.send();
     }
-    if (!change.refusal.empty() && !thrown_) throw ClientError("this client was turned away by " + change.refusal);
+    if (!change.refusal.empty() && !thrown_) {
+        // Inputs that an earlier box had been sent may be applied all the same.
+        const bool has_doubt = inputs_.size() != 0 && boxes_.moves() != 0;
+        throw ClientError("this client was turned away by " + change.refusal, has_doubt ? Kind::unknown : Kind::denied);
+    }
     return change.joined;
 }
 

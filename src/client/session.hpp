@@ -15,7 +15,13 @@ public:
     [[nodiscard]] bool has_room() const;
     void poll(Duration wait);
     // Polls until the condition holds. Throws ClientError when the client's patience runs out.
-    void wait_until(const std::function<bool()>& condition);
+    // `doubt` is the kind of error if the wait is cut short.
+    void wait_until(const std::function<bool()>& condition, ClientError::Kind doubt);
+
+    // It was made before a fork, and this is the child. Using it would repeat the parent's numbers on its sockets.
+    [[nodiscard]] bool is_inherited() const;
+    // One to take an inherited session's place. Throws ClientError if work is open, which would be dropped unseen.
+    [[nodiscard]] std::unique_ptr<Session> start_afresh() const;
 
     Catalogue& catalogue() { return catalogue_; }
     Inputs& inputs() { return inputs_; }
@@ -24,13 +30,16 @@ public:
     [[nodiscard]] const std::string& producer() const { return producer_; }
 
 private:
+    [[nodiscard]] bool is_awaiting() const { return inputs_.size() != 0 || !queries_.empty(); }
     bool turn(Instant now);
     bool receive(Instant now);
     bool tend_boxes(Instant now);
     void on(const to_client::Failed& frame);
     void keep_exception();
 
+    Access access_;
     ClientOptions options_;
+    std::uint64_t forks_;
     std::string producer_;
     Boxes boxes_;
     Catalogue catalogue_;

@@ -38,6 +38,13 @@ Ticket copy_of(const SSL_SESSION* session) {
     return {SSL_SESSION_dup(session), SSL_SESSION_free};
 }
 
+tcp_info tcp_info_of(int socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
+}
+
 }  // namespace
 
 std::vector<Target> targets_of(const Access& access) {
@@ -134,10 +141,13 @@ bool Socket::receive(Buffer& into) {
 }
 
 std::uint64_t Socket::arrivals() const {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    ::getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = tcp_info_of(fd());
     return info.tcpi_bytes_received + info.tcpi_rcv_ooopack;
+}
+
+Duration Socket::shortest_round_trip() const {
+    const tcp_info info = tcp_info_of(fd());
+    return Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
 void Socket::discard_on_close() const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "base/ids.hpp"
 #include "base/os/fd.hpp"
 
 namespace tandem::client {
@@ -45,6 +46,8 @@ public:
     bool receive(Buffer& into);
     // Grows with each packet that brings new bytes, even if they cannot be read yet.
     [[nodiscard]] std::uint64_t arrivals() const;
+    // Zero until the kernel has measured one.
+    [[nodiscard]] Duration shortest_round_trip() const;
     // Otherwise the kernel goes on sending what it holds, in competition with the next connection.
     void discard_on_close() const;
 

@@ -25,7 +25,9 @@ namespace tandem {
 constexpr ByteView client_preamble{"\0TANDEM\1", 8};
 
 // A gateway that is in touch with the cluster sends a batch at least this often, so silence means "move on".
-constexpr Duration client_heartbeat_interval = std::chrono::milliseconds(50);
+constexpr Duration client_heartbeat_interval = std::chrono::milliseconds(20);
+// It speaks less often on a connection that has no subscription, and has asked for nothing in the last second.
+constexpr Duration idle_client_heartbeat_interval = std::chrono::milliseconds(100);
 
 // What a client may send in one batch. A gateway's batches can be larger, because a process's state can.
 constexpr std::size_t max_client_batch_bytes = std::size_t{4} << 20U;
@@ -112,7 +114,10 @@ struct Received {
     std::uint64_t seq = 0;
 };
 
-using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received>;
+// Answered at once by a Heartbeat. An idle connection stays idle.
+struct Ping {};
+
+using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping>;
 
 }  // namespace from_client
 
@@ -141,6 +146,7 @@ struct Goodbye {
     ByteView detail;
 };
 
+// The latest on a connection is of the module that was running when it was sent.
 struct Describe {
     ByteView schema;  // A deployed module's whole description.
 };

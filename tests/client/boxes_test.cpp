@@ -28,6 +28,25 @@ public:
         socket_ = acceptor_.accept();
         say(to_client::Welcome{});
     }
+    void stop_listening() { acceptor_.close(); }
+    template <class Frame>
+    void await() {
+        Buffer read;
+        for (bool is_found = false; !is_found;) {
+            constexpr std::size_t room = 4096;
+            read.grow(socket_.read_some(asio::buffer(read.reserve(room), room)));
+            ByteView rest = read.view().substr(client_preamble.size());
+            for (NextBatch batch; !(batch = next_batch(rest, room)).frames.empty();
+                 rest.remove_prefix(batch.bytes_taken())) {
+                wire::for_each_frame<from_client::Any>(
+                    batch.frames, wire::Overloaded{[&](const Frame&) { is_found = true; }, [](const auto&) {}});
+            }
+        }
+    }
+    bool is_closed() {
+        pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
+        return ::poll(&state, 1, 0) == 1;
+    }
     template <class Frame>
     void say(const Frame& frame) {
         Buffer frames;
@@ -49,11 +68,12 @@ protected:
         turn();
         first.answer();
         ASSERT_TRUE(until([&] { return boxes.is_in_touch(); }));
+        turn();  // Opens the standby.
     }
 
     void turn() {
         if (Connection* const connection = boxes.current()) connection->receive(now, [](const auto&) {});
-        boxes.tend(now);
+        boxes.tend(now, is_awaited);
     }
     // The clock stands still meanwhile.
     bool until(const std::function<bool()>& condition) {
@@ -79,13 +99,47 @@ protected:
     ScriptedBox second;
     Boxes boxes{{{first.endpoint(), second.endpoint()}}, {.first_endpoint = 0}, "p"};
     Instant now = Instant{} + 1h;
+    bool is_awaited = true;
 };
 
 TEST_F(TwoBoxes, ASilentBoxIsLeftAsSoonAsAnotherAnswers) {
-    ASSERT_EQ(time_to_suspicion(), usual);
+    ASSERT_EQ(time_to_suspicion(), usual + step);  // The round trip is added, and rounds up to a step.
     second.answer();
     ASSERT_TRUE(until([&] { return boxes.moves() == 1; }));
     EXPECT_EQ(boxes.endpoint(), 1);
+}
+
+TEST_F(TwoBoxes, TheStandbyIsOpenBeforehandAndMustAnswerItsPing) {
+    second.answer();
+    first.stop_listening();
+    second.stop_listening();
+    pass(usual + step);
+    second.await<from_client::Ping>();
+    first.await<from_client::Ping>();
+    ASSERT_EQ(boxes.moves(), 0);
+    second.say(to_client::Heartbeat{});
+    ASSERT_TRUE(until([&] { return boxes.moves() == 1; }));
+    EXPECT_EQ(boxes.endpoint(), 1);
+}
+
+TEST_F(TwoBoxes, ANeedlessMoveTeachesPatience) {
+    pass(80ms);
+    second.answer();
+    ASSERT_TRUE(until([&] { return boxes.moves() == 1; }));
+    first.say(to_client::Heartbeat{});
+    ASSERT_TRUE(until([&] { return first.is_closed(); }));
+    EXPECT_EQ(time_to_suspicion(), 120ms + step);
+}
+
+TEST_F(TwoBoxes, NeitherIdleTimeNorTheClientsOwnStallIsHeldAgainstABox) {
+    is_awaited = false;
+    pass(idle_client_heartbeat_interval);
+    is_awaited = true;
+    EXPECT_EQ(time_to_suspicion(), usual + step);
+    hear_first();
+    now += 10s;
+    turn();
+    EXPECT_TRUE(boxes.is_in_touch());
 }
 
 TEST_F(TwoBoxes, WhenAllAreSilentTheConnectionIsKept) {
@@ -107,10 +161,10 @@ TEST_F(TwoBoxes, ABoxThatIsSlowToWelcomeStillWins) {
 TEST_F(TwoBoxes, PatienceFollowsTheSilencesThatWereSurvivedAndThenReturns) {
     pass(400ms);
     hear_first();
-    EXPECT_EQ(time_to_suspicion(), 800ms);
+    EXPECT_EQ(time_to_suspicion(), 600ms + step);
     hear_first();
-    for (const Instant end = now + 4 * Patience::half_life; now < end; hear_first()) pass(140ms);
-    EXPECT_EQ(time_to_suspicion(), usual);
+    for (const Instant end = now + 5 * Patience::half_life; now < end; hear_first()) pass(40ms);
+    EXPECT_EQ(time_to_suspicion(), usual + step);
 }
 
 TEST(Patience, NoSilenceTeachesItToWaitBeyondThePromise) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <tandem/client.hpp>
 
@@ -11,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 using support::TestCluster;
 using testing::HasSubstr;
-using testing::ThrowsMessage;
 
 struct Total {
     std::int64_t total = 0;
@@ -33,13 +33,55 @@ TANDEM_FIELDS(Ledger, total)
 
 }  // namespace older
 
+namespace misspelt {
+
+struct Ledger {
+    std::int64_t totl = 0;
+};
+TANDEM_FIELDS(Ledger, totl)
+
+struct Switching {
+    bool conect = false;
+};
+TANDEM_FIELDS(Switching, conect)
+
+struct Books {
+    std::uint64_t redings = 0;
+};
+TANDEM_FIELDS(Books, redings)
+
+struct Meter {
+    std::optional<Books> books;
+};
+TANDEM_FIELDS(Meter, books)
+
+}  // namespace misspelt
+
 Access access_to(const TestCluster& cluster) {
     return load_access(cluster.folder().cluster_file());
 }
 
-template <class Matcher>
-auto fails_with(Matcher message) {
-    return ThrowsMessage<ClientError>(message);
+using Kind = ClientError::Kind;
+
+auto fails_with(Kind kind, const std::string& words) {
+    return testing::Throws<ClientError>(testing::AllOf(testing::Property(&ClientError::kind, kind),
+                                                       testing::Property(&ClientError::what, HasSubstr(words))));
+}
+
+// Returns the child's exit status: 0 if the work was done, and 1 if it threw ClientError.
+int in_child(const std::function<void()>& work) {
+    const pid_t child = ::fork();
+    if (child == 0) {
+        try {
+            work();
+        } catch (const ClientError&) {
+            std::_Exit(1);
+        }
+        std::_Exit(0);
+    }
+    int status = 0;
+    ::waitpid(child, &status, 0);
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
 TEST(Client, SendsAsksAndReads) {
@@ -52,24 +94,78 @@ TEST(Client, SendsAsksAndReads) {
     EXPECT_EQ(client.ask<grid::Ledger>("meter/17", grid::Audit{}).readings, 2);
     EXPECT_EQ(client.ask<older::Ledger>("meter/17", grid::Audit{}).total, 12);
     EXPECT_THAT(client.ask<grid::Rejected>("substation/9", grid::Command{"meter/17"}).reason, HasSubstr("meter/17"));
-    EXPECT_THAT([&] { client.ask<grid::Ledger>("meter/17", grid::Reading{}); }, fails_with(HasSubstr("did not reply")));
+    EXPECT_THAT([&] { client.ask<grid::Ledger>("meter/17", grid::Reading{}); },
+                fails_with(Kind::mismatch, "did not reply"));
 }
 
 TEST(Client, NamesWhatTheClusterTurnsDownAndCarriesOn) {
     const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
     Client client(access_to(cluster));
-    EXPECT_THAT([&] { client.call("kettle/1", grid::Reading{}); }, fails_with(HasSubstr("kettle")));
+    EXPECT_THAT([&] { client.call("kettle/1", grid::Reading{}); }, fails_with(Kind::refused, "kettle"));
 
     client.send("meter/1", grid::Reading{.watt_hours = 1});
     client.send("meter/1", grid::Command{});
     client.send("meter/1", grid::Reading{.watt_hours = 2});
-    EXPECT_THAT([&] { client.flush(); }, fails_with(HasSubstr("Command")));
+    EXPECT_THAT([&] { client.flush(); }, fails_with(Kind::refused, "Command"));
     client.flush();
     EXPECT_EQ(client.read<Total>("meter/1").value().total, 3);
 
     Access stranger = access_to(cluster);
     stranger.token = "wrong";
-    EXPECT_THAT([&] { Client(stranger).call("meter/1", grid::Reading{}); }, fails_with(HasSubstr("token")));
+    EXPECT_THAT([&] { Client(stranger).call("meter/1", grid::Reading{}); }, fails_with(Kind::denied, "token"));
+}
+
+TEST(Client, AFieldThatTheModuleLacksIsAnError) {
+    const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    Client client(access_to(cluster));
+    client.call("meter/1", grid::Reading{.watt_hours = 5});
+    EXPECT_EQ(client.ask<grid::Ledger>("meter/1", grid::Audit{}).readings, 1);
+
+    EXPECT_THAT([&] { client.read<misspelt::Ledger>("meter/1"); }, fails_with(Kind::mismatch, "totl"));
+    EXPECT_THAT([&] { client.read<misspelt::Meter>("meter/1"); }, fails_with(Kind::mismatch, "redings"));
+    EXPECT_THAT([&] { client.ask<misspelt::Ledger>("meter/1", grid::Audit{}); }, fails_with(Kind::mismatch, "totl"));
+
+    client.call("substation/0", grid::Command{"meter/1"});
+    bool is_read = false;
+    client.follow("meter/1", 0, [&](const Record& record) {
+        EXPECT_THAT([&] { return record.body.as<misspelt::Switching>(); }, fails_with(Kind::mismatch, "conect"));
+        is_read = true;
+    });
+    EXPECT_TRUE(support::eventually([&] {
+        client.poll();
+        return is_read;
+    }));
+}
+
+TEST(Client, AReaderIsToldThatItsPositionIsNotInThisHistory) {
+    const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    Client client(access_to(cluster));
+    std::vector<std::pair<std::uint64_t, bool>> seen;
+    client.follow("meter/1", 100, [&](const Record& record) { seen.emplace_back(record.number, record.reset); });
+    EXPECT_FALSE(client.read<Total>("meter/1"));  // The same shard answers it after the reader.
+    for (int count = 0; count < 2; ++count) client.call("substation/0", grid::Command{"meter/1"});
+    EXPECT_TRUE(support::eventually([&] {
+        client.poll();
+        return seen.size() == 2;
+    }));
+    EXPECT_THAT(seen, testing::ElementsAre(testing::Pair(1, true), testing::Pair(2, false)));
+}
+
+TEST(Client, EachChildOfAForkIsAProducerOfItsOwn) {
+    const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    Client client(access_to(cluster), {.patience = 10s});
+    const auto send_hundred = [&] {
+        for (int count = 0; count < 100; ++count) client.send("meter/1", grid::Reading{.watt_hours = 1});
+        client.flush();
+    };
+    for (int worker = 0; worker < 2; ++worker) EXPECT_EQ(in_child(send_hundred), 0);
+    send_hundred();
+    for (int worker = 0; worker < 2; ++worker) EXPECT_EQ(in_child(send_hundred), 0);
+
+    client.send("meter/1", grid::Reading{.watt_hours = 1});
+    EXPECT_EQ(in_child(send_hundred), 1);
+    client.flush();
+    EXPECT_EQ(client.read<Total>("meter/1").value().total, 501);
 }
 
 TEST(Client, LosesAndDoublesNothingWhenItsOwnBoxDiesWithThePrimary) {
@@ -106,11 +202,12 @@ TEST(Client, SaysWhyItCannotConnect) {
     const std::string endpoint = "http://127.0.0.1:" + std::to_string(unused.first());
     Client client({{endpoint}}, {.patience = 200ms});
     EXPECT_THAT([&] { client.call("meter/1", grid::Reading{}); },
-                fails_with(HasSubstr(endpoint + ": Connection refused")));
+                fails_with(Kind::unknown, endpoint + ": Connection refused"));
     EXPECT_EQ(client.pending(), 1);
+    EXPECT_THAT([&] { client.read<Total>("meter/1"); }, fails_with(Kind::unavailable, "no answer"));
 
-    EXPECT_THAT([] { Client({{"127.0.0.1:7400"}}); }, fails_with(HasSubstr("is not like")));
-    EXPECT_THAT([] { Client({{"https://127.0.0.1:7400"}}); }, fails_with(HasSubstr("certificate authority")));
+    EXPECT_THAT([] { Client({{"127.0.0.1:7400"}}); }, fails_with(Kind::refused, "is not like"));
+    EXPECT_THAT([] { Client({{"https://127.0.0.1:7400"}}); }, fails_with(Kind::refused, "certificate authority"));
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ struct Story {
             const auto keep = [&](const from_client::Input& input) {
                 copies.push_back({input.id, std::string(input.to), input.seq, std::string(input.message)});
             };
-            wire::for_each_frame<from_client::Any>(batch.frames, wire::Overloaded{keep, [](const auto&) {}});
+            const auto release = [&](const from_client::Received& received) { released.push_back(received.seq); };
+            wire::for_each_frame<from_client::Any>(batch.frames, wire::Overloaded{keep, release, [](const auto&) {}});
             batches.consume(batch.bytes_taken());
         }
         return copies;
@@ -75,6 +76,7 @@ struct Story {
     Buffer batches;
     Outbox outbox{batches};
     Inputs inputs{catalogue};
+    std::vector<std::uint64_t> released;
     std::map<std::string, std::uint64_t> used;
     std::map<std::string, std::vector<std::string>> applied;
     std::map<std::string, std::vector<std::pair<std::string, Status>>> outcomes;
@@ -127,6 +129,24 @@ TEST(Inputs, SaysSoWhenTheClusterHasForgottenItsNumbers) {
     story.send("p/1", "b");
     story.run_until_quiet();
     EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("a", Status::saved), Pair("b", Status::abandoned)));
+}
+
+TEST(Inputs, ANumberThatAnotherInputTookIsNeitherFilledNorPassed) {
+    Story story;
+    for (const char* message : {"a", "b"}) story.send("p/1", message);
+    for (const Copy& copy : story.take_sent()) story.inputs.on_failed(copy.id, Fault::reused, "taken");
+    EXPECT_THAT(story.take_sent(), testing::IsEmpty());
+    EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("a", Status::refused), Pair("b", Status::abandoned)));
+}
+
+TEST(Inputs, ReleasesALargeReplyOnceItIsReported) {
+    Story story;
+    for (const char* message : {"a", "b"}) story.send("p/1", message);
+    const std::deque<Copy> copies = story.take_sent();
+    story.inputs.on_saved(copies[0].id, "small");
+    story.inputs.on_saved(copies[1].id, std::string(1000, 'x'));
+    story.take_sent();
+    EXPECT_THAT(story.released, ElementsAre(2));
 }
 
 TEST(Inputs, BusyProcessGetsItsBacklogInGrowingBurstsAndHoldsUpNoOther) {

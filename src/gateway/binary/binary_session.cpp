@@ -39,6 +39,7 @@ public:
             if (!opened_ && !take_preamble(input)) return;
             while (!leaving_ && take_batch(input)) {
             }
+            if (token_ && !input.empty()) note_use();  // On a slow link one batch can take seconds.
         } catch (const Refusal& refusal) {
             leave(fault_of(refusal), refusal.what());
         }
@@ -49,11 +50,12 @@ public:
         on_cluster_change();
         if (leaving_) return;
         if (connection().unsent_bytes() == 0) send(to_client::Heartbeat{});
-        connection().set_alarm(services_.now() + client_heartbeat_interval);
+        schedule_heartbeat();
     }
 
     void before_write() override {
         if (frames_.empty()) return;
+        schedule_heartbeat();
         leave_if_unread();
         put_batch(connection().output(), frames_.view());
         if (frames_.size() > limits::message_bytes) frames_ = Buffer();
@@ -177,6 +179,7 @@ private:
         if (token_.has_value() == std::is_same_v<Frame, from_client::Hello>) {
             throw Refusal("Hello must be the first frame, and come only once");
         }
+        if constexpr (requires { frame.id; }) note_use();
         try {
             on_frame(frame);
         } catch (const Refusal& refusal) {
@@ -198,8 +201,9 @@ private:
         read_caller_ = std::make_shared<ReadCaller>(weak_from_this());
         const BoxConfig& config = services_.config;
         send(to_client::Welcome{config.boxes.at(config.self).name, config.shards});
-        connection().set_alarm(services_.now() + client_heartbeat_interval);
     }
+
+    void on_frame(const from_client::Ping& /*ping*/) { send(to_client::Heartbeat{}); }
 
     void on_frame(const from_client::Describe& describe) {
         described_bytes_ += describe.schema.size();
@@ -267,6 +271,23 @@ private:
         wire::put_frame<to_client::Any>(frames_, frame);
     }
 
+    [[nodiscard]] bool is_in_use() const {
+        return !subscriptions_.empty() || services_.now() < last_used_ + std::chrono::seconds(1);
+    }
+
+    void note_use() {
+        const bool was_in_use = is_in_use();
+        last_used_ = services_.now();
+        if (!was_in_use) schedule_heartbeat();
+    }
+
+    // Every write puts it off, so a busy connection carries none.
+    void schedule_heartbeat() {
+        if (leaving_) return;
+        connection().set_alarm(services_.now() +
+                               (is_in_use() ? client_heartbeat_interval : idle_client_heartbeat_interval));
+    }
+
     void leave_if_unread() {
         if (connection().unsent_bytes() > limits::most_unsent_bytes) leave(Fault::busy, "answers are not being read");
     }
@@ -301,10 +322,17 @@ private:
     std::uint32_t describe(const Schema& schema) {
         const auto place = std::ranges::find(sent_schemas_, &schema) - sent_schemas_.begin();
         if (place == std::ssize(sent_schemas_)) {
-            sent_schemas_.push_back(&schema);
-            send(to_client::Describe{schema.encoded()});
+            send_schema(schema);
+            // The client can then tell a field that an old record lacks from one that is misspelt.
+            const Schema* const running = services_.catalog.current();
+            if (running != nullptr && running != &schema) send_schema(*running);
         }
         return static_cast<std::uint32_t>(place);
+    }
+
+    void send_schema(const Schema& schema) {
+        sent_schemas_.push_back(&schema);
+        send(to_client::Describe{schema.encoded()});
     }
 
     bool note_if_full() {
@@ -334,6 +362,7 @@ private:
     std::map<CallId, Subscription> subscriptions_;
     std::shared_ptr<Caller> read_caller_;
     Buffer frames_;  // This turn's batch.
+    Instant last_used_;
     bool opened_ = false;
     bool was_full_ = false;
     bool leaving_ = false;
