@@ -1,44 +1,49 @@
 # Prometheus alert rules. Every box reports the whole cluster, so each rule folds the boxes' answers into one.
+# Clusters are told apart by their job, or by a label `cluster` on their targets.
 groups:
   - name: tandem
     rules:
       - alert: TandemUnreachable
-        expr: absent(tandem_in_touch == 1)
+        # A dead cluster has no series of its own, so it is known by its job's name or by those that it had.
+        expr: |
+          group by (job, cluster) (up{job=~"tandem.*"} or last_over_time(tandem_in_touch[1d]))
+            unless on (job, cluster) tandem_in_touch == 1
+            or on () absent(tandem_in_touch == 1)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: No box that hears a majority can be scraped. Run `tandem status`.
       - alert: TandemShardsStopped
-        expr: max by (job) (tandem_shards{state=~"stopped|lost"} and on (job, instance) tandem_in_touch == 1) > 0
+        expr: max by (job, cluster) (tandem_shards{state=~"stopped|lost"} and on (job, instance) tandem_in_touch == 1) > 0
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: Some processes are not running. `tandem status` names the boxes that they wait for.
+          summary: Some processes are not answering. `tandem status` says why.
       - alert: TandemNotRepairing
-        expr: max by (job) (tandem_healthy) == 0
+        expr: max by (job, cluster) (tandem_healthy) == 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: Some shard lacks three complete copies, or etcd lacks a seat. Run `tandem status`.
       - alert: TandemCopiesDiverged
-        expr: max by (job, box) (increase(tandem_box_divergences_total[15m])) > 0
+        expr: max by (job, cluster, box) (increase(tandem_box_divergences_total[15m])) > 0
         labels: {severity: page}
         annotations:
           summary: A handler is not deterministic. `tandem status` names the process and the event.
       - alert: TandemNoBoxToSpare
-        expr: max by (job) (tandem_boxes_can_lose) == 0
+        expr: max by (job, cluster) (tandem_boxes_can_lose) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Losing one more box would stop processes. Start the boxes that are down, or add one.
       - alert: TandemBoxDown
-        expr: min by (job, box) (tandem_box_state{state="down"} and on (job, instance) tandem_in_touch == 1) == 1
+        expr: min by (job, cluster, box) (tandem_box_state{state="down"} and on (job, instance) tandem_in_touch == 1) == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Box {{ $labels.box }} is down. Start it, or `tandem box remove` it.
       - alert: TandemProcessesParked
-        expr: max by (job, type) (tandem_processes_parked) > 0
+        expr: max by (job, cluster, type) (tandem_processes_parked) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:

@@ -27,5 +27,11 @@ TEST(Alerts, UseOnlyMetricsThatABoxServes) {
     EXPECT_GT(checked, 0);
 }
 
+TEST(Alerts, FireForEachClusterThatDies) {
+    const auto scenarios = std::filesystem::path(ALERT_RULES).parent_path() / "../tests/cluster/alerts_scenarios.yml";
+    const Outcome outcome = Program({"/usr/bin/env", "promtool", "test", "rules", scenarios}).finish();
+    EXPECT_EQ(outcome.status, 0) << outcome;
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -1,0 +1,32 @@
+# For `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - name: One of two clusters dies, and one box of the other
+    interval: 1m
+    input_series:
+      - {series: 'tandem_in_touch{job="north", instance="a"}', values: 1+0x60}
+      - {series: 'tandem_in_touch{job="north", instance="b"}', values: 1 1 stale}
+      - {series: 'tandem_in_touch{job="south", instance="c"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="TandemUnreachable", job="south"}', value: 1}]
+  - name: Of three clusters in one job, one loses its majority and one never answers
+    interval: 1m
+    input_series:
+      - {series: 'tandem_in_touch{job="tandem", cluster="north", instance="a"}', values: 1+0x9}
+      - {series: 'tandem_in_touch{job="tandem", cluster="south", instance="b"}', values: 1 0+0x8}
+      - {series: 'up{job="tandem", cluster="west", instance="c"}', values: 0+0x9}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TandemUnreachable", cluster="south"}', value: 1}
+          - {labels: '{alertname="TandemUnreachable", cluster="west"}', value: 1}
+  - name: Nothing is scraped at all
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="TandemUnreachable"}', value: 1}]
