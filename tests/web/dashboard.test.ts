@@ -1,6 +1,7 @@
 // One visit to the dashboard of a real cluster. Each step goes on from the one before.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Browser } from "./browser.js";
 import {
     administer,
@@ -58,7 +59,25 @@ test("a parked process shows its event and the reason", async () => {
     await page.sees("#process", /Parked on Add {"amount":-1}.*a negative amount/s);
     await page.sees("#listing", "parked tally/broken");
     await page.sees("#verdict", "Parked processes: 1");
+});
+
+test("parked processes take the green away, and every one is listed", async () => {
+    const names = Array.from({ length: 32 }, (_, key) => `tally/broken${key}` as const);
+    await Promise.all(names.map((name) => client.send(name, "Add", { amount: -1 })));
+    await page.sees("#verdict.warn", /^33 processes parked/);
+    await page.click("#parked");
+    await page.sees("#listing", "Parked: 33 of 33");
+    assert.equal(await page.count("#listing a"), 33);
     await page.screenshot("parked");
+    await page.click("#parked");
+    for (const name of [...names, "tally/broken"]) await administer("DELETE", `/v1/processes/${name}`);
+    await page.sees("#verdict.good", /^Safe/);
+});
+
+test("spaces around a name are ignored", async () => {
+    await page.enter("#prefix", " tally/watched ");
+    await page.sees("#listing", "tally/watched");
+    await page.sees("#state", '"total": 4611686018427387907');
 });
 
 test("any page can import the client from a box and send with it", async () => {
@@ -91,6 +110,62 @@ test("revoking the token signs the page out and clears it", async () => {
     });
     await page.sees("#sign-in-error", "revoked");
     assert.equal(await page.count(".box, #state"), 0);
+});
+
+test("with three boxes frozen it says stopped and the wait climbs, and a reload signs nobody out", async () => {
+    const reader = await makeReadToken("reader");
+    await page.enter("#token", token);
+    await page.sees("#verdict", /^Safe/);
+    const frozen = boxes.filter((box) => box !== home).slice(0, 3);
+    frozen.forEach(freeze);
+    await page.sees("#verdict", /^Stopped.*Shards safe\s+0 \//s);
+    await page.sees("#wait strong", /^([4-9]|\d\d)[.\d]* s/);
+    await page.screenshot("stopped");
+
+    // A box that is cut off cannot check this token, so it shows nothing.
+    await page.click("#sign-out");
+    await page.enter("#token", reader);
+    await page.sees("#verdict", /^No answer\s+The cluster has stopped/);
+    await page.evaluate("document.querySelector('#verdict').replaceChildren()");
+    await page.call("Page.reload");
+    await page.sees("#verdict", /^No answer/);
+    await page.sees("#wait strong", /^no answer for/);
+    frozen.forEach(thaw);
+    await page.sees("#verdict", /^Safe.*Boxes up\s+5 \/ 5/s);
+    await page.click("#sign-out");
+});
+
+/** Fails unless the page shows the form, and asks nothing of the cluster for a few of its usual pauses. */
+async function assertSignedOut(): Promise<void> {
+    await page.sees("#token");
+    await page.evaluate("window.asked = 0, fetch = () => new Promise(() => ++asked), 0");
+    await sleep(2500);
+    assert.equal(await page.evaluate("asked"), 0);
+    assert.equal(await page.count(".box, main:not([hidden])"), 0);
+    await page.evaluate("document.querySelector('#token').remove()");
+    await page.call("Page.reload");
+    await page.sees("#token");
+}
+
+test("signing out ends a sign-in that was submitted twice", async () => {
+    await page.evaluate(`for (const _ of [1, 2]) {
+        document.querySelector("#token").value = ${JSON.stringify(token)};
+        document.querySelector("#sign-in").requestSubmit();
+    }`);
+    await page.sees("#verdict", /^Safe/);
+    await page.click("#sign-out");
+    await assertSignedOut();
+});
+
+test("after signing out at another box, Back shows the form", async () => {
+    await page.enter("#token", token);
+    await page.sees("#verdict", /^Safe/);
+    await page.call("Page.navigate", { url: endpoints.find((endpoint) => endpoint !== home.endpoint) });
+    await page.enter("#token", token);
+    await page.click("#sign-out");
+    await page.evaluate("setTimeout(() => history.back())");
+    await eventually(async () => assert.equal(await page.evaluate("location.origin"), home.endpoint));
+    await assertSignedOut();
 });
 
 test("with every box silent the page stops saying that it is safe", async () => {

@@ -36,5 +36,6 @@ test("only a healthy cluster is called safe", () => {
     assert.equal(titleOf({}), "At risk");
     assert.equal(titleOf({ shards: { ...shards, lost: 1 } }), "Partly stopped");
     assert.equal(titleOf({ shards: { ...shards, stopped: shards.total } }), "Stopped");
-    assert.equal(titleOf({ in_touch: false }), "Out of touch");
+    assert.equal(titleOf({ in_touch: false }), "Stopped, or cut off");
+    assert.equal(verdictOf(status({ parked: 33 })).tone, "warn");
 });

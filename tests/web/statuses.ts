@@ -32,6 +32,7 @@ export function status(changes: Partial<Status>): Status {
     return {
         healthy: true,
         can_lose: 2,
+        longest_wait_ms: 9,
         advice: [],
         alerts: [],
         answered_by: "b0",

@@ -103,6 +103,7 @@ export interface Milestone {
 export interface Status {
     healthy: boolean;
     can_lose: number;
+    longest_wait_ms: number;
     advice: string[];
     alerts: { box: string; text: string }[];
     answered_by: string;

@@ -23,8 +23,8 @@ const throughput: Series = {
     tick: compact,
 };
 const wait: Series = {
-    title: "Longest wait for a commit",
-    valueOf: (sample) => sample.longestCommitMs,
+    title: "Longest wait",
+    valueOf: (sample) => sample.longestWaitMs,
     latest: duration,
     tick: duration,
 };
@@ -44,7 +44,7 @@ function unbrokenRuns(samples: Sample[]): Sample[][] {
     return runs;
 }
 
-function chart(series: Series, { samples, milestones }: History, nowMs: number): Element[] {
+function chart(series: Series, { samples, milestones }: History, nowMs: number, headline?: string): Element[] {
     const spanMs = Math.min(historyMs, Math.max(shortestSpanMs, nowMs - (samples[0]?.atMs ?? nowMs)));
     const top = roundedUp(Math.max(10, ...samples.map((sample) => series.valueOf(sample))));
     const x = (atMs: number): string => (100 - (100 * (nowMs - atMs)) / spanMs).toFixed(2);
@@ -68,7 +68,10 @@ function chart(series: Series, { samples, milestones }: History, nowMs: number):
     const last = samples.at(-1);
     const plot = { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": series.title };
     return [
-        heading(series.title, html("strong", {}, last ? series.latest(series.valueOf(last)) : "measuring…")),
+        heading(
+            series.title,
+            html("strong", {}, headline ?? (last ? series.latest(series.valueOf(last)) : "measuring…")),
+        ),
         html(
             "div",
             { class: "chart" },
@@ -91,6 +94,12 @@ function entry({ at_ms, kind, text, took_ms }: Milestone): Element {
         html("i", { class: `dot ${tones[kind] ?? "muted"}`, title: kind }),
         html("span", {}, took_ms === undefined ? text : `${text}, after ${duration(took_ms)}`),
     );
+}
+
+/** The last figures before a silence are the most misleading, so they give way to its length. */
+export function showUnknownHistory(history: History, lastMs: number, silentMs: number): void {
+    show("#throughput", ...chart(throughput, history, lastMs, "unknown"));
+    show("#wait", ...chart(wait, history, lastMs, `no answer for ${duration(silentMs)}`));
 }
 
 export function showHistory(history: History, nowMs: number): void {

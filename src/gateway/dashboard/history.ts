@@ -11,7 +11,7 @@ const sameEventMs = 1000;
 export interface Sample {
     atMs: number;
     eventsPerSecond: number;
-    longestCommitMs: number;
+    longestWaitMs: number;
 }
 
 export class History {
@@ -23,16 +23,15 @@ export class History {
     private readonly figures = new Map<string, BoxFigures>();
 
     add(status: Status): void {
-        let longestCommitMs = 0;
-        for (const { name, figures } of status.boxes) {
-            this.addFigures(name, figures);
-            longestCommitMs = Math.max(longestCommitMs, figures?.longest_commit_ms ?? 0);
-        }
+        // A removed box's name may be a new box's too.
+        const boxes = status.boxes.filter((box) => box.state !== "removed");
+        for (const name of this.rates.keys()) if (!boxes.some((box) => box.name === name)) this.rates.delete(name);
+        for (const { name, figures } of boxes) this.addFigures(name, figures);
         const atMs = status.now_ms;
         this.samples = this.samples.filter((sample) => sample.atMs > atMs - historyMs && sample.atMs < atMs);
         if (this.rates.size > 0) {
             const eventsPerSecond = [...this.rates.values()].reduce((sum, rate) => sum + rate, 0);
-            this.samples.push({ atMs, eventsPerSecond, longestCommitMs });
+            this.samples.push({ atMs, eventsPerSecond, longestWaitMs: status.longest_wait_ms });
         }
         this.addMilestones(status.timeline);
     }

@@ -1,16 +1,16 @@
 // Signs in, and then keeps every panel current through whichever box answers.
 import { type BoxStatus, Client, type Status, TandemError } from "tandem-client";
 import { showBoxes } from "./boxes.js";
-import { showHistory } from "./charts.js";
+import { showHistory, showUnknownHistory } from "./charts.js";
 import { find, html, show } from "./dom.js";
 import { messageOf } from "./format.js";
 import { History } from "./history.js";
-import { watchListing } from "./listing.js";
+import { searchedName, watchListing } from "./listing.js";
 import { linkTo, watchProcess } from "./process.js";
 import { repeat, restartable } from "./repeat.js";
+import { type Credentials, keep, offerSignIn, showSignedIn, signOut } from "./sign_in.js";
 import { showNoAnswer, showVerdict } from "./verdict.js";
 
-const tokenKey = "tandem-token";
 const statusPauseMs = 900;
 const typingPauseMs = 200;
 // Long enough to try three boxes, and short enough that a stale verdict does not stand for long.
@@ -27,27 +27,44 @@ function endpointsOf(status: Status): string[] {
     return [...new Set([...(status.in_touch ? heard : boxes).map(endpointOf), location.origin])];
 }
 
-function watchCluster(client: Client, signal: AbortSignal, onDenied: (why: string) => void): void {
+/** Only a refusal of the token signs out. Trouble in the cluster is when the page is needed most. */
+function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): void {
     const history = new History();
+    let client: Client | undefined;
     let last: Status | undefined;
+    let answeredAt = performance.now();
+    let isShown = false;
+    signal.addEventListener("abort", () => client?.close());
     void repeat(statusPauseMs, signal, async () => {
         try {
+            client ??= new Client({ endpoints: [location.origin], token }, { patienceMs });
+            client.setEndpoints(endpoints);
             last = await client.status();
+            signal.throwIfAborted();
+            answeredAt = performance.now();
+            endpoints = endpointsOf(last);
+            history.add(last);
+            showCluster(last, history);
         } catch (error) {
             if (signal.aborted) return;
-            if (error instanceof TandemError && error.kind === "denied") onDenied(error.message);
-            else showNoAnswer(messageOf(error), last);
+            if (!client || (error instanceof TandemError && error.kind === "denied")) {
+                signOut(`${isShown ? "Signed out" : "Not signed in"}: ${messageOf(error)}`);
+                return;
+            }
+            showNoAnswer(messageOf(error), last);
+            showUnknownHistory(history, last?.now_ms ?? Date.now(), performance.now() - answeredAt);
             find("main", HTMLElement).classList.add("stale");
-            return;
         }
-        client.setEndpoints(endpointsOf(last));
-        history.add(last);
-        showCluster(last, history);
+        keep({ token, endpoints });
+        if (isShown) return;
+        isShown = true;
+        showSignedIn(true);
+        watchProcesses(client, signal);
     });
 }
 
 function showCluster(status: Status, history: History): void {
-    const source = status.boxes.find((box) => box.name === status.answered_by);
+    const source = status.boxes.find((box) => box.name === status.answered_by && box.state !== "removed");
     show("#source", "Live from ", source && html("a", { href: endpointOf(source) }, source.name));
     showVerdict(status);
     showHistory(history, status.now_ms);
@@ -66,56 +83,11 @@ function watchProcesses(client: Client, session: AbortSignal): void {
     };
     search.onsubmit = (event) => {
         event.preventDefault();
-        location.hash = linkTo(find("#prefix", HTMLInputElement).value);
+        location.hash = linkTo(searchedName());
     };
     window.onhashchange = reopen;
     relist();
     reopen();
 }
 
-function showSignedIn(signedIn: boolean): void {
-    find("main", HTMLElement).hidden = find("#sign-out", HTMLElement).hidden = !signedIn;
-    find("#sign-in", HTMLElement).hidden = signedIn;
-}
-
-function askForToken(why: string): void {
-    sessionStorage.removeItem(tokenKey);
-    for (const panel of ["source", "verdict", "throughput", "wait", "timeline", "boxes", "listing", "process"])
-        show(`#${panel}`);
-    show("#sign-in-error", why);
-    document.title = "Tandem";
-    showSignedIn(false);
-    find("#token", HTMLInputElement).focus();
-}
-
-async function signIn(token: string): Promise<void> {
-    let client: Client;
-    try {
-        client = new Client({ endpoints: [location.origin], token }, { patienceMs });
-        client.setEndpoints(endpointsOf(await client.status()));
-    } catch (error) {
-        askForToken(`Not signed in: ${messageOf(error)}`);
-        return;
-    }
-    const session = new AbortController();
-    const signOut = (why: string): void => {
-        session.abort();
-        client.close();
-        askForToken(why);
-    };
-    sessionStorage.setItem(tokenKey, token);
-    find("#sign-out", HTMLElement).onclick = () => signOut("");
-    showSignedIn(true);
-    watchCluster(client, session.signal, (why) => signOut(`Signed out: ${why}`));
-    watchProcesses(client, session.signal);
-}
-
-find("#sign-in", HTMLFormElement).onsubmit = (event) => {
-    event.preventDefault();
-    const field = find("#token", HTMLInputElement);
-    void signIn(field.value.trim());
-    field.value = "";
-};
-const keptToken = sessionStorage.getItem(tokenKey);
-if (keptToken === null) askForToken("");
-else void signIn(keptToken);
+offerSignIn(watchCluster);

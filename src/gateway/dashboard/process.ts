@@ -56,7 +56,9 @@ class ProcessView {
         if (document.hidden || performance.now() < this.nextReadAt) return;
         try {
             this.process = await this.client.inspect(this.name);
-            this.trouble = this.process ? "" : "Not running. It starts on its first message.";
+            this.trouble = this.process
+                ? ""
+                : `No process named "${this.name}" is running. A process starts on its first message.`;
             const state = this.process?.state;
             this.stateText = this.process ? clipped(readable(state), stateChars) : "";
             this.nextReadAt = performance.now() + stringifyJson(state).length / stateCharsPerMs;

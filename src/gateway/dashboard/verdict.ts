@@ -9,17 +9,22 @@ interface Verdict {
     detail: string;
 }
 
-export function verdictOf({ healthy, in_touch, can_lose, shards, answered_by }: Status): Verdict {
-    if (!in_touch) return { tone: "bad", title: "Out of touch", detail: `${answered_by} cannot hear most boxes.` };
+export function verdictOf({ healthy, in_touch, can_lose, shards, parked, answered_by }: Status): Verdict {
+    if (!in_touch) {
+        const detail = `${answered_by} cannot hear most boxes, and serves nothing.`;
+        return { tone: "bad", title: "Stopped, or cut off", detail };
+    }
     const halted = shards.stopped + shards.lost;
     if (halted > 0) {
-        const detail = `${grouped(halted)} of ${grouped(shards.total)} shards cannot commit.`;
+        const detail = `${grouped(halted)} of ${grouped(shards.total)} shards do not answer.`;
         return { tone: "bad", title: halted === shards.total ? "Stopped" : "Partly stopped", detail };
     }
     const margin =
         can_lose === 0 ? "No more boxes can be lost." : `It can lose ${countOf(can_lose, "more box", "more boxes")}.`;
     if (!healthy) return { tone: "warn", title: "At risk", detail: margin };
-    return { tone: "good", title: "Safe", detail: `Every shard has three copies. ${margin}` };
+    const detail = `Every shard has three copies. ${margin}`;
+    if (parked > 0) return { tone: "warn", title: `${countOf(parked, "process", "processes")} parked`, detail };
+    return { tone: "good", title: "Safe", detail };
 }
 
 /** The cluster puts commands in backquotes. */
@@ -57,6 +62,7 @@ export function showVerdict(status: Status): void {
 
 /** An old "Safe" must never stay on the screen. */
 export function showNoAnswer(why: string, last: Status | undefined): void {
-    const detail = last ? `No box answers. What is below is from ${clock(last.now_ms)}.` : "No box answers.";
+    const age = last ? ` What is below is from ${clock(last.now_ms)}.` : "";
+    const detail = `The cluster has stopped, or this page cannot reach a box that serves.${age}`;
     showBanner({ tone: "bad", title: "No answer", detail }, [why]);
 }
