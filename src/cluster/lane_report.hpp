@@ -59,8 +59,8 @@ struct LaneFigures {
         std::uint32_t restarts = 0;
     };
     std::vector<Node> nodes;
-    std::vector<from_node::Census::OfType> types;  // Summed over the shards that this lane leads.
-    std::uint64_t events_logged = 0;               // This and the following counters count from the host's start.
+    std::vector<from_node::Census> censuses;  // Of the shards that this lane leads.
+    std::uint64_t events_logged = 0;          // This and the following counters count from the host's start.
     std::uint64_t messages_taken = 0;
     std::uint64_t requests_refused = 0;
     std::uint64_t frames_dropped = 0;

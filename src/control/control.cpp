@@ -37,6 +37,10 @@ void Control::report(LaneId lane, LaneFigures figures) {
     plane_->errands().report(lane, std::move(figures));
 }
 
+void Control::report(LaneId lane, const ClientWaits& waits) {
+    plane_->errands().report(lane, waits);
+}
+
 const std::filesystem::path& Control::module_folder() const {
     return plane_->modules().folder();
 }

@@ -13,6 +13,7 @@
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
+#include "control/client_waits.hpp"
 #include "io/config/box_config.hpp"
 
 namespace tandem {
@@ -69,6 +70,8 @@ public:
     // From the lane's own thread, whose state tells an overworked lane from a stuck one when a report is late.
     void report(LaneId lane, LaneReport report);
     void report(LaneId lane, LaneFigures figures);
+    // From that lane's gateway.
+    void report(LaneId lane, const ClientWaits& waits);
 
     // DATA/modules, in which a module is NAME.so.
     [[nodiscard]] const std::filesystem::path& module_folder() const;

@@ -10,7 +10,8 @@ Errands::Errands(const BoxConfig& config, std::uint64_t incarnation, net::Listen
                  std::function<void()> on_module_arrival)
     : links_(loop_, listener, net::Service::transfer),
       exchange_(config.self, modules, loop_, links_, std::move(on_module_arrival)),
-      own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)} {
+      own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)},
+      waits_(config.lanes) {
     loop_.post([this] {
         links_.watch([this] {
             links_.poll(*this);
@@ -42,6 +43,11 @@ void Errands::report(LaneId lane, LaneFigures figures) {
     own_.lanes.at(lane) = std::move(figures);
     // Taken with the counters, so that a rate worked out from two answers is right.
     if (lane == 0) own_.uptime = steady_now() - started_;
+}
+
+void Errands::report(LaneId lane, const ClientWaits& waits) {
+    const std::lock_guard lock(own_mutex_);
+    waits_.at(lane) = waits;
 }
 
 void Errands::upload_module(std::string bytes, std::function<void(UploadResult)> done) {
@@ -77,7 +83,14 @@ void Errands::on_link_fault(Endpoint peer, net::LinkFault fault) {
 
 BoxFigures Errands::own_figures() {
     const std::lock_guard lock(own_mutex_);
-    return own_;
+    const Instant now = steady_now();
+    BoxFigures figures = own_;
+    for (const ClientWaits& waits : waits_) {
+        figures.oldest_request = std::max(figures.oldest_request, now - waits.oldest_request.value_or(now));
+        figures.refusing_for = std::max(figures.refusing_for, now - waits.refusing_since.value_or(now));
+        for (const auto& [shard, since] : waits.unanswered_since) figures.unanswered.push_back({shard, now - since});
+    }
+    return figures;
 }
 
 // Without a quorum, the point of the status is to say exactly who is missing, so then every box is waited for.
@@ -101,7 +114,12 @@ void Errands::stop_awaiting(BoxId box) {
 
 void Errands::answer_status() {
     if (askers_.empty()) return;
-    const std::string json = status_json(view_, figures_, timeline_.milestones());
+    for (const auto& [box, figures] : figures_) {
+        for (const LaneFigures& lane : figures.lanes) {
+            for (const from_node::Census& census : lane.censuses) census_.add(census);
+        }
+    }
+    const std::string json = status_json(view_, figures_, census_, timeline_.milestones());
     for (const auto& done : std::exchange(askers_, {})) done(json);
 }
 

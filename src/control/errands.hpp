@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "control/client_waits.hpp"
 #include "control/module_exchange.hpp"
 
 namespace tandem {
@@ -21,6 +22,7 @@ public:
     void on_newest_map(MapPtr map, WallTime now);
     void report_progress(std::uint64_t map_version, etcd::MemberId seat);
     void report(LaneId lane, LaneFigures figures);
+    void report(LaneId lane, const ClientWaits& waits);
     void upload_module(std::string bytes, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
 
@@ -37,10 +39,12 @@ private:
     ErrandLinks links_;
     ModuleExchange exchange_;
     Timeline timeline_;
+    CensusBook census_;
 
     Instant started_ = steady_now();
     std::mutex own_mutex_;
     BoxFigures own_;
+    std::vector<ClientWaits> waits_;  // By lane.
 
     // Requests for the status that overlap share one round of questions.
     std::vector<std::function<void(std::string)>> askers_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <set>
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
@@ -12,9 +13,10 @@ namespace tandem {
 namespace {
 
 namespace json = boost::json;
-using TypeCensus = from_node::Census::OfType;
 
 constexpr std::size_t most_listed_shards = 100;
+// A shard that answers nothing for this long has stopped, whatever the cause. A usual failover is shorter.
+constexpr Duration stopped_after = std::chrono::seconds(3);
 
 constexpr std::array counters{std::pair{"events_logged", &LaneFigures::events_logged},
                               std::pair{"messages_taken", &LaneFigures::messages_taken},
@@ -79,8 +81,8 @@ json::array timeline_json(const std::deque<Milestone>& timeline) {
 
 class Report {
 public:
-    Report(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures)
-        : view_(view), map_(*view.map), figures_(figures), health_(health_of(map_)) {
+    Report(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census)
+        : view_(view), map_(*view.map), figures_(figures), census_(census), mapped_(health_of(map_)) {
         for (const BoxId box : box_ids(map_.boxes.size())) {
             const BoxState state = map_.boxes[box].state;
             if (state != BoxState::removed && !is_heard(box)) unheard_.push_back(box);
@@ -93,9 +95,9 @@ public:
         for (const etcd::Seat& seat : view.roster.seats) {
             seats_filled_ += is_filled(seat) ? 1 : 0;
         }
-        for (const auto& [box, of_box] : figures) {
-            for (const LaneFigures& lane : of_box.lanes) add_lane(box, lane);
-        }
+        for (const auto& [box, of_box] : figures) add_box(box, of_box);
+        if (!view.in_touch) longest_wait_ = std::max(longest_wait_, figures.at(view.self).refusing_for);
+        health_ = health_of(map_as_heard());
     }
 
     [[nodiscard]] json::object whole() const {
@@ -109,6 +111,7 @@ public:
                 {"module", text_or_null(map_.modules.current)},
                 {"deploying", text_or_null(map_.modules.deploying)},
                 {"can_lose", can_lose()},
+                {"longest_wait_ms", milliseconds(longest_wait_)},
                 {"failovers", map_.failovers},
                 {"processes", total(&TypeCensus::processes)},
                 {"parked", total(&TypeCensus::parked)},
@@ -117,15 +120,33 @@ public:
                 {"shards", shards()},
                 {"etcd", etcd()},
                 {"types", types()},
+                {"types_complete", census_.shards_heard() >= map_.shards.size()},
                 {"boxes", boxes()}};
     }
 
 private:
-    void add_lane(BoxId box, const LaneFigures& lane) {
-        for (const TypeCensus& type : lane.types) {
-            for (const auto& [name, count] : census_counts) types_[type.type].*count += type.*count;
+    void add_box(BoxId box, const BoxFigures& figures) {
+        longest_wait_ = std::max(longest_wait_, figures.oldest_request);
+        for (const auto& [shard, length] : figures.unanswered) {
+            longest_wait_ = std::max(longest_wait_, length);
+            if (length >= stopped_after && shard < map_.shards.size()) unanswered_.insert(shard);
         }
-        for (const std::string& alert : lane.alerts) alerts_.push_back({{"box", name(box)}, {"text", alert}});
+        for (const LaneFigures& lane : figures.lanes) {
+            longest_wait_ = std::max(longest_wait_, lane.longest_commit);
+            for (const std::string& alert : lane.alerts) alerts_.push_back({{"box", name(box)}, {"text", alert}});
+        }
+    }
+
+    // The map changes only while most boxes run, so it is at its most wrong when the cluster is at its worst.
+    [[nodiscard]] Map map_as_heard() const {
+        Map heard = map_;
+        for (const BoxId box : doubted_) heard.boxes[box].state = BoxState::down;
+        for (ShardId shard = 0; shard < heard.shards.size(); ++shard) {
+            // A shard that the map has stopped keeps its plan, which names the boxes that it waits for.
+            if (std::ranges::binary_search(mapped_.halted, shard)) continue;
+            if (!view_.in_touch || unanswered_.contains(shard)) heard.shards[shard] = ShardPlan();
+        }
+        return heard;
     }
 
     [[nodiscard]] bool is_heard(BoxId box) const {
@@ -199,7 +220,13 @@ private:
                             "leader reaches every box, and read etcd.log.",
                             seats_filled_, seats_wanted_));
         }
-        if (view_.founded) lines.insert(lines.end(), health_.advice.begin(), health_.advice.end());
+        if (!unanswered_.empty()) {
+            lines.push_back(
+                fmt::format("{} shards have left requests unanswered for up to {} s. If no box is missing, read the "
+                            "logs of the boxes that hold them, and look for a slow or failing handler.",
+                            unanswered_.size(), longest_wait_ / std::chrono::seconds(1)));
+        }
+        if (view_.founded) lines.insert(lines.end(), mapped_.advice.begin(), mapped_.advice.end());
         if (const std::uint64_t parked = total(&TypeCensus::parked); parked > 0) {
             lines.push_back(fmt::format("Parked processes: {}. See `tandem ps --parked` and `tandem resume`.", parked));
         }
@@ -216,10 +243,11 @@ private:
                 {"degraded", health_.degraded},
                 {"stopped", health_.stopped},
                 {"lost", health_.lost},
-                {"moving", health_.moving},
+                {"unanswered", unanswered_.size()},
+                {"moving", mapped_.moving},
                 {"by_complete_copies", json::value_from(by_copies)},
                 {"stopped_ids", json::value_from(stopped)},
-                {"waiting_for", json::value_from(names(view_.quorum ? health_.awaited : unheard_))}};
+                {"waiting_for", json::value_from(names(view_.quorum && view_.in_touch ? health_.awaited : unheard_))}};
     }
 
     [[nodiscard]] json::object etcd() const {
@@ -258,8 +286,8 @@ private:
                               {"port", box.port},
                               {"since_ms", milliseconds(box.since.time_since_epoch())},
                               {"reachable", is_heard(id)},
-                              {"primaries", health_.boxes[id].primaries},
-                              {"backups", health_.boxes[id].backups}};
+                              {"primaries", mapped_.boxes[id].primaries},
+                              {"backups", mapped_.boxes[id].backups}};
             if (box.state == BoxState::down && box.fault != BoxFault::none) item["fault"] = word_for(box.fault);
             if (const auto answer = figures_.find(id); answer != figures_.end()) {
                 item["figures"] = figures_json(answer->second);
@@ -273,20 +301,24 @@ private:
     const ClusterView& view_;
     const Map& map_;
     const std::map<BoxId, BoxFigures>& figures_;
-    Health health_;
+    const CensusBook& census_;
+    CensusByType types_ = census_.totals();
+    Health mapped_;  // By the map alone.
+    Health health_;  // By what is heard.
+    std::set<ShardId> unanswered_;
+    Duration longest_wait_{};
     std::vector<BoxId> unheard_;
     std::vector<BoxId> doubted_;  // The map says that they serve, but they are silent, restarted or not ready.
     std::size_t seats_wanted_ = 0;
     std::size_t seats_filled_ = 0;
-    std::map<std::string, TypeCensus> types_;
     json::array alerts_;
 };
 
 }  // namespace
 
-std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures,
+std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census,
                         const std::deque<Milestone>& timeline) {
-    json::object status = Report(view, figures).whole();
+    json::object status = Report(view, figures, census).whole();
     status["timeline"] = timeline_json(timeline);
     return json::serialize(status);
 }

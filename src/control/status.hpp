@@ -1,5 +1,6 @@
 // Turns what one box knows of the cluster into the JSON of docs/status.md. It calls the cluster healthy only on fresh
-// evidence: a map read from disk after a blackout may describe a perfect cluster that is long gone.
+// evidence: a map read from disk after a blackout may describe a perfect cluster that is long gone, and a shard
+// that the map calls safe has stopped if its boxes are silent or it leaves requests unanswered.
 #pragma once
 
 #include <deque>
@@ -10,10 +11,16 @@
 #include <vector>
 
 #include "cluster/lane_report.hpp"
+#include "control/census_book.hpp"
 #include "control/timeline.hpp"
 #include "io/etcd/seat_frames.hpp"
 
 namespace tandem {
+
+struct ShardWait {
+    ShardId shard = 0;
+    Duration length{};
+};
 
 struct BoxFigures {
     std::uint64_t incarnation = 0;
@@ -21,6 +28,9 @@ struct BoxFigures {
     etcd::MemberId seat = 0;        // Zero unless it has one that is alive.
     Duration uptime{};
     std::vector<LaneFigures> lanes;
+    Duration oldest_request{};  // This and the next two are the ClientWaits of its gateways.
+    Duration refusing_for{};
+    std::vector<ShardWait> unanswered;
 };
 
 // What the control thread knows at one moment.
@@ -40,7 +50,7 @@ struct ClusterView {
 };
 
 // `figures` has those of the boxes that answered.
-std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures,
+std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census,
                         const std::deque<Milestone>& timeline);
 
 }  // namespace tandem

@@ -23,24 +23,26 @@ void Timeline::on_map(const MapPtr& map, WallTime now) {
         if (map->modules.current != last_->modules.current) {
             add({.at = now, .kind = "deployed", .text = fmt::format("module {} is deployed", map->modules.current)});
         }
-        compare_boxes(*map);
+        compare_boxes(*map, now);
         compare_copies(*map, now);
     }
     last_ = map;
 }
 
-void Timeline::compare_boxes(const Map& map) {
+void Timeline::compare_boxes(const Map& map, WallTime now) {
     for (std::size_t id = 0; id < map.boxes.size(); ++id) {
         const Box& box = map.boxes[id];
         const Box before = id < last_->boxes.size() ? last_->boxes[id] : Box{};
         const bool restarted = box.incarnation != before.incarnation;
+        // An operator's change, such as a drain, leaves the time of the state before it in the map.
+        const WallTime at = box.since > before.since ? box.since : now;
         if (before.serves() && (box.state == BoxState::down || restarted)) {
             const std::string_view why = word_for(restarted ? BoxFault::restarted : box.fault);
-            add({box.since, "failover", box.name, fmt::format("{} was taken out: {}", box.name, why)});
+            add({at, "failover", box.name, fmt::format("{} was taken out: {}", box.name, why)});
         }
         if (box.state != BoxState::down && (box.state != before.state || restarted)) {
             const std::string state(word_for(box.state));
-            add({box.since, state, box.name, fmt::format("{} is {}", box.name, state)});
+            add({at, state, box.name, fmt::format("{} is {}", box.name, state)});
         }
     }
 }

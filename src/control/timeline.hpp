@@ -23,7 +23,7 @@ public:
     [[nodiscard]] const std::deque<Milestone>& milestones() const { return milestones_; }
 
 private:
-    void compare_boxes(const Map& map);
+    void compare_boxes(const Map& map, WallTime now);
     void compare_copies(const Map& map, WallTime now);
     void add(Milestone milestone);
 

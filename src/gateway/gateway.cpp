@@ -12,6 +12,7 @@
 #include "gateway/client_port.hpp"
 #include "gateway/deploy.hpp"
 #include "gateway/http/metrics.hpp"
+#include "gateway/wait_watch.hpp"
 
 namespace tandem {
 namespace {
@@ -36,11 +37,14 @@ public:
           services_{config,
                     control,
                     Dispatcher(config.shards, random_first_id()),
-                    gateway::Access(config.admin_token),
+                    gateway::Access(config.admin_token, [this] { return services_.is_serving(); }),
                     [this](std::function<void()> work) { post(std::move(work)); },
                     [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
                     gateway::register_figures()},
-          port_(io_, services_) {
+          port_(io_, services_),
+          wait_watch_(std::make_shared<gateway::WaitWatch>(
+              services_.calls(), [&control, lane](const ClientWaits& waits) { control.report(lane, waits); })) {
+        watch_waits();
         if (lane == 0) deploy_finisher_.emplace(services_);
         thread_ = std::thread([this] { run(); });
     }
@@ -167,6 +171,17 @@ private:
         }
     }
 
+    // On a timer of its own, since a box that sends every client away has nothing else to tick for.
+    void watch_waits() {
+        wait_timer_.expires_after(gateway::WaitWatch::interval);
+        wait_timer_.async_wait([this](boost::system::error_code cancelled) {
+            if (cancelled) return;
+            services_.dispatcher.set_time(steady_now());
+            wait_watch_->tick(services_.is_serving());
+            watch_waits();
+        });
+    }
+
     void publish_figures() {
         gateway::Figures& figures = *services_.figures;
         figures.connections.store(port_.size(), std::memory_order_relaxed);
@@ -186,6 +201,8 @@ private:
     asio::io_context io_{1};
     gateway::Services services_;
     gateway::ClientPort port_;
+    std::shared_ptr<gateway::WaitWatch> wait_watch_;
+    asio::steady_timer wait_timer_{io_};
     std::optional<gateway::DeployFinisher> deploy_finisher_;
     Inbox taken_;
     asio::steady_timer ticker_{io_};

@@ -262,7 +262,7 @@ void Lane::handle_node(const Frame& frame) {
         ++lane_.figures.divergences;
         replica.mark_damaged(frame.detail);
     } else if constexpr (std::is_same_v<Frame, from_node::Census>) {
-        membership->census = frame.types;
+        membership->census = frame;
     }
     if constexpr (requires { replica.on(frame); }) replica.on(frame);
     if constexpr (requires { membership->primary->on(frame); }) {
@@ -323,16 +323,7 @@ LaneFigures Lane::take_figures() {
     for (const Membership* membership : memberships_) {
         LaneFigures::Node& node = figures.nodes[membership->replica.node()];
         ++(membership->primary ? node.primaries : node.backups);
-        if (!membership->primary) continue;
-        for (const auto& counted : membership->census) {
-            auto sum = std::ranges::find(figures.types, counted.type, &from_node::Census::OfType::type);
-            if (sum == figures.types.end()) sum = figures.types.insert(sum, {.type = counted.type});
-            sum->processes += counted.processes;
-            sum->parked += counted.parked;
-            sum->inputs += counted.inputs;
-            sum->messages += counted.messages;
-            sum->records += counted.records;
-        }
+        if (membership->primary && membership->census) figures.censuses.push_back(*membership->census);
     }
     return figures;
 }

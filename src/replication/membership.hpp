@@ -39,7 +39,7 @@ public:
     std::optional<Backup> backup;
     std::unique_ptr<Primary> primary;
     Replica replica;
-    std::vector<from_node::Census::OfType> census;
+    std::optional<from_node::Census> census;
 
 private:
     [[nodiscard]] bool every_source_may_answer() const;

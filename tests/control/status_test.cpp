@@ -21,12 +21,13 @@ protected:
         map->shards.push_back({.phase = Phase::running, .members = {{0, true}, {1, true}, {2, true}}});
     }
     [[nodiscard]] boost::json::value status() const {
-        return boost::json::parse(status_json(view, figures, timeline.milestones()));
+        return boost::json::parse(status_json(view, figures, census, timeline.milestones()));
     }
 
     std::shared_ptr<Map> map = std::make_shared<Map>();
     ClusterView view{.map = map, .founded = true, .in_touch = true, .heard = std::vector(5, true), .quorum = true};
     std::map<BoxId, BoxFigures> figures;
+    CensusBook census;
     Timeline timeline;
 };
 
@@ -82,6 +83,48 @@ TEST_F(StatusTest, WithoutAQuorumItNamesTheMissingBoxesAndTheWayOut) {
     EXPECT_EQ(status().at("can_lose"), 0);
     EXPECT_EQ(serialize(status().at("shards").at("waiting_for")), R"(["b4"])");
     EXPECT_THAT(serialize(status().at("advice")), HasSubstr("tandem recover"));
+}
+
+TEST_F(StatusTest, AShardWhoseBoxesAreSilentHasStoppedWhateverTheMapSays) {
+    for (const BoxId box : {1, 2}) {
+        view.heard[box] = false;
+        figures.erase(box);
+    }
+    EXPECT_EQ(status().at("shards").at("safe"), 0);
+    EXPECT_EQ(status().at("shards").at("stopped"), 1);
+    EXPECT_EQ(serialize(status().at("shards").at("waiting_for")), R"(["b1","b2"])");
+}
+
+TEST_F(StatusTest, AShardThatLeavesAnyGatewayUnansweredForSecondsHasStopped) {
+    figures[3].unanswered = {{0, 1500ms}};
+    EXPECT_EQ(status().at("healthy"), true);
+    EXPECT_EQ(status().at("longest_wait_ms"), 1500);
+
+    figures[3].unanswered = {{0, 40s}};
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_EQ(status().at("can_lose"), 0);
+    EXPECT_EQ(serialize(status().at("shards").at("stopped_ids")), "[0]");
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("unanswered for up to 40 s"));
+}
+
+TEST_F(StatusTest, LifetimeCountsNeitherFallNorDoubleWhenAShardChangesHands) {
+    EXPECT_EQ(status().at("types_complete"), false);
+    census.add({.shard = 0, .types = {{.type = "meter", .processes = 3, .inputs = 70}}});
+    census.add({.shard = 0, .types = {{.type = "meter", .processes = 2, .inputs = 60}}});
+    EXPECT_EQ(status().at("types_complete"), true);
+    EXPECT_EQ(status().at_pointer("/types/0/inputs"), 70);
+    EXPECT_EQ(status().at("processes"), 2);
+}
+
+TEST_F(StatusTest, ADrainAndARemovalHaveTheirOwnTimes) {
+    map->boxes[4].since = WallTime(5s);
+    timeline.on_map(std::make_shared<Map>(*map), WallTime(10s));
+    map->boxes[4].state = BoxState::draining;
+    timeline.on_map(std::make_shared<Map>(*map), WallTime(20s));
+    map->boxes[4].state = BoxState::removed;
+    timeline.on_map(map, WallTime(30s));
+    EXPECT_EQ(status().at_pointer("/timeline/0/at_ms"), 20'000);
+    EXPECT_EQ(status().at_pointer("/timeline/1/at_ms"), 30'000);
 }
 
 TEST_F(StatusTest, TheTimelineShowsAFailoverAndHowLongItsRepairTook) {

@@ -1,3 +1,5 @@
+#include "gateway/access.hpp"
+
 #include "fixture.hpp"
 
 namespace tandem {
@@ -46,6 +48,81 @@ TEST_F(Access, RevokingATokenEndsItsStreams) {
     gateway = 0;
     ASSERT_TRUE(call("DELETE", "/v1/tokens/console").ok());
     EXPECT_THAT(reader.to_the_end(), HasSubstr("revoked"));
+}
+
+TEST_F(Access, ASessionsCookieAndItsKeyAreEachUselessAlone) {
+    const std::string token = make_token("console", "admin", "");
+    rest::Response session;
+    ASSERT_TRUE(support::eventually([&] { return (session = call("POST", "/v1/session", "", bearer(token))).ok(); }));
+    const std::string set = session.headers.at("set-cookie");
+    const std::string cookie = set.substr(0, set.find(';'));
+    const std::string value = cookie.substr(cookie.find('=') + 1);
+    ASSERT_THAT(token, testing::Not(HasSubstr(value)));
+    const std::string query = "?session=" + std::string(session.json().at("session").as_string());
+    const auto status_of = [&](const std::string& target, const std::string& cookies) {
+        Socket socket = connect();
+        socket.send(fmt::format("GET {} HTTP/1.0\r\nCookie: {}\r\n\r\n", target, cookies));
+        return socket.through("\r\n").substr(9, 3);
+    };
+
+    EXPECT_EQ(status_of("/v1/processes/tally/a/output" + query, cookie), "200");
+    EXPECT_EQ(status_of("/v1/tokens" + query, cookie), "403");
+    EXPECT_EQ(status_of("/v1/status", cookie), "401");
+    EXPECT_EQ(status_of("/v1/status?session=" + value, cookie), "401");
+    EXPECT_EQ(status_of("/v1/status" + query, "a=b"), "401");
+    EXPECT_EQ(get("/v1/status", bearer(value)).status, 401);
+    gateway = 1;
+    EXPECT_TRUE(support::eventually([&] { return status_of("/v1/status" + query, cookie) == "200"; }));
+    ASSERT_TRUE(call("DELETE", "/v1/tokens/console").ok());
+    EXPECT_TRUE(support::eventually([&] { return status_of("/v1/status" + query, cookie) == "401"; }));
+}
+
+TEST_F(Access, ABoxThatIsCutOffJudgesNoTokenButTheAdmins) {
+    const std::string known = make_token("known", "read", "");
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/status", bearer(known)).ok(); }));
+    cluster.freeze(1);
+    cluster.freeze(2);
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/ping").status == 503; }));
+
+    // For all that this box knows, the first has been revoked since, and the second has been made.
+    for (const std::string& token : {known, std::string("unknown")}) {
+        EXPECT_THAT(get("/v1/status", bearer(token)), IsProblem(503, "cannot check"));
+        EXPECT_THAT(get("/metrics", bearer(token)), IsProblem(503, "cannot check"));
+        EXPECT_THAT(stream("a/output", "Authorization: Bearer " + token + "\r\n").to_the_end(), HasSubstr("retry:"));
+    }
+    EXPECT_EQ(get("/v1/status").status, 200);
+
+    cluster.restart(0);
+    ASSERT_TRUE(support::eventually([&] {
+        try {
+            return get("/v1/status").ok();
+        } catch (const rest::Unreachable&) {
+            return false;
+        }
+    }));
+    EXPECT_THAT(stream("a/output", "Authorization: Bearer " + known + "\r\n").to_the_end(), HasSubstr("starting"));
+}
+
+TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknown) {
+    gateway::Access access("admin's", [] { return true; });
+    const auto status_of = [&](const std::string& secret) {
+        try {
+            return access.authenticate(secret).name == "new" ? 200 : 0;
+        } catch (const gateway::Refusal& refusal) {
+            return static_cast<int>(refusal.status());
+        }
+    };
+    const auto map = std::make_shared<Map>();
+    access.set_map(map);
+    const std::string secret = gateway::issued_secret("abc", 8);
+    map->version = 7;
+    EXPECT_EQ(status_of(secret), 503);
+    map->version = 8;
+    map->tokens.push_back({"new", gateway::hash_of_token("abc"), TokenRole::read, ""});
+    EXPECT_EQ(status_of(secret), 200);
+    map->version = 9;
+    map->tokens.clear();
+    EXPECT_EQ(status_of(secret), 401);
 }
 
 TEST_F(Access, TheCookieOnlyReadsAndOnlyForTheClustersOwnPages) {

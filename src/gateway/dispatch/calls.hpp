@@ -59,6 +59,11 @@ public:
     [[nodiscard]] bool in_touch(ShardId shard) const;
     [[nodiscard]] std::optional<BoxId> primary(ShardId shard) const;
     [[nodiscard]] Instant last_answer(ShardId shard) const { return shards_[shard].answered; }
+    // When the oldest pending call to the shard was made.
+    [[nodiscard]] std::optional<Instant> oldest_call(ShardId shard) {
+        const Slot slot = shards_[shard].oldest;
+        return slot == no_slot ? std::nullopt : std::optional(slots_[slot].made);
+    }
 
     // False, with nothing sent, if the limits are reached.
     [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag);

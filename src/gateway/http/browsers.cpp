@@ -27,8 +27,8 @@ std::string cross_origin_headers(std::string_view origin, const Map* map) {
     return fmt::format("Access-Control-Allow-Origin: {}\r\nAccess-Control-Allow-Credentials: true\r\n", origin);
 }
 
-std::string token_cookie_header(std::string_view secret, bool over_tls) {
-    return fmt::format("Set-Cookie: {}={}; Path=/; HttpOnly; SameSite=Strict{}\r\n", cookie_name, secret,
+std::string token_cookie_header(std::string_view value, bool over_tls) {
+    return fmt::format("Set-Cookie: {}={}; Path=/; HttpOnly; SameSite=Strict{}\r\n", cookie_name, value,
                        over_tls ? "; Secure" : "");
 }
 

@@ -1,7 +1,8 @@
 // What browsers need: the token cookie, and rules for pages from other origins.
 //
 // Any page may call a box with a bearer token, since it then has the token anyway. The cookie, which a browser sends by
-// itself, counts only for GET, and only pages served by the cluster's own boxes may read what it fetches.
+// itself, counts only for GET, and only pages served by the cluster's own boxes may read what it fetches. The one that
+// a box sets is half of a SessionPass, whose other half is a query parameter.
 #pragma once
 
 #include <string>
@@ -10,9 +11,11 @@
 
 namespace tandem::gateway {
 
+constexpr std::string_view session_parameter = "session";
+
 // Whole header lines. `map` may be null.
 std::string cross_origin_headers(std::string_view origin, const Map* map);
-std::string token_cookie_header(std::string_view secret, bool over_tls);
+std::string token_cookie_header(std::string_view value, bool over_tls);
 
 constexpr std::string_view preflight_headers =
     "Access-Control-Allow-Methods: GET, POST, DELETE\r\n"

@@ -94,9 +94,9 @@ void add_token(Exchange& exchange) {
     token.role = *known_role;
     const std::string secret = make_token();
     token.hash = hash_of_token(secret);
-    make_change(exchange, change::AddToken{token}, [token, secret](const Map& /*map*/) {
+    make_change(exchange, change::AddToken{token}, [token, secret](const Map& map) {
         json::object made = to_json(token);
-        made["token"] = secret;
+        made["token"] = issued_secret(secret, map.version);
         return made;
     });
 }

@@ -1,5 +1,7 @@
 // The dashboard's static files, which are the same for every cluster and so need no token, and the cookie that lets a
 // browser read.
+#include <fmt/format.h>
+
 #include <array>
 
 #include "gateway/http/browsers.hpp"
@@ -39,10 +41,9 @@ void get_dashboard_file(Exchange& exchange) {
 
 void post_session(Exchange& exchange) {
     const BoxConfig& config = exchange.services.config;
-    const std::string cookie =
-        token_cookie_header(token_in_authorization(exchange.header("Authorization").value_or("")),
-                            !is_loopback(config.boxes.at(config.self).address));
-    exchange.reply.send({.status = Status::no_content, .headers = cookie});
+    const SessionPass pass = exchange.services.access.pass_for(exchange.token);
+    const std::string cookie = token_cookie_header(pass.cookie, !is_loopback(config.boxes.at(config.self).address));
+    exchange.reply.send({.body = fmt::format(R"({{"{}":"{}"}})", session_parameter, pass.key), .headers = cookie});
 }
 
 }  // namespace tandem::gateway

@@ -34,6 +34,10 @@ public:
                 if (stage_ == Stage::headers && parser_->is_header_done()) on_headers();
                 if (stage_ == Stage::body && parser_->is_done()) handle();
             }
+        } catch (const CannotJudge& refusal) {
+            if (route_ == nullptr || route_->handle != get_output) return refuse(refusal);
+            // A browser gives up on a stream for good at any status but 200. With no blank line, it keeps its position.
+            respond({.body = fmt::format(": {}\nretry: 500\n", refusal.what()), .content_type = "text/event-stream"});
         } catch (const Refusal& refusal) {
             refuse(refusal);
         }
@@ -121,7 +125,7 @@ private:
         }
         target_ = Target(request.target());
         route_ = find_route(request.method(), target_);
-        if (route_ == nullptr || route_->role) token_ = services_.access.authenticate(secret());
+        if (route_ == nullptr || route_->role) token_ = authenticate();
         if (route_ == nullptr) return refuse_unrouted();
         if (route_->role) authorize();
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
@@ -155,19 +159,23 @@ private:
         throw Refusal("send the body uncompressed, with no Content-Encoding", Status::unsupported_media_type);
     }
 
-    [[nodiscard]] std::string_view secret() const {
+    [[nodiscard]] Token authenticate() const {
         const auto& request = parser_->get();
+        const Access& access = services_.access;
         const bool only_reads = request.method() == http::verb::get || request.method() == http::verb::head;
-        if (only_reads && request.count(http::field::authorization) == 0) {
-            return token_in_cookies(request[http::field::cookie]);
+        if (!only_reads || request.count(http::field::authorization) > 0) {
+            return access.authenticate(token_in_authorization(request[http::field::authorization]));
         }
-        return token_in_authorization(request[http::field::authorization]);
+        const std::string_view cookie = token_in_cookies(request[http::field::cookie]);
+        const std::optional<std::string> key = target_.text(session_parameter);
+        return key ? access.authenticate(SessionPass{std::string(cookie), *key}) : access.authenticate(cookie);
     }
 
     void authorize() const {
         require_role(token_, route_->role.value_or(TokenRole::admin));
         if (route_->scope == Route::Scope::whole_cluster) require_reach(token_, "");
-        target_.allow_only(route_->parameters);
+        if (!target_.text(session_parameter)) return target_.allow_only(route_->parameters);
+        target_.allow_only(fmt::format("{} {}", route_->parameters, session_parameter));
     }
 
     void handle() {

@@ -76,12 +76,13 @@ struct Metric {
 };
 
 constexpr auto cluster_metrics = std::to_array<Metric>({
-    {"healthy", "/healthy", "1 if every shard has three complete copies and etcd has its seats."},
+    {"healthy", "/healthy", "1 if every shard answers and has three complete copies, and etcd has its seats."},
     {"in_touch", "/in_touch", "1 if the scraped box hears a majority of boxes."},
     {"boxes_can_lose", "/can_lose", "How many more boxes may fail at once with no loss and no operator."},
-    {"failovers_total", "/failovers", "Times that a box has been taken down."},
+    {"longest_wait_seconds", "/longest_wait_ms", "The longest that a request or a commit is being kept waiting."},
     {"map_version", "/map_version", "The version of the scraped box's map."},
     {"etcd_quorum", "/etcd/quorum", "1 if etcd has a quorum."},
+    {"shards_unanswered", "/shards/unanswered", "Shards that have answered nothing for three seconds."},
     {"shards_moving", "/shards/moving", "Shards that are being copied to a fourth box."},
 });
 
@@ -127,16 +128,29 @@ void add_cluster_figures(Exposition& out, const json::value& status) {
         out.begin(metric.name, metric.help);
         add_if_present(out, metric, status);
     }
+    // A counter that is not known yet is left out, since Prometheus would take too low a value for a reset.
+    out.begin("failovers_total", "Times that a box has been taken down.");
+    if (status.at("map_version") != 0) out.add(status.at("failovers").to_number<double>());
     out.begin("shards", "Shards, by how they are doing.");
     for (const std::string_view state : {"safe", "degraded", "stopped", "lost"}) {
         out.add(status.at("shards").at(state).to_number<double>(), label("state", state));
     }
     for (const Metric& metric : type_metrics) {
         out.begin(metric.name, metric.help);
+        if (metric.name.ends_with("_total") && status.at("types_complete") != true) continue;
         for (const json::value& type : status.at("types").as_array()) {
             add_if_present(out, metric, type, label("type", type.at("type").as_string()));
         }
     }
+}
+
+// A removed box's name can be given to a new one, and a name must have one series.
+json::array newest_of_each_name(const json::array& boxes) {
+    std::map<std::string, const json::value*> newest;
+    for (const json::value& box : boxes) newest[box_label(box)] = &box;
+    json::array kept;
+    for (const auto& [name, box] : newest) kept.push_back(*box);
+    return kept;
 }
 
 void add_box_figures(Exposition& out, const json::array& boxes) {
@@ -180,7 +194,7 @@ void get_metrics(Exchange& exchange) {
         const json::value status = json::parse(text, {}, {.allow_invalid_utf8 = true});
         Exposition out;
         add_cluster_figures(out, status);
-        add_box_figures(out, status.at("boxes").as_array());
+        add_box_figures(out, newest_of_each_name(status.at("boxes").as_array()));
         add_gateway_figures(out, config.boxes.at(config.self).name);
         reply.send({.body = out.text(), .content_type = "text/plain; version=0.0.4; charset=utf-8"});
     };

@@ -46,6 +46,7 @@ std::string code_in_words(const json::value& status) {
 void print_summary(const json::value& status) {
     Table table;
     table.add({"Shards", shards_in_words(field(status, "shards"))});
+    table.add({"Longest wait", fmt::format("{} ms", grouped(count_at(status, "longest_wait_ms")))});
     table.add({"Processes", processes_in_words(status)});
     table.add({"Module", code_in_words(status)});
     table.add({"etcd", etcd_in_words(field(status, "etcd"))});
@@ -93,6 +94,10 @@ std::string verdict_of(const json::value& status) {
                    : fmt::format("It can lose {} at once and carry on.", count_of(spare, "box", "boxes"));
     if (is_healthy(status)) return "The cluster is healthy. " + margin;
     if (count_at(status, "map_version") == 0) return "The cluster is NOT healthy: it has not started yet.";
+    if (field(status, "in_touch") == false) {
+        return fmt::format("The cluster is NOT healthy: it has stopped, or {} is cut off from it.",
+                           text_at(status, "answered_by"));
+    }
     if (stopped > 0)
         return fmt::format("The cluster is NOT healthy: {} stopped.", count_of(stopped, "shard has", "shards have"));
     return "The cluster is NOT healthy. " + margin;

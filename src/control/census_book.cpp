@@ -1,0 +1,38 @@
+#include "control/census_book.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace tandem {
+namespace {
+
+constexpr std::array present_counts{&TypeCensus::processes, &TypeCensus::parked};
+constexpr std::array lifetime_counts{&TypeCensus::inputs, &TypeCensus::messages, &TypeCensus::records};
+
+}  // namespace
+
+void CensusBook::add(const from_node::Census& census) {
+    CensusByType& kept = shards_[census.shard];
+    for (auto& [name, type] : kept) {
+        for (const auto count : present_counts) type.*count = 0;
+    }
+    for (const TypeCensus& told : census.types) {
+        TypeCensus& type = kept[told.type];
+        for (const auto count : present_counts) type.*count = told.*count;
+        for (const auto count : lifetime_counts) type.*count = std::max(type.*count, told.*count);
+    }
+}
+
+CensusByType CensusBook::totals() const {
+    CensusByType sums;
+    for (const auto& [shard, types] : shards_) {
+        for (const auto& [name, type] : types) {
+            TypeCensus& sum = sums[name];
+            for (const auto count : present_counts) sum.*count += type.*count;
+            for (const auto count : lifetime_counts) sum.*count += type.*count;
+        }
+    }
+    return sums;
+}
+
+}  // namespace tandem

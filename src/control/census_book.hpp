@@ -1,0 +1,25 @@
+// The latest census of each shard that this box has heard. A sum over whichever primaries answer would fall when one is
+// silent, and count a shard twice while it changes hands. These lifetime counts only rise.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/node_frames.hpp"
+
+namespace tandem {
+
+using TypeCensus = from_node::Census::OfType;
+using CensusByType = std::map<std::string, TypeCensus>;
+
+class CensusBook {
+public:
+    void add(const from_node::Census& census);
+    [[nodiscard]] CensusByType totals() const;
+    [[nodiscard]] std::size_t shards_heard() const { return shards_.size(); }
+
+private:
+    std::map<ShardId, CensusByType> shards_;
+};
+
+}  // namespace tandem

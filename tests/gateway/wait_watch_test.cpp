@@ -1,0 +1,70 @@
+#include "gateway/wait_watch.hpp"
+
+#include <gmock/gmock.h>
+
+#include "protocol/gateway_frames.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Waits : testing::Test {
+    struct Client : Caller {
+        void on_answer(std::uint64_t /*tag*/, const answer::Any& /*answer*/) override {}
+        void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override {}
+    };
+
+    Waits() {
+        const auto map = std::make_shared<Map>();
+        map->shards.push_back({.phase = Phase::running, .members = {{0, true}, {1, true}, {2, true}}});
+        calls.set_time(start);
+        calls.set_map(map);
+        request = calls.call(0, request::Read{"meter/1"}, std::make_shared<Client>());
+    }
+
+    void pass(Duration length, bool answers_probes = false, bool is_serving = true) {
+        for (const Instant end = calls.now() + length; calls.now() < end;) {
+            calls.set_time(calls.now() + WaitWatch::interval);
+            calls.tick();
+            watch->tick(is_serving);
+            const auto on_request = [&](const from_gateway::Request& sent) {
+                if (answers_probes && sent.id != request) calls.on_answer(sent.id, answer::Done{});
+            };
+            wire::for_each_frame<from_gateway::Any>(calls.outbox().view(),
+                                                    wire::Overloaded{on_request, [](const auto&) {}});
+            calls.outbox().clear();
+        }
+    }
+
+    Instant start{1h};
+    Calls calls{1, 0};
+    RequestId request = 0;
+    ClientWaits waits;
+    std::shared_ptr<WaitWatch> watch =
+        std::make_shared<WaitWatch>(calls, [this](const ClientWaits& told) { waits = told; });
+};
+
+TEST_F(Waits, OutlastTheRequestThatBeganThemAndEndWhenTheShardAnswers) {
+    pass(1min);
+    EXPECT_THAT(waits.unanswered_since, testing::ElementsAre(std::pair{ShardId{0}, start}));
+    pass(11s, true);
+    EXPECT_THAT(waits.unanswered_since, testing::IsEmpty());
+    EXPECT_EQ(calls.pending(), 0);
+}
+
+TEST_F(Waits, DoNotBlameAShardThatAnswersAllButOneRequest) {
+    pass(8s, true);
+    EXPECT_THAT(waits.unanswered_since, testing::IsEmpty());
+    EXPECT_EQ(waits.oldest_request, start);
+}
+
+TEST_F(Waits, BlameNoShardFromABoxThatDoesNotServe) {
+    pass(2s);
+    pass(5s, false, false);
+    EXPECT_THAT(waits.unanswered_since, testing::IsEmpty());
+    EXPECT_EQ(waits.refusing_since, start);
+}
+
+}  // namespace
+}  // namespace tandem::gateway
