@@ -61,8 +61,10 @@ void Nodes::restart_ended(Lane& lane) {
         receive(lane);  // Its last words may say which handler crashed.
         spdlog::warn("node {} ended with {}; starting it again", node, os::describe_exit(*status));
         heed(nodes_[node]->pipe().last_words(), command_);
+        os::Command command = command_;
+        kills_[node].prepare_successor(*status, nodes_[node]->pipe().running(), command);
         nodes_[node] = std::make_unique<NodeProcess>();
-        launch(node, command_);
+        launch(node, std::move(command));
         lane.on_node_restarted(node);
     });
 }

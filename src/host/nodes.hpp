@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "host/kill_history.hpp"
 #include "host/node_process.hpp"
 #include "host/poller.hpp"
 #include "replication/lane.hpp"
@@ -13,7 +14,7 @@ namespace tandem {
 
 class Nodes {
 public:
-    explicit Nodes(NodeId count) : nodes_(count) {}
+    explicit Nodes(NodeId count) : nodes_(count), kills_(count) {}
 
     [[nodiscard]] bool started() const { return nodes_.front() != nullptr; }
     // Makes the pipes. Each launch waits for the scheduler, so all of them in one turn would look like a stuck lane.
@@ -42,6 +43,7 @@ private:
     os::Command command_;
     Poller exits_;
     std::vector<std::unique_ptr<NodeProcess>> nodes_;
+    std::vector<KillHistory> kills_;
     NodeId launched_ = 0;
 };
 

@@ -23,12 +23,12 @@ using testing::StartsWith;
 
 class RealNode {
 public:
-    explicit RealNode(const std::vector<event::Park>& parks = {}) {
+    explicit RealNode(const std::vector<event::Park>& parks = {}, const std::string& event_mib = "1024") {
         std::filesystem::copy_file(WRECKER, modules_ / "00000000000000ab.so");
-        child_.emplace(os::Command{
-            TANDEM_PROGRAM,
-            {"node", "--shards", "1", "--modules", modules_.path(), "--spill", modules_.path(), "--first-module", "ab"},
-            {{pipe_.memory_fd(), pipe_memory_fd}}});
+        child_.emplace(os::Command{TANDEM_PROGRAM,
+                                   {"node", "--shards", "1", "--modules", modules_.path(), "--spill", modules_.path(),
+                                    "--first-module", "ab", "--event-mib", event_mib},
+                                   {{pipe_.memory_fd(), pipe_memory_fd}}});
         order(to_node::Load{.generation = 3, .parks = parks});
         order(to_node::Lead{.generation = 3});
     }
@@ -114,6 +114,14 @@ TEST(Node, GivesBackTheMemoryOfADroppedShard) {
         node.order(to_node::Load{.shard = other});  // These pin the heap's top.
     node.order(to_node::Drop{});
     EXPECT_TRUE(support::eventually([&] { return node.resident_mib() < grown - 24; }));
+}
+
+TEST(Node, AnEarlierLargeEventDoesNotRaiseTheLimitOnMemory) {
+    RealNode node({}, "64");
+    node.input("wrecker/1", Way::borrows_48_mib);
+    node.input("wrecker/2", Way::borrows_96_mib);
+    const event::Park park = node.await_fault();
+    EXPECT_THAT(park.reason, AllOf(StartsWith("wrecker/2"), HasSubstr("GiB of memory")));
 }
 #endif
 

@@ -26,7 +26,20 @@ struct Wrecker {
         while (wreck.way == Way::loops && zero == 0) ++events;
         while (wreck.way == Way::allocates && zero == 0) hoard.emplace_back(1U << 20U, 'x');
         if (wreck.way == Way::grows) hoard.resize(hoard.size() + 2048, std::string(16U << 10U, 'x'));
+        if (wreck.way == Way::borrows_48_mib) borrow(48);
+        if (wreck.way == Way::borrows_96_mib) borrow(96);
         context.reply(Survived{events});
+    }
+
+    // What it keeps lies above what it frees, so the heap does not shrink by itself.
+    void borrow(std::size_t mib) {
+        std::vector<std::string> borrowed;
+        while (borrowed.size() < mib * 16) {
+            borrowed.emplace_back(64U << 10U, 'x');
+            // Slowly, so that a small limit is sampled as finely as the real one.
+            for (int round = 0; round < 100'000; ++round) asm volatile("");
+        }
+        hoard.push_back(borrowed.back());
     }
 };
 TANDEM_FIELDS(Wrecker, events, hoard)

@@ -3,7 +3,19 @@
 
 #include <tandem/tandem.hpp>
 
-enum class Way : std::uint8_t { none, throws, bad_access, divides, aborts, recurses, loops, allocates, grows };
+enum class Way : std::uint8_t {
+    none,
+    throws,
+    bad_access,
+    divides,
+    aborts,
+    recurses,
+    loops,
+    allocates,
+    grows,
+    borrows_48_mib,
+    borrows_96_mib
+};
 
 struct Wreck {
     Way way = Way::none;

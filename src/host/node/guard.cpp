@@ -2,17 +2,23 @@
 
 #include <dlfcn.h>
 #include <execinfo.h>
+#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
+#include <malloc.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <ctime>
 #include <span>
 
 #include "base/check.hpp"
 #include "base/os/cpu_clock.hpp"
+#include "base/os/file.hpp"
+#include "base/page.hpp"
+#include "host/node/seal.hpp"
 
 namespace tandem {
 namespace {
@@ -20,9 +26,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::nanoseconds cpu_limit = 1s;
-constexpr std::chrono::nanoseconds check_interval = 50ms;
-constexpr long memory_limit_kib = 1024L * 1024;
-// On top of those, while a state is destroyed, loaded or saved. A tree of small numbers is the dearest kind.
+constexpr std::chrono::nanoseconds check_interval = 10ms;  // A handler can fill 100 MiB in this time.
+// On top of the limits, while a state is destroyed, loaded or saved. A tree of small numbers is the dearest kind.
 constexpr std::chrono::nanoseconds cpu_per_state_kib = 125us;
 constexpr long memory_per_state = 32;
 
@@ -40,17 +45,44 @@ constexpr std::array crashes{
     Crash{SIGABRT, "aborted, as a failed assertion does (SIGABRT)"},
 };
 
+constexpr std::string_view changed_global =
+    "changed a global or static, or memory that one points to. Only a process's fields may change";
+
+// Without what is mapped from files or shared with the host.
+long resident_kib(const os::File& statm) {
+    std::array<char, 128> text{};
+    const char* const end = text.data() + std::max<ssize_t>(::pread(statm.fd(), text.data(), text.size(), 0), 0);
+    std::array<long, 3> pages{};  // Mapped, resident, and backed by a file.
+    const char* at = text.data();
+    for (long& count : pages) at = std::min(std::from_chars(at, end, count).ptr + 1, end);
+    return (pages[1] - pages[2]) * static_cast<long>(page_bytes / 1024);
+}
+
+void before_change(Activity::Running next);
+
 // Runs in signal handlers, when the heap may be broken or locked, so it has all its memory from the start.
 class Guard {
 public:
-    void attach(const Activity& activity, NodePipe& pipe) {
+    void attach(const Activity& activity, NodePipe& pipe, const GuardOptions& options) {
         activity_ = &activity;
         pipe_ = &pipe;
+        options_ = options;
+        too_much_memory_ =
+            fmt::format("allocated over {} GiB of memory", static_cast<double>(options.memory_limit_mib) / 1024);
+        if (options.traces) activity.before_change = before_change;
         frame_.reserve(2 * reason_.size());
     }
 
-    void on_crash(int signal, const siginfo_t& info) {
+    void on_crash(int signal, const siginfo_t& info, const ucontext_t& context) {
         if (reason_size_ != 0) send_and_exit();  // Walking the broken stack has crashed too.
+        constexpr greg_t fault_was_a_write = 2;
+        const greg_t* const registers = context.uc_mcontext.gregs;
+        if (signal == SIGSEGV && info.si_code == SEGV_ACCERR && (registers[REG_ERR] & fault_was_a_write) != 0 &&
+            is_sealed(info.si_addr)) {
+            activity_->before_change = before_change;
+            if (unseal_page(info.si_addr, std::bit_cast<const void*>(registers[REG_RIP]))) return;
+            if (in_user_code()) report(changed_global);
+        }
         const bool sent_from_outside = info.si_code <= 0 && info.si_pid != getpid();
         for (const Crash& crash : crashes) {
             if (crash.signal == signal && in_user_code() && !sent_from_outside) report(crash.description);
@@ -61,25 +93,47 @@ public:
 
     // User code is measured from the first check that finds it running, so it always gets at least its limits.
     void on_check() {
-        if (!in_user_code() || reason_size_ != 0) return;
+        if (!in_user_code() || is_trimming_ || reason_size_ != 0) return;
         const std::chrono::nanoseconds cpu = os::cpu_time();
-        rusage usage{};
-        getrusage(RUSAGE_SELF, &usage);
+        const long resident = resident_kib(statm_);
         if (const std::uint64_t serial = activity_->serial; serial != watched_.serial) {
-            watched_ = {serial, cpu, usage.ru_maxrss};
+            watched_ = {serial, cpu, resident};
+        }
+        const long memory_limit_kib = options_.memory_limit_mib * 1024;
+        const long grown_kib = resident - watched_.resident_kib;
+        if (grown_kib > memory_limit_kib / 32 && activity_->in_step()) {
+            must_trim_ = true;
+            activity_->before_change = before_change;
         }
         const auto state_kib = static_cast<long>(activity_->state_bytes / 1024);
-        if (usage.ru_maxrss - watched_.peak_kib > memory_limit_kib + memory_per_state * state_kib) {
-            report("allocated over 1 GiB of memory");
+        if (grown_kib > memory_limit_kib + memory_per_state * state_kib) {
+            report(too_much_memory_);
         }
         if (cpu - watched_.cpu >= cpu_limit + cpu_per_state_kib * state_kib) report("used over 1 s of CPU time");
+    }
+
+    // Not in a signal handler.
+    void on_change(Activity::Running next) {
+        if (!options_.traces) activity_->before_change = nullptr;
+        if (const void* const instruction = reseal_pages(); instruction != nullptr && in_user_code()) {
+            write_reason(activity_->running, changed_global);
+            write_frame(instruction);
+            send_and_exit();
+        }
+        // Or the next event could fill what this one freed, and the node would not be seen to grow.
+        if (must_trim_) {
+            is_trimming_ = true;
+            ::malloc_trim(0);
+            must_trim_ = is_trimming_ = false;
+        }
+        if (options_.traces) trace(next);
     }
 
 private:
     struct Watched {
         std::uint64_t serial = 0;
         std::chrono::nanoseconds cpu{};
-        long peak_kib = 0;
+        long resident_kib = 0;
     };
 
     [[nodiscard]] bool in_user_code() const { return activity_->running != Activity::Running::runtime; }
@@ -91,8 +145,30 @@ private:
         reason_size_ += std::min(written.size, room.size());
     }
 
+    void trace(Activity::Running next) {
+        if (next == Activity::Running::runtime) return pipe_->note_running(0);
+        const std::array<std::uint64_t, 3> step{activity_->shard, static_cast<std::uint64_t>(activity_->step.index),
+                                                activity_->step.ordinal};
+        const std::uint64_t id = next == Activity::Running::chore
+                                     ? activity_->chore.id()
+                                     : hash64({reinterpret_cast<const char*>(&step), sizeof step});
+        pipe_->note_running(id);
+        if (id != options_.fatal) return;
+        write_reason(next, "had its node killed again and again, as happens when the system runs out of memory");
+        send_and_exit();
+    }
+
     [[noreturn]] void report(std::string_view how) {
-        if (activity_->in_step()) {
+        write_reason(activity_->running, how);
+        std::array<void*, 24> frames{};
+        const auto count = static_cast<std::size_t>(backtrace(frames.data(), frames.size()));
+        for (const void* const frame : std::span(frames).first(count)) write_frame(frame);
+        send_and_exit();
+    }
+
+    void write_reason(Activity::Running running, std::string_view how) {
+        failed_in_step_ = running == Activity::Running::step;
+        if (failed_in_step_) {
             write("{} on {}: {}", activity_->process, activity_->doing, how);
         } else {
             constexpr std::array<std::string_view, 3> doing{"destroying a process of type", "loading a process of type",
@@ -100,29 +176,23 @@ private:
             const Chore& chore = activity_->chore;
             write("{} {} {}", doing[static_cast<std::size_t>(chore.kind)], chore.subject, how);
         }
-        write_stack();
-        send_and_exit();
     }
 
     // As FILE+OFFSET, which `addr2line -Cfe FILE OFFSET` turns into a line of the source.
-    void write_stack() {
-        std::array<void*, 24> frames{};
-        const auto count = static_cast<std::size_t>(backtrace(frames.data(), frames.size()));
+    void write_frame(const void* frame) {
         Dl_info own{};
+        Dl_info place{};
         dladdr(this, &own);
-        for (void* const frame : std::span(frames).first(count)) {
-            Dl_info place{};
-            if (dladdr(frame, &place) == 0 || place.dli_fbase == own.dli_fbase) continue;
-            const std::string_view file = place.dli_fname;
-            write("\n  at {}+{:#x}", file.substr(file.rfind('/') + 1),
-                  static_cast<char*>(frame) - static_cast<char*>(place.dli_fbase));
-            if (place.dli_sname != nullptr) write(" {:.100}", place.dli_sname);
-        }
+        if (dladdr(frame, &place) == 0 || place.dli_fbase == own.dli_fbase) return;
+        const std::string_view file = place.dli_fname;
+        write("\n  at {}+{:#x}", file.substr(file.rfind('/') + 1),
+              static_cast<const char*>(frame) - static_cast<char*>(place.dli_fbase));
+        if (place.dli_sname != nullptr) write(" {:.100}", place.dli_sname);
     }
 
     [[noreturn]] void send_and_exit() {
         const ByteView reason(reason_.data(), reason_size_);
-        if (activity_->in_step()) {
+        if (failed_in_step_) {
             wire::put_frame<from_node::Any>(
                 frame_, from_node::Faulted{activity_->shard, activity_->generation, activity_->step, reason,
                                            activity_->is_trying_to_save});
@@ -135,7 +205,13 @@ private:
 
     const Activity* activity_ = nullptr;
     NodePipe* pipe_ = nullptr;
+    GuardOptions options_;
+    std::string too_much_memory_;
+    os::File statm_{"/proc/self/statm", O_RDONLY};
     Watched watched_;
+    std::atomic<bool> must_trim_ = false;
+    std::atomic<bool> is_trimming_ = false;  // That time is not the step's.
+    bool failed_in_step_ = false;
     std::array<char, 4096> reason_{};
     std::size_t reason_size_ = 0;
     Buffer frame_;
@@ -144,6 +220,10 @@ private:
 Guard& guard() {
     static Guard the_guard;
     return the_guard;
+}
+
+void before_change(Activity::Running next) {
+    guard().on_change(next);
 }
 
 void handle(int signal, int flags, void (*handler)(int, siginfo_t*, void*)) {
@@ -168,8 +248,8 @@ void start_cpu_timer() {
 
 }  // namespace
 
-void guard_user_code(const Activity& activity, NodePipe& pipe) {
-    guard().attach(activity, pipe);
+void guard_user_code(const Activity& activity, NodePipe& pipe, const GuardOptions& options) {
+    guard().attach(activity, pipe, options);
     void* frame = nullptr;
     backtrace(&frame, 1);  // Its first call loads the unwinder, which allocates.
 
@@ -177,7 +257,9 @@ void guard_user_code(const Activity& activity, NodePipe& pipe) {
     const stack_t stack{spare_stack.data(), 0, spare_stack.size()};
     TANDEM_CHECK(sigaltstack(&stack, nullptr) == 0);
     for (const Crash& crash : crashes) {
-        handle(crash.signal, SA_NODEFER, [](int signal, siginfo_t* info, void*) { guard().on_crash(signal, *info); });
+        handle(crash.signal, SA_NODEFER, [](int signal, siginfo_t* info, void* context) {
+            guard().on_crash(signal, *info, *static_cast<ucontext_t*>(context));
+        });
     }
     handle(SIGVTALRM, 0, [](int, siginfo_t*, void*) { guard().on_check(); });
     start_cpu_timer();

@@ -5,9 +5,11 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/os/spill_file.hpp"
 #include "host/node/guard.hpp"
+#include "host/node/seal.hpp"
 #include "io/pipe/node_pipe.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "runtime/deploy/module_folder.hpp"
@@ -40,6 +42,7 @@ int run_node(int argc, char** argv) {
     std::filesystem::path modules;
     std::filesystem::path spill;
     std::string first_module;
+    GuardOptions guarding;
     {
         CLI::App app("Runs processes for the host that started it");
         app.add_option("--shards", options.shard_count, "How many shards the cluster has")->required();
@@ -47,10 +50,13 @@ int run_node(int argc, char** argv) {
         app.add_option("--spill", spill, "The folder on whose disk backlogs wait")->required();
         app.add_option("--first-module", first_module, "The hash of the module that shards begin with")->expected(0, 1);
         app.add_option("--distrust", options.distrusted, "The id of a chore in which an earlier node died");
+        app.add_flag("--trace", guarding.traces, "Keep the id of the running step or chore in the pipe");
+        app.add_option("--fatal", guarding.fatal, "The id of one in which earlier nodes were killed");
+        app.add_option("--event-mib", guarding.memory_limit_mib, "How much new memory one event may use");
         CLI11_PARSE(app, argc, argv);
     }
     options.first_module = parse_module_hash(first_module);
-    options.modules = modules_in(modules);
+    options.modules = modules_in(modules, open_sealed);
     options.spill.file = os::spill_file_in(spill);
     options.clock = steady_now;
     InheritedShelf shelf;
@@ -58,9 +64,11 @@ int run_node(int argc, char** argv) {
 
     std::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and the host needs its nodes to drain.
     ::prctl(PR_SET_NAME, "tandem-node");
+    // When memory runs out, a node must go before its host, which holds the log and can start another.
+    std::ofstream("/proc/self/oom_score_adj") << 1000;
     NodeCore core(options);
     NodePipe pipe;
-    guard_user_code(core.activity(), pipe);
+    guard_user_code(core.activity(), pipe, guarding);
     serve_host(core, pipe);
 }
 

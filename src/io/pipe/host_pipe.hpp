@@ -33,6 +33,7 @@ public:
     bool set_host_asleep(bool asleep);
 
     [[nodiscard]] const LastWords& last_words() const { return memory_->last_words; }
+    [[nodiscard]] std::uint64_t running() const { return memory_->running; }
 
 private:
     os::Fd fd_;

@@ -25,6 +25,7 @@ public:
         words.chore = chore;
         reason.copy(words.reason.data(), words.reason.size() - 1);
     }
+    void note_running(std::uint64_t id) { memory_->running.store(id, std::memory_order_relaxed); }
 
 private:
     MappedPipe memory_ = map_pipe(pipe_memory_fd);

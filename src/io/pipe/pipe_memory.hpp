@@ -32,6 +32,7 @@ struct PipeMemory {
     SharedQueue to_node;
     SharedQueue from_node;
     LastWords last_words;
+    std::atomic<std::uint64_t> running;  // The id of the step or chore that a tracing node is in, or zero.
 
     // std::atomic's own wait and notify do not reach across processes.
     void sleep_node(Sleep reason) { ::syscall(SYS_futex, &node, FUTEX_WAIT, reason, nullptr); }

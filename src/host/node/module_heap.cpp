@@ -1,0 +1,211 @@
+#include "host/node/module_heap.hpp"
+
+#include <gnu/libc-version.h>
+#include <link.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstdlib>
+#include <cstring>
+#include <utility>
+
+#include "base/check.hpp"
+#include "host/node/next_definition.hpp"
+
+namespace tandem {
+namespace {
+
+// Constant-initialised and never destroyed, because malloc is called before and after all else.
+struct Heaps {
+    ModuleHeap* filling = nullptr;
+    std::uintptr_t lowest = UINTPTR_MAX;  // Of every chunk there has been. The ordinary heap lies below.
+    std::vector<ModuleHeap*>* all = nullptr;
+    std::array<Pages, 2> system_code{};
+};
+constinit Heaps heaps;
+
+Pages library_around(const void* address) {
+    dl_find_object library{};
+    TANDEM_CHECK(_dl_find_object(const_cast<void*>(address), &library) == 0);
+    return {static_cast<char*>(library.dlfo_map_start), static_cast<char*>(library.dlfo_map_end)};
+}
+
+}  // namespace
+
+// Lies just before each block, inside the block's slot.
+struct ModuleHeap::Header {
+    std::size_t size;
+    std::uint32_t offset_in_slot;
+    std::uint16_t slot_bits;
+    bool is_released;
+
+    static Header& of(void* block) { return static_cast<Header*>(block)[-1]; }
+};
+
+ModuleHeap::ModuleHeap() {
+    if (heaps.all == nullptr) {
+        heaps.all = new std::vector<ModuleHeap*>;
+        // They go on writing to what they allocate while a module loads: its link map, and the list of destructors.
+        heaps.system_code = {library_around(gnu_get_libc_version()),
+                             library_around(reinterpret_cast<const void*>(_r_debug.r_brk))};
+    }
+    heaps.all->push_back(this);
+}
+
+ModuleHeap::~ModuleHeap() {
+    std::erase(*heaps.all, this);
+    for (const Pages chunk : chunks_) ::munmap(chunk.data(), chunk.size());
+}
+
+void ModuleHeap::start_filling() {
+    first_fresh_chunk_ = chunks_.size();
+    unused_ = {};
+    free_slots_ = {};
+    heaps.filling = this;
+}
+
+void ModuleHeap::stop_filling() {
+    heaps.filling = nullptr;
+}
+
+void* ModuleHeap::allocate(std::size_t size, std::size_t alignment) {
+    alignment = std::max(alignment, sizeof(Header));
+    if (size > SIZE_MAX / 4 || alignment > UINT32_MAX) return nullptr;
+    const std::size_t slot_size = std::bit_ceil(std::max<std::size_t>(size, 1) + alignment);
+    const auto slot_bits = static_cast<std::uint16_t>(std::countr_zero(slot_size));
+    char* slot = free_slots_[slot_bits];
+    if (slot != nullptr) {
+        std::memcpy(&free_slots_[slot_bits], slot, sizeof slot);
+    } else {
+        if (unused_.size() < slot_size && !add_chunk(slot_size)) return nullptr;
+        slot = unused_.data();
+        unused_ = unused_.subspan(slot_size);
+    }
+    const auto offset = static_cast<std::uint32_t>(alignment - std::bit_cast<std::uintptr_t>(slot) % alignment);
+    Header::of(slot + offset) = {size, offset, slot_bits, false};
+    return slot + offset;
+}
+
+void ModuleHeap::release(void* block) {
+    Header& header = Header::of(block);
+    header.is_released = true;
+    if (heaps.filling != this || !holds(std::span(chunks_).subspan(first_fresh_chunk_), block)) return;
+    char* const slot = static_cast<char*>(block) - header.offset_in_slot;
+    char* const next = std::exchange(free_slots_[header.slot_bits], slot);
+    std::memcpy(slot, &next, sizeof next);
+}
+
+std::size_t ModuleHeap::size_of(void* block) {
+    return Header::of(block).size;
+}
+
+// Each is twice the last, so that there are few to search.
+bool ModuleHeap::add_chunk(std::size_t least_size) {
+    constexpr std::size_t first_size = std::size_t{64} << 10U;
+    const std::size_t usual_size = chunks_.size() > first_fresh_chunk_ ? 2 * chunks_.back().size() : first_size;
+    const std::size_t size = std::max(least_size, usual_size);
+    void* const chunk =
+        ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (chunk == MAP_FAILED) return false;
+    unused_ = {static_cast<char*>(chunk), size};
+    heaps.lowest = std::min(heaps.lowest, std::bit_cast<std::uintptr_t>(chunk));
+
+    // The list itself belongs on the ordinary heap, and must stay whole for the `free` of its old storage.
+    heaps.filling = nullptr;
+    std::vector<Pages> longer = chunks_;
+    longer.push_back(unused_);
+    chunks_.swap(longer);
+    heaps.filling = this;
+    return true;
+}
+
+}  // namespace tandem
+
+#ifndef __SANITIZE_ADDRESS__  // It must have malloc to itself, so under it only a module's own variables are sealed.
+
+namespace {
+
+using tandem::heaps;
+using tandem::ModuleHeap;
+using tandem::next_definition;
+
+bool is_for_module(const void* caller) {
+    return heaps.filling != nullptr && !tandem::holds(heaps.system_code, caller);
+}
+
+ModuleHeap* heap_of(const void* block) {
+    if (std::bit_cast<std::uintptr_t>(block) < heaps.lowest) [[likely]] {
+        return nullptr;
+    }
+    for (ModuleHeap* const heap : *heaps.all) {
+        if (tandem::holds(heap->chunks(), block)) return heap;
+    }
+    return nullptr;
+}
+
+void* allocate_for(const void* caller, std::size_t size) {
+    if (is_for_module(caller)) [[unlikely]] {
+        return heaps.filling->allocate(size, 1);
+    }
+    return next_definition<malloc>("malloc")(size);
+}
+
+char* copy_text(const void* caller, const char* text, std::size_t length) {
+    auto* const copy = static_cast<char*>(allocate_for(caller, length + 1));
+    if (copy != nullptr) *std::copy_n(text, length, copy) = '\0';
+    return copy;
+}
+
+}  // namespace
+
+// These are all that a module may import to allocate. `new` calls them too.
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+void* malloc(std::size_t size) noexcept {
+    return allocate_for(__builtin_return_address(0), size);
+}
+
+void free(void* block) noexcept {
+    if (ModuleHeap* const heap = heap_of(block)) return heap->release(block);
+    next_definition<free>("free")(block);
+}
+
+void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
+    if (is_for_module(__builtin_return_address(0))) return heaps.filling->allocate(size, alignment);
+    return next_definition<aligned_alloc>("aligned_alloc")(alignment, size);
+}
+
+void* calloc(std::size_t count, std::size_t size) noexcept {
+    std::size_t total = 0;
+    if (!is_for_module(__builtin_return_address(0)) || __builtin_mul_overflow(count, size, &total)) {
+        return next_definition<calloc>("calloc")(count, size);
+    }
+    void* const block = heaps.filling->allocate(total, 1);
+    return block == nullptr ? nullptr : std::memset(block, 0, total);
+}
+
+void* realloc(void* block, std::size_t size) noexcept {
+    ModuleHeap* const heap = heap_of(block);
+    if (block != nullptr && heap == nullptr) return next_definition<realloc>("realloc")(block, size);
+    void* const moved = allocate_for(__builtin_return_address(0), size);
+    if (heap != nullptr && moved != nullptr) {
+        std::memcpy(moved, block, std::min(size, ModuleHeap::size_of(block)));
+        heap->release(block);
+    }
+    return moved;
+}
+
+char* strdup(const char* text) noexcept {
+    return copy_text(__builtin_return_address(0), text, std::strlen(text));
+}
+
+char* strndup(const char* text, std::size_t most) noexcept {
+    return copy_text(__builtin_return_address(0), text, ::strnlen(text, most));
+}
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+#endif

@@ -1,0 +1,55 @@
+// Holds what a module's constants allocate, such as the nodes of a `const std::map`, on pages that hold nothing else,
+// so that they can be made read-only. To that end this program defines malloc and its relatives, which otherwise pass
+// every call on. Only a node makes a ModuleHeap, and it has one thread.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <span>
+#include <vector>
+
+namespace tandem {
+
+using Pages = std::span<char>;
+
+inline bool holds(Pages pages, const void* address) {
+    return address >= pages.data() && address < pages.data() + pages.size();
+}
+
+inline bool holds(std::span<const Pages> ranges, const void* address) {
+    return std::ranges::any_of(ranges, [&](Pages pages) { return holds(pages, address); });
+}
+
+class ModuleHeap {
+public:
+    ModuleHeap();
+    ModuleHeap(const ModuleHeap&) = delete;
+    ModuleHeap& operator=(const ModuleHeap&) = delete;
+    ~ModuleHeap();
+
+    // Between these two, this heap serves every allocation but the C library's and the loader's own. It takes fresh
+    // pages, and never writes to those of an earlier filling.
+    void start_filling();
+    static void stop_filling();
+
+    [[nodiscard]] const std::vector<Pages>& chunks() const { return chunks_; }
+
+    // Null if the system has no memory.
+    void* allocate(std::size_t size, std::size_t alignment);
+    // Writes to the block's header, so that freeing sealed memory counts as changing it.
+    void release(void* block);
+    static std::size_t size_of(void* block);
+
+private:
+    struct Header;
+
+    bool add_chunk(std::size_t least_size);
+
+    std::vector<Pages> chunks_;
+    std::size_t first_fresh_chunk_ = 0;
+    Pages unused_;
+    std::array<char*, 64> free_slots_{};  // A list for each power of two, linked through the slots.
+};
+
+}  // namespace tandem

@@ -1,0 +1,210 @@
+#include "host/node/seal.hpp"
+
+#include <cxxabi.h>
+#include <link.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/page.hpp"
+#include "host/node/module_heap.hpp"
+#include "host/node/next_definition.hpp"
+#include "module/elf_file.hpp"
+#include "module/module_file.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr int writable = PROT_READ | PROT_WRITE;
+
+void protect(std::span<const Pages> ranges, int access) {
+    for (const Pages pages : ranges) TANDEM_CHECK(::mprotect(pages.data(), pages.size(), access) == 0);
+}
+
+Pages pages_around(const char* start, std::size_t size) {
+    const auto address = std::bit_cast<std::uintptr_t>(start);
+    return {std::bit_cast<char*>(address - address % page_bytes), std::bit_cast<char*>(whole_pages(address + size))};
+}
+
+struct SealedModule {
+    ModuleHeap heap;
+    std::vector<Pages> variables;
+    char* gamma_sign = nullptr;   // Where lgamma leaves a second result. It is put back, and counts as no change.
+    int statics_in_progress = 0;  // One's initialiser may reach another.
+    SealedModule* next = nullptr;
+
+    void seal(int access = PROT_READ) const {
+        protect(variables, access);
+        protect(heap.chunks(), access);
+    }
+};
+
+struct OpenPage {
+    Pages page;
+    const void* instruction = nullptr;
+    std::array<char, page_bytes> original{};
+};
+
+constinit SealedModule* first_module = nullptr;
+constinit std::array<OpenPage, 256> page_copies{};
+constinit std::size_t open_count = 0;
+
+std::span<OpenPage> open_pages() {
+    return std::span(page_copies).first(open_count);
+}
+
+SealedModule* module_of(const void* address) {
+    SealedModule* module = first_module;
+    while (module != nullptr && !holds(module->variables, address) && !holds(module->heap.chunks(), address)) {
+        module = module->next;
+    }
+    return module;
+}
+
+std::vector<Pages> variables_of(void* handle) {
+    const Elf64_Phdr* segments = nullptr;
+    const int count = ::dlinfo(handle, RTLD_DI_PHDR, &segments);
+    TANDEM_CHECK(count > 0);
+    std::vector<Pages> variables;
+    for (const Elf64_Phdr& segment : std::span(segments, count)) {
+        if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+        variables.push_back(pages_around(base_of(handle) + segment.p_vaddr, segment.p_memsz));
+    }
+    return variables;
+}
+
+char* gamma_sign_of(void* handle, const std::filesystem::path& file) {
+    for (const ElfSymbol& symbol : ElfFile(read_module_file(file)).all_symbols()) {
+        if (symbol.name == "__signgam" && symbol.defined) return base_of(handle) + symbol.address;
+    }
+    return nullptr;
+}
+
+// Called before some writes and again after, this carries just those into the copy, so that they count as no change.
+void toggle_original(OpenPage& open) {
+    std::ranges::transform(open.original, open.page, open.original.begin(), std::bit_xor<char>());
+}
+
+void toggle_originals(const SealedModule& module) {
+    for (OpenPage& open : open_pages()) {
+        if (holds(module.variables, open.page.data())) toggle_original(open);
+    }
+}
+
+// A function's static is initialised on first use. The check admits only those that are the same whoever comes first.
+void begin_static(const void* guard) {
+    SealedModule* const module = module_of(guard);
+    if (module == nullptr || module->statics_in_progress++ != 0) return;
+    toggle_originals(*module);
+    protect(module->variables, writable);
+    module->heap.start_filling();
+}
+
+void end_static(const void* guard) {
+    SealedModule* const module = module_of(guard);
+    if (module == nullptr || --module->statics_in_progress != 0) return;
+    ModuleHeap::stop_filling();
+    toggle_originals(*module);
+    module->seal();
+}
+
+void unload(SealedModule* module, void* handle) {
+    SealedModule** link = &first_module;
+    while (*link != module) link = &(*link)->next;
+    *link = module->next;
+    module->seal(writable);  // For the destructors of its globals.
+    ::dlclose(handle);
+    delete module;
+}
+
+}  // namespace
+
+Library open_sealed(const std::filesystem::path& file) {
+    auto* const module = new SealedModule;  // Never deleted if loading throws, since the exception lies in its heap.
+    void* handle = nullptr;
+    module->heap.start_filling();
+    try {
+        handle = load_library(file);
+    } catch (...) {
+        ModuleHeap::stop_filling();
+        throw;
+    }
+    ModuleHeap::stop_filling();
+    module->variables = variables_of(handle);
+    module->gamma_sign = gamma_sign_of(handle, file);
+    module->next = std::exchange(first_module, module);
+    module->seal();
+    return {handle, [module](void* loaded) { unload(module, loaded); }};
+}
+
+bool is_sealed(const void* address) {
+    return module_of(address) != nullptr;
+}
+
+bool unseal_page(void* address, const void* instruction) {
+    const Pages page = pages_around(static_cast<char*>(address), 1);
+    if (std::ranges::none_of(open_pages(), [&](const OpenPage& open) { return holds(open.page, address); })) {
+        if (open_count == page_copies.size()) return false;
+        OpenPage& open = page_copies[open_count++];
+        open.page = page;
+        open.instruction = instruction;
+        std::ranges::copy(page, open.original.begin());
+    }
+    protect({&page, 1}, writable);
+    return true;
+}
+
+void fill_cache(const std::function<void()>& fill) {
+    const std::span open_before = open_pages();
+    std::ranges::for_each(open_before, toggle_original);
+    fill();
+    std::ranges::for_each(open_before, toggle_original);
+    for (OpenPage& open : open_pages().subspan(open_before.size())) std::ranges::copy(open.page, open.original.begin());
+}
+
+const void* reseal_pages() {
+    const void* culprit = nullptr;
+    for (OpenPage& open : open_pages()) {
+        protect({&open.page, 1}, writable);  // The end of a static's initialiser may have sealed it since.
+        if (char* const sign = module_of(open.page.data())->gamma_sign; holds(open.page, sign)) {
+            std::memcpy(sign, &open.original[sign - open.page.data()], sizeof(int));
+        }
+        if (!std::ranges::equal(open.page, open.original)) {
+            if (culprit == nullptr) culprit = open.instruction;
+            std::ranges::copy(open.original, open.page.begin());
+        }
+        protect({&open.page, 1}, PROT_READ);
+    }
+    open_count = 0;
+    return culprit;
+}
+
+}  // namespace tandem
+
+// The compiler calls these around the initialiser of a function's static.
+// NOLINTBEGIN(readability-identifier-naming)
+namespace __cxxabiv1 {
+
+extern "C" int __cxa_guard_acquire(__guard* guard) {
+    tandem::begin_static(guard);
+    const int must_initialise = tandem::next_definition<__cxa_guard_acquire>("__cxa_guard_acquire")(guard);
+    if (must_initialise == 0) tandem::end_static(guard);
+    return must_initialise;
+}
+
+extern "C" void __cxa_guard_release(__guard* guard) noexcept {
+    tandem::next_definition<__cxa_guard_release>("__cxa_guard_release")(guard);
+    tandem::end_static(guard);
+}
+
+extern "C" void __cxa_guard_abort(__guard* guard) noexcept {
+    tandem::next_definition<__cxa_guard_abort>("__cxa_guard_abort")(guard);
+    tandem::end_static(guard);
+}
+
+}  // namespace __cxxabiv1
+// NOLINTEND(readability-identifier-naming)
