@@ -5,14 +5,22 @@ function(tandem_add_module name)
     add_custom_command(TARGET ${name} POST_BUILD COMMAND Tandem::check_module $<TARGET_FILE:${name}> VERBATIM)
 endfunction()
 
+# Makes the target's floating point give the same bits on every processor.
+function(tandem_fix_arithmetic name)
+    target_compile_options(${name} PRIVATE -ffp-contract=off)
+    # Or Eigen would size its blocks by the processor's caches, and take square roots from the processor's estimate.
+    target_compile_definitions(${name} PRIVATE EIGEN_NO_CPUID EIGEN_FAST_MATH=0)
+endfunction()
+
 # The same file without the check at build time. A cluster checks it all the same.
 function(tandem_add_unchecked_module name)
     set(exports ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/module.exports)
     add_library(${name} MODULE ${ARGN})
     set_target_properties(${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
     target_link_libraries(${name} PRIVATE Tandem::sdk Tandem::math)
+    tandem_fix_arithmetic(${name})
     # Debug information tells the check which globals are const. A sanitizer's runtime would be a forbidden import.
-    target_compile_options(${name} PRIVATE -g2 -gz -ffp-contract=off -fno-sanitize=all
+    target_compile_options(${name} PRIVATE -g2 -gz -fno-sanitize=all
                            $<$<STREQUAL:$<CONFIG>,>:-O2> $<$<CXX_COMPILER_ID:GNU>:-fno-var-tracking>)
     target_link_options(${name} PRIVATE -gz -fno-sanitize=all LINKER:--version-script=${exports},--gc-sections,-z,defs)
 endfunction()
@@ -22,6 +30,6 @@ endfunction()
 function(tandem_add_static_module name)
     add_library(${name} STATIC ${ARGN})
     target_link_libraries(${name} PUBLIC Tandem::sdk)
-    target_compile_options(${name} PRIVATE -ffp-contract=off)
+    tandem_fix_arithmetic(${name})
     target_compile_definitions(${name} PRIVATE TANDEM_MODULE_ENTRY=${name})
 endfunction()

@@ -1,10 +1,14 @@
 tandem_add_module(ordinary_module modules/ordinary.cpp)
 tandem_add_unchecked_module(careless_module modules/careless.cpp)
 tandem_add_unchecked_module(capturing_module modules/capturing.cpp)
+find_package(Eigen3 REQUIRED NO_MODULE)
+tandem_add_module(algebra_module modules/algebra.cpp)
+target_link_libraries(algebra_module PRIVATE Eigen3::Eigen)
 
 tandem_test(module tandem_module)
-add_dependencies(module_test ordinary_module careless_module capturing_module)
+add_dependencies(module_test ordinary_module careless_module capturing_module algebra_module)
 target_compile_definitions(module_test PRIVATE ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
+                                               ALGEBRA_MODULE="$<TARGET_FILE:algebra_module>"
                                                CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
                                                CARELESS_MODULE="$<TARGET_FILE:careless_module>")
 

@@ -40,6 +40,13 @@ TEST(ModuleCheck, MathGivesTheSameBitsOnAnOlderProcessor) {
     unsetenv("GLIBC_TUNABLES");
 }
 
+// It passed the check as it was built, so it asks the processor nothing.
+TEST(ModuleCheck, EigensDenseSolversRunWithFixedBlocks) {
+    DrivenProcess solver(Module::load(ALGEBRA_MODULE), "solver");
+    ASSERT_EQ(solver.handle(encode_message(Probe{300})), abi::Status::ok);
+    EXPECT_EQ(decode_message<Findings>(solver.records.at(0)).value().text, "solved, with caches of 32768 and 262144");
+}
+
 TEST(ModuleCheck, RefusalNamesEachSymbolAndWhatToUse) {
     const std::string refusal = check_module(read_module_file(CARELESS_MODULE)).value_or("");
     for (const char* line : {"system_clock::now\\(\\) reads the clock. Use ctx.now",
