@@ -2,6 +2,9 @@
 // Users never see it: <tandem/tandem.hpp> implements the module's side.
 //
 // A message is a 4-byte little-endian fingerprint of its type's name and fields, then its body.
+//
+// A struct here may only grow at its end. A module says how large each was in its headers, so a node takes what the
+// module lacks to be zero, and refuses a module that would use more than the node has.
 #pragma once
 
 #include <cstddef>
@@ -10,7 +13,7 @@
 namespace tandem::abi {
 extern "C" {
 
-inline constexpr std::uint32_t version = 1;
+inline constexpr std::uint32_t version = 2;  // In version 1, Module ended at `failure`.
 
 // Borrowed for the length of one call.
 struct Bytes {
@@ -74,12 +77,26 @@ struct ProcessType {
     const Load* upgrades;  // One for each of the description's `upgrades_from`.
 };
 
+// Takes the body of an earlier message, and writes the whole of the later one.
+using UpgradeMessage = Status (*)(Bytes earlier, Output* later, Output* error);
+
+struct Sizes {
+    std::uint32_t module;
+    std::uint32_t process_type;
+    std::uint32_t context;
+    std::uint32_t calls;
+};
+
 struct Module {
     std::uint32_t version;
     Bytes description;             // An encoded tandem::description::Module.
     const ProcessType* processes;  // In the order of the description's.
-    Refusal failure;               // Set if TANDEM_MODULE's body threw. Then only `version` is valid.
+    Refusal failure;               // Set if TANDEM_MODULE's body threw. Then the pointers are not valid.
+    Sizes sizes;
+    const UpgradeMessage* message_upgrades;  // One for each of the description's `message_hooks`.
 };
+
+inline constexpr Sizes sizes{sizeof(Module), sizeof(ProcessType), sizeof(Context), sizeof(Calls)};
 
 // What TANDEM_MODULE defines. The result is valid for as long as the module stays loaded.
 using Entry = const Module* (*)();

@@ -34,6 +34,7 @@ public:
             described.name = name_of<T>;
             note_initial_values<T>(described.parts);
         }
+        if constexpr (std::is_enum_v<T>) note_enumerators<T>(id);
         module_.types[id] = std::move(described);
         return id;
     }
@@ -59,6 +60,19 @@ private:
             if (initial.find_first_not_of('\0') != std::string::npos) part->initial = std::move(initial);
             ++part;
         });
+    }
+
+    template <class T>
+    void note_enumerators(description::TypeId id) {
+        constexpr bool has_or = requires(T flags) {
+            requires std::is_same_v<decltype(flags | flags), T>;
+        };
+        description::Enum described{id, std::string(qualified_name<T>()), {}, has_or};
+        const auto note = [&](std::string_view name, std::int64_t number) {
+            described.enumerators.push_back({std::string(name), number});
+        };
+        for_each_batch<T>([&](auto batch) { for_each_enumerator_in_batch<T, batch()>(note); }, Batches());
+        if (!described.enumerators.empty()) module_.enums.push_back(std::move(described));
     }
 
     description::Module module_;

@@ -9,14 +9,15 @@
 
 namespace tandem::description {
 
-inline constexpr std::uint32_t format = 1;
+// A later format only adds lists at the end of Module, which an earlier one is taken to have empty.
+inline constexpr std::uint32_t format = 2;
 
 using TypeId = std::uint32_t;  // A place in Module::types.
 
 // Fingerprints depend on these numbers, so new kinds go at the end.
 enum class Kind : std::uint8_t {
     boolean,
-    signed_integer,    // `size` bytes wide. An enum is its underlying integer.
+    signed_integer,    // `size` bytes wide. An enum is its underlying integer, and an Enum.
     unsigned_integer,  // `size` bytes wide.
     floating,          // `size` bytes wide.
     text,
@@ -62,12 +63,38 @@ struct Process {
 };
 TANDEM_FIELDS(Process, name, state, accepts, upgrades_from, keep_output_seconds, keep_output_records)
 
+struct Enumerator {
+    std::string name;
+    std::int64_t number = 0;
+    friend bool operator==(const Enumerator&, const Enumerator&) = default;
+};
+TANDEM_FIELDS(Enumerator, name, number)
+
+struct Enum {
+    TypeId type = 0;
+    std::string name;
+    std::vector<Enumerator> enumerators;
+    bool has_or = false;  // Its author has given it an operator|.
+};
+TANDEM_FIELDS(Enum, type, name, enumerators, has_or)
+
+// Turns a message of an earlier version into `later`.
+struct MessageHook {
+    TypeId earlier = 0;
+    Message later;
+};
+TANDEM_FIELDS(MessageHook, earlier, later)
+
 struct Module {
     std::uint32_t format = description::format;
     std::vector<Type> types;
     std::vector<Message> messages;  // Every type that is accepted, sent, emitted or replied.
     std::vector<Process> processes;
+    // From format 2 on.
+    std::vector<Enum> enums;
+    std::vector<std::uint32_t> outgoing;  // The fingerprints of what handlers send, schedule, emit or reply.
+    std::vector<MessageHook> message_hooks;
 };
-TANDEM_FIELDS(Module, format, types, messages, processes)
+TANDEM_FIELDS(Module, format, types, messages, processes, enums, outgoing, message_hooks)
 
 }  // namespace tandem::description

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "tandem/description.hpp"
+#include "tandem/names.hpp"
 
 namespace tandem::detail {
 
@@ -167,7 +168,27 @@ private:
     std::uint64_t value_ = 0xCBF29CE484222325U;
 };
 
-// Alike for two types that have the same fields, in the same order, with the same units.
+// Zero if the batch has no enumerator. A variable, so that the compiler works it out only once.
+template <class Enum, std::size_t Batch>
+inline constexpr std::uint64_t shape_of_batch = [] {
+    ShapeHash hash;
+    for_each_enumerator_in_batch<Enum, Batch>([&](std::string_view name, std::int64_t number) {
+        hash.add(name);
+        hash.add(static_cast<std::uint64_t>(number));
+    });
+    return hash.value() ^ ShapeHash().value();
+}();
+
+// Calls `visit(batch)`, with a std::integral_constant, for each batch that has an enumerator.
+template <class Enum, class Visitor, std::size_t... Batch>
+constexpr void for_each_batch(Visitor&& visit, std::index_sequence<Batch...> /*batches*/) {
+    const auto visit_if_named = [&](auto batch) {
+        if constexpr (shape_of_batch<Enum, batch()> != 0) visit(batch);
+    };
+    (visit_if_named(std::integral_constant<std::size_t, Batch>()), ...);
+}
+
+// Alike for two types that have the same fields, in the same order, with the same units and enumerators.
 template <class T, class... Enclosing>
 constexpr std::uint64_t shape_of() {
     ShapeHash hash;
@@ -181,6 +202,9 @@ constexpr std::uint64_t shape_of() {
                 hash.add(static_cast<std::uint64_t>(number));
             }
         }
+        if constexpr (std::is_enum_v<T>) {
+            for_each_batch<T>([&](auto batch) { hash.add(shape_of_batch<T, batch()>); }, Batches());
+        }
         for_each_part<T>([&]<class Part>(std::string_view name, Tag<Part>) {
             hash.add(name);
             hash.add(shape_of<Part, T, Enclosing...>());
@@ -193,6 +217,10 @@ template <class T>
 constexpr std::uint32_t fingerprint() {
     static_assert(HasFields<T>, "A message must be a struct with TANDEM_FIELDS.");
     ShapeHash hash;
+    // The node makes Tandem's own messages for modules of any age, so those keep the fingerprints of 0.4.0.
+    for_each_scope<T>([&](std::string_view scope) {
+        if (scope != "tandem") hash.add(scope);
+    });
     if constexpr (HasFields<T>) hash.add(name_of<T>);
     hash.add(shape_of<T>());
     const auto folded = static_cast<std::uint32_t>(hash.value() ^ (hash.value() >> 32U));

@@ -45,6 +45,17 @@ abi::Status with_decoded(std::string_view bytes, Use&& use) {
     }
 }
 
+template <class Earlier, class Message>
+abi::Status upgrade_message(abi::Bytes body, abi::Output* later, abi::Output* error) noexcept {
+    return guarded(error, [&] {
+        return with_decoded<Earlier>({body.data, body.size}, [&](Earlier& earlier) {
+            const auto message = std::make_unique<Message>();
+            message->upgrade(std::move(earlier));
+            put_message(*later, *message);
+        });
+    });
+}
+
 template <class Process>
 struct ProcessCode {
     static abi::Status construct(void* place, abi::Output* error) noexcept {

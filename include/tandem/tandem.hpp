@@ -60,6 +60,31 @@ private:
     detail::DefinedProcess& process_;
 };
 
+// What can be said of a message type. The calls chain.
+template <class Message>
+class MessageOptions {
+public:
+    MessageOptions(detail::Describer& describer, std::vector<abi::UpgradeMessage>& upgrades)
+        : describer_(describer), upgrades_(upgrades) {}
+
+    // If a waiting message has exactly the fields of `Earlier`, and the name of either struct, a deploy calls
+    // `upgrade(earlier)` on a new Message, in place of matching fields by name.
+    template <class Earlier>
+    MessageOptions& upgrade_from() {
+        static_assert(
+            requires(Message & message, Earlier && earlier) { message.upgrade(std::move(earlier)); },
+            "upgrade_from<Earlier>() needs the member `void upgrade(const Earlier&)`.");
+        description::MessageHook hook{describer_.type<Earlier>(), describer_.message<Message>()};
+        describer_.module().message_hooks.push_back(std::move(hook));
+        upgrades_.push_back(&detail::upgrade_message<Earlier, Message>);
+        return *this;
+    }
+
+private:
+    detail::Describer& describer_;
+    std::vector<abi::UpgradeMessage>& upgrades_;
+};
+
 // The argument of TANDEM_MODULE.
 class Types {
 public:
@@ -88,6 +113,11 @@ public:
         }
     }
 
+    template <class Message>
+    MessageOptions<Message> message() {
+        return {describer_, message_upgrades_};
+    }
+
 private:
     friend class detail::Exports;
 
@@ -99,6 +129,7 @@ private:
 
     detail::Describer describer_;
     std::deque<detail::DefinedProcess> processes_;  // A deque, because ProcessOptions refer to its items.
+    std::vector<abi::UpgradeMessage> message_upgrades_;
 };
 
 namespace detail {
@@ -127,7 +158,10 @@ private:
         for (const OutgoingType* type = OutgoingType::first; type != nullptr; type = type->next) {
             outgoing.emplace(type->fingerprint, type);
         }
-        for (const auto& [fingerprint, type] : outgoing) type->describe(describer);
+        for (const auto& [fingerprint, type] : outgoing) {
+            type->describe(describer);
+            describer.module().outgoing.push_back(fingerprint);
+        }
         for (DefinedProcess& process : types_.processes_) {
             describer.module().processes.push_back(process.description);
             process.code.upgrades = process.upgrades.data();
@@ -136,13 +170,14 @@ private:
         description_ = encode_value(describer.module());
         module_.description = {description_.data(), description_.size()};
         module_.processes = code_.data();
+        module_.message_upgrades = types_.message_upgrades_.data();
     }
 
     Types types_;
     std::vector<abi::ProcessType> code_;
     std::string description_;
     std::string failure_;
-    abi::Module module_{abi::version, {}, nullptr, nullptr};
+    abi::Module module_{abi::version, {}, nullptr, nullptr, abi::sizes, nullptr};
 };
 
 }  // namespace detail

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/box_ids.hpp"
 #include "base/hash.hpp"
-#include "base/os/file.hpp"
+#include "module/module_file.hpp"
 
 namespace tandem {
 namespace {
@@ -15,6 +17,9 @@ constexpr Duration upload_limit = 30s;
 constexpr Duration offer_patience = 2s;
 constexpr Duration ask_gap = 400ms;
 constexpr Duration advance_gap = 100ms;
+constexpr Duration watch_gap = 200ms;
+constexpr Duration scrub_gap = 10s;  // Between one file and the next.
+constexpr Duration earlier_module_patience = 2s;
 constexpr std::size_t most_offers_at_once = 8;  // Each may hold a copy of the file in a link's buffer.
 
 }  // namespace
@@ -26,44 +31,55 @@ ModuleExchange::ModuleExchange(BoxId self, ModuleStore& store, Loop& loop, Erran
       loop_(loop),
       links_(links),
       on_arrival_(std::move(on_arrival)),
-      timer_(loop.context()) {}
+      timer_(loop.context()),
+      watch_timer_(loop.context()) {}
 
 void ModuleExchange::set_map(MapPtr map) {
-    map_ = std::move(map);
-    for (const std::string& name : map_->modules.known) {
-        if (sought_.insert(name).second) fetch(name);
+    const bool is_first = std::exchange(map_, std::move(map)) == nullptr;
+    for (const std::string& name : map_->modules.known | std::views::reverse) {
+        if (!sought_.insert(name).second) continue;
+        awaited_until_[name] = steady_now() + earlier_module_patience;
+        worker_.post([this, name] { describe_or_fetch(name); });
     }
+    if (is_first) watch();
 }
 
 void ModuleExchange::upload(Blob bytes, std::function<void(UploadResult)> done) {
     store(std::move(bytes), ModuleStore::Origin::user, [this, done = std::move(done)](const UploadResult& result) {
         if (!result.module) return done(result);
+        next_ask_.erase(result.module->name);
         uploads_.push_back({result.module, done, steady_now() + upload_limit, {self_}});
         advance();
     });
 }
 
+void ModuleExchange::send_from_worker(BoxId to, auto frame) {
+    loop_.post([this, to, frame = std::move(frame)] {
+        links_.send(to, frame);
+        links_.flush();
+    });
+}
+
 void ModuleExchange::on_frame(BoxId from, const errand::OfferModule& offer) {
-    if (store_.find(offer.name)) return links_.send(from, errand::HaveModule{offer.name});
-    links_.send(from, errand::WantModule{offer.name});
+    worker_.post([this, from, name = offer.name] {
+        if (store_.find(name) && store_.read(name)) return send_from_worker(from, errand::HaveModule{name});
+        send_from_worker(from, errand::WantModule{name});
+    });
 }
 
 void ModuleExchange::on_frame(BoxId from, const errand::WantModule& want) {
-    const StoredModulePtr module = store_.find(want.name);
-    if (!module) return;
-    worker_.post([this, from, module] {
-        try {
-            loop_.post([this, from, bytes = os::read_file(module->file)] {
-                links_.send(from, errand::ModuleFile{bytes});
-                links_.flush();
-            });
-        } catch (const std::system_error& error) {
-            spdlog::warn("{}", error.what());
-        }
+    worker_.post([this, from, name = want.name] {
+        std::optional<std::string> bytes = store_.read(name);
+        if (!bytes) return;
+        loop_.post([this, from, bytes = std::move(*bytes)] {
+            links_.send(from, errand::ModuleFile{bytes});
+            links_.flush();
+        });
     });
 }
 
 void ModuleExchange::on_frame(BoxId from, const errand::ModuleFile& file) {
+    next_ask_.erase(module_hash(file.bytes));
     store(std::make_shared<const std::string>(file.bytes), ModuleStore::Origin::cluster,
           [this, from](const UploadResult& result) {
               if (!result.module) return spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
@@ -92,21 +108,47 @@ void ModuleExchange::store(Blob bytes, ModuleStore::Origin origin, std::function
     });
 }
 
-void ModuleExchange::fetch(const std::string& name) {
-    worker_.post([this, name] {
-        if (store_.load(name)) return on_arrival_();
-        spdlog::info("fetching module {} from the other boxes", name);
-        loop_.post([this, name] {
-            next_ask_[name] = {};
-            advance();
-        });
+void ModuleExchange::describe_or_fetch(const std::string& name) {
+    try {
+        if (!store_.describe(name)) return fetch_unless_sound(name);
+    } catch (const std::runtime_error& error) {
+        spdlog::warn("module {} does not load: {}", name, error.what());
+        store_.stop_waiting_for(name);
+    }
+    on_arrival_();
+}
+
+void ModuleExchange::fetch_unless_sound(const std::string& name) {
+    if (store_.read(name)) return;
+    loop_.post([this, name] {
+        if (!next_ask_.try_emplace(name).second) return;
+        spdlog::info("module {} is missing or damaged here, so it is fetched from the other boxes", name);
+        advance();
     });
+}
+
+void ModuleExchange::watch() {
+    const Instant now = steady_now();
+    const std::size_t overdue = std::erase_if(awaited_until_, [&](const auto& awaited) {
+        if (now >= awaited.second) store_.stop_waiting_for(awaited.first);
+        return now >= awaited.second;
+    });
+    if (overdue > 0) on_arrival_();
+    std::string scrubbed;
+    if (const std::vector<std::string>& known = map_->modules.known; now >= next_scrub_ && !known.empty()) {
+        next_scrub_ = now + scrub_gap;
+        scrubbed = known[known.size() - 1 - scrubs_++ % known.size()];
+    }
+    worker_.post([this, scrubbed] {
+        for (const std::string& name : store_.take_wanted()) fetch_unless_sound(name);
+        if (!scrubbed.empty()) fetch_unless_sound(scrubbed);
+    });
+    run_after(watch_timer_, watch_gap, [this] { watch(); });
 }
 
 void ModuleExchange::advance() {
     const Instant now = steady_now();
     uploads_.remove_if([&](Upload& upload) { return advance(upload, now); });
-    std::erase_if(next_ask_, [&](const auto& missing) { return store_.find(missing.first) != nullptr; });
     std::vector<BoxId> sources;
     for (const BoxId box : box_ids(map_ ? map_->boxes.size() : 0)) {
         if (box != self_ && map_->boxes[box].serves()) sources.push_back(box);

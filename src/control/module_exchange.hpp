@@ -1,5 +1,6 @@
-// Gets modules onto boxes: an upload is offered to every live box, and a box that lacks one that the map names asks
-// the others in turn. For the errands' thread; files and children are left to a worker.
+// Gets modules onto boxes. An upload is offered to every live box. A box asks the others in turn for a file that it
+// finds missing or damaged: when the map first names it, when a node or another box wants it, or on a slow round of
+// all. For the errands' thread; files and children are left to a worker.
 #pragma once
 
 #include <list>
@@ -13,7 +14,7 @@ namespace tandem {
 
 class ModuleExchange {
 public:
-    // `on_arrival` is called, on the worker's thread, when the store has gained a module.
+    // `on_arrival` is called, on any thread, when the store may have come to have enough for a map.
     ModuleExchange(BoxId self, ModuleStore& store, Loop& loop, ErrandLinks& links, std::function<void()> on_arrival);
     void stop() { worker_.stop(); }
 
@@ -36,7 +37,11 @@ private:
 
     // Stores the bytes on the worker, and then calls `done` on the errands' thread.
     void store(Blob bytes, ModuleStore::Origin origin, std::function<void(UploadResult)> done);
-    void fetch(const std::string& name);
+    void send_from_worker(BoxId to, auto frame);
+    // These two are for the worker.
+    void describe_or_fetch(const std::string& name);
+    void fetch_unless_sound(const std::string& name);
+    void watch();
     void advance();
     // True once the upload has ended.
     bool advance(Upload& upload, Instant now);
@@ -47,12 +52,16 @@ private:
     ErrandLinks& links_;
     std::function<void()> on_arrival_;
     boost::asio::steady_timer timer_;
+    boost::asio::steady_timer watch_timer_;
 
     MapPtr map_;
     std::list<Upload> uploads_;
-    std::set<std::string> sought_;  // Each is looked for on this box's disk once, and then on other boxes.
+    std::set<std::string> sought_;  // Every module that a map has named.
+    std::map<std::string, Instant> awaited_until_;
     std::map<std::string, Instant> next_ask_;
     std::size_t asks_ = 0;
+    std::size_t scrubs_ = 0;
+    Instant next_scrub_;
     Loop worker_{"modules", Loop::Priority::normal};
 };
 

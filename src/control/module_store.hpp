@@ -1,8 +1,10 @@
-// The modules on this box's disk. One that `find` returns is durable, matches its name and has been described.
+// The modules on this box's disk, and their descriptions. A description is kept in a file of its own, so a host starts
+// without loading any module.
 #pragma once
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "control/control.hpp"
 
@@ -18,24 +20,31 @@ public:
     // `describer` is the tandem program.
     ModuleStore(std::filesystem::path folder, std::filesystem::path describer);
 
-    // These two may be called from any thread.
+    // These four may be called from any thread.
     [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+    // Null until the module has been described.
     [[nodiscard]] StoredModulePtr find(const std::string& name) const;
+    // Whether the box can serve by a map with these. It needs the description of what runs. Those of earlier modules
+    // only explain old records, so it waits for each only until `stop_waiting_for`.
+    [[nodiscard]] bool has_enough_for(const Modules& modules) const;
+    void stop_waiting_for(const std::string& name);
 
-    // These wait for the disk and for a child, and are for one thread at a time.
-    // Throws std::runtime_error with the reason if the module is refused, and then keeps nothing.
+    // The rest wait for the disk or for a child, and are for one thread at a time.
+    // Mends the file if need be. Throws std::runtime_error with the reason if the module is refused.
     StoredModulePtr add(ByteView bytes, Origin origin);
-    // Null if the file is missing or damaged.
-    StoredModulePtr load(const std::string& name);
+    // Null if there is neither a sound description nor a sound file. Throws std::runtime_error if that does not load.
+    StoredModulePtr describe(const std::string& name);
+    // Empty if the file is missing or damaged.
+    [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
+    // The names that nodes have asked for since the last call.
+    std::vector<std::string> take_wanted();
 
 private:
-    [[nodiscard]] std::filesystem::path file_of(const std::string& name) const { return folder_ / (name + ".so"); }
-    StoredModulePtr admit(const std::string& name);
-
     std::filesystem::path folder_;
     std::filesystem::path describer_;
     mutable std::mutex mutex_;
     std::map<std::string, StoredModulePtr> modules_;
+    std::set<std::string> not_awaited_;
 };
 
 }  // namespace tandem

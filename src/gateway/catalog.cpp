@@ -31,15 +31,24 @@ ModuleHash hash_of_module(std::string_view name) {
     return ModuleHash{hash};
 }
 
-void Catalog::add(const std::string& name, ByteView description) {
-    const ModuleHash hash = hash_of_module(name);
-    if (find(hash) != nullptr) return;
-    last_record_json_.clear();
-    const Schema& added = known_.emplace_back(Known{hash, Schema(description)}).schema;
-    for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
+void Catalog::add_lacking() {
+    std::erase_if(lacking_, [&](const std::string& name) {
+        const ModuleHash hash = hash_of_module(name);
+        if (find(hash) != nullptr) return true;
+        const std::optional<std::string> description = source_(name);
+        if (!description) return false;
+        last_record_json_.clear();
+        const Schema& added = known_.emplace_back(Known{hash, Schema(*description)}).schema;
+        for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
+        return true;
+    });
 }
 
-void Catalog::set_modules(const Modules& modules) {
+void Catalog::set_modules(const Modules& modules, Source source) {
+    source_ = std::move(source);
+    lacking_ = modules.known;
+    add_lacking();
+    last_record_json_.clear();
     current_ = find(hash_of_module(modules.current));
     deploying_ = find(hash_of_module(modules.deploying));
     if (current_ == nullptr) std::swap(current_, deploying_);
@@ -85,10 +94,15 @@ ByteView Catalog::input_from_json(std::string_view process, std::string_view mes
 ByteView Catalog::input_from_binary(std::string_view process, ByteView message, const Schema* senders) {
     check_size(message.size());
     convert_input(process, [&](const Schema& schema, const Process& receiver) -> Problem {
-        if (senders == nullptr || schema::find_accepted(receiver, schema::fingerprint_in(message)) != nullptr) {
+        const std::uint32_t fingerprint = schema::fingerprint_in(message);
+        // One of the module's own types is never taken for another of the same name.
+        if (senders == nullptr || schema.find_message(fingerprint) != nullptr) {
             return schema::validate_input(schema, receiver, message);
         }
-        if (Problem problem = schema::transcode_message(*senders, message, schema, receiver, converted_))
+        constexpr schema::Conversion as_over_http{.removed = schema::Conversion::Removed::refused,
+                                                  .origin = schema::Origin::client,
+                                                  .most_bytes = limits::message_bytes};
+        if (Problem problem = schema::transcode_message(*senders, message, schema, receiver, converted_, as_over_http))
             return problem;
         return schema::validate_input(schema, receiver, converted_.view());
     });
@@ -98,7 +112,7 @@ ByteView Catalog::input_from_binary(std::string_view process, ByteView message, 
 void Catalog::append_json(ByteView message, Buffer& out) const {
     const Schema* schema = schema_of(message);
     const Problem problem = schema == nullptr ? Problem("no deployed module describes this message")
-                                              : schema::message_to_json(*schema, message, out);
+                                              : schema::message_to_json(*schema, message, out, current_);
     if (problem) out.append(fmt::format(R"({{"type":null,"body":null,"detail":{}}})", json_string(*problem)));
 }
 
@@ -118,7 +132,8 @@ void Catalog::append_reply(ByteView reply, Buffer& out) const {
     if (schema == nullptr) return;
     const schema::Message& type = *schema->find_message(schema::fingerprint_in(reply));
     out.append(R"(,"reply":)");
-    if (schema::value_to_json(*schema, type.type, reply.substr(schema::fingerprint_size), out)) out.append("null");
+    if (schema::value_to_json(*schema, type.type, reply.substr(schema::fingerprint_size), out, current_))
+        out.append("null");
     out.append(R"(,"reply_type":)");
     schema::append_json_string(type.name, out);
 }

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 
 #include "cluster/map/map.hpp"
 #include "module/schema/schema.hpp"
@@ -16,9 +17,15 @@ ModuleHash hash_of_module(std::string_view name);
 
 class Catalog {
 public:
-    // Does nothing if it has that module already. Schemas are never dropped, so pointers to them last.
-    void add(const std::string& name, ByteView description);
-    void set_modules(const Modules& modules);
+    // Returns the description of the module with that name, if this box has it.
+    using Source = std::function<std::optional<std::string>(const std::string& name)>;
+
+    // Schemas are never dropped, so pointers to them last.
+    void set_modules(const Modules& modules, Source source);
+    // Takes any description that has reached the box later than the map did.
+    void complete() {
+        if (!lacking_.empty()) add_lacking();
+    }
 
     // Each is null if there is none.
     [[nodiscard]] const schema::Schema* current() const { return current_; }
@@ -42,10 +49,13 @@ private:
         schema::Schema schema;
     };
 
+    void add_lacking();
     template <class Convert>
     void convert_input(std::string_view process, Convert convert);
 
+    Source source_;
     std::deque<Known> known_;
+    std::vector<std::string> lacking_;
     boost::unordered_flat_map<std::uint32_t, const schema::Schema*> by_fingerprint_;
     const schema::Schema* current_ = nullptr;
     const schema::Schema* deploying_ = nullptr;

@@ -109,6 +109,7 @@ private:
             const std::lock_guard lock(inbox_mutex_);
             std::swap(inbox_, taken_);
         }
+        services_.catalog.complete();
         std::size_t delivered = 0;
         for (auto& [offset, map] : taken_.maps) {
             services_.dispatcher.deliver(taken_.frames.view().substr(delivered, offset - delivered));
@@ -123,11 +124,10 @@ private:
     void adopt(MapPtr map) {
         const MapPtr before = services_.dispatcher.map();
         if (!before || before->modules != map->modules) {
-            for (const std::string& name : map->modules.known) {
-                if (const auto module = services_.control.module(name))
-                    services_.catalog.add(name, module->description);
-            }
-            services_.catalog.set_modules(map->modules);
+            services_.catalog.set_modules(map->modules, [this](const std::string& name) {
+                const StoredModulePtr module = services_.control.module(name);
+                return module ? std::optional(module->description) : std::nullopt;
+            });
         }
         services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));

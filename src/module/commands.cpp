@@ -6,6 +6,7 @@
 
 #include "module/module.hpp"
 #include "module/module_file.hpp"
+#include "module/stored_file.hpp"
 
 namespace tandem {
 namespace {
@@ -30,14 +31,14 @@ int run_check_module(const std::filesystem::path& file) {
     return run([&] {
         const std::string content = read_module_file(file);
         refuse_for(check_module(content));
-        const Library library = open_library(file);
+        const Library library = open_library(copy_to_memory(content));
         Module::load(file, [&](const auto&) { return library; });
         refuse_for(check_statics(content, base_of(library.get())));
     });
 }
 
 int run_describe_module(const std::filesystem::path& file) {
-    return run([&] { std::cout << Module::load(file)->schema().encoded(); });
+    return run([&] { std::cout << Module::load(copy_to_memory(read_module_file(file)))->schema().encoded(); });
 }
 
 }  // namespace tandem

@@ -4,31 +4,46 @@
 
 #include <stdexcept>
 
-#include "module/schema/evolution.hpp"
-
 namespace tandem {
 namespace {
 
-const abi::Module* exports_of(abi::Entry entry) {
-    const abi::Module* exports = entry();
-    if (exports->version != abi::version) {
-        throw std::runtime_error(
-            fmt::format("the module was built for interface {}, but this Tandem has {}. Rebuild it", exports->version,
-                        abi::version));
+// What the module's own version of the struct lacks is zero.
+template <class Struct>
+Struct extended(const void* source, std::size_t size) {
+    Struct whole{};
+    std::memcpy(&whole, source, std::min(size, sizeof whole));
+    return whole;
+}
+
+abi::Module exports_of(abi::Entry entry) {
+    constexpr abi::Sizes sizes_of_version_1{.module = 40, .process_type = 64, .context = 56, .calls = 64};
+    const abi::Module* const given = entry();
+    const bool is_known = given->version == 1 || given->version == abi::version;
+    const abi::Sizes sizes = given->version == abi::version ? given->sizes : sizes_of_version_1;
+    if (!is_known || sizes.module > abi::sizes.module || sizes.process_type > abi::sizes.process_type ||
+        sizes.context > abi::sizes.context || sizes.calls > abi::sizes.calls) {
+        throw std::runtime_error("the module was built with a later Tandem than this one. Rebuild it with this one");
     }
-    if (exports->failure != nullptr) throw std::runtime_error(fmt::format("TANDEM_MODULE threw: {}", exports->failure));
+    auto exports = extended<abi::Module>(given, sizes.module);
+    exports.sizes = sizes;
+    if (exports.failure != nullptr) throw std::runtime_error(fmt::format("TANDEM_MODULE threw: {}", exports.failure));
     return exports;
 }
 
-schema::Problem run_load(abi::Load load, void* object, ByteView state) {
+// Runs `call(error)`, which may be an upgrade hook.
+schema::Problem run_upgrade(const auto& call) {
     Buffer reason;
     abi::Status status{};
     {
         BufferOutput error(reason);
-        status = load(object, to_abi(state), &error);
+        status = call(&error);
     }
     if (status == abi::Status::ok) return std::nullopt;
-    return status == abi::Status::threw ? fmt::format("the upgrade threw: {}", reason.view()) : "the state is damaged";
+    return status == abi::Status::threw ? fmt::format("the upgrade threw: {}", reason.view()) : "its bytes are damaged";
+}
+
+schema::Problem run_load(abi::Load load, void* object, ByteView state) {
+    return run_upgrade([&](abi::Output* error) { return load(object, to_abi(state), error); });
 }
 
 }  // namespace
@@ -42,7 +57,13 @@ void BufferOutput::make_room(abi::Output* output, std::size_t count) {
 }
 
 Module::Module(Library library, abi::Entry entry)
-    : library_(std::move(library)), exports_(exports_of(entry)), schema_(from_abi(exports_->description)) {}
+    : library_(std::move(library)), exports_(exports_of(entry)), schema_(from_abi(exports_.description)) {
+    const std::size_t size = exports_.sizes.process_type;
+    for (std::size_t place = 0; place < schema_.processes().size(); ++place) {
+        const char* const given = reinterpret_cast<const char*>(exports_.processes) + place * size;
+        code_.push_back(extended<abi::ProcessType>(given, size));
+    }
+}
 
 std::shared_ptr<const Module> Module::load(const std::filesystem::path& file, const LibraryOpener& open) {
     const Library library = open(file);
@@ -54,15 +75,23 @@ std::shared_ptr<const Module> Module::linked(abi::Entry entry) {
 }
 
 schema::Problem Module::load_earlier_state(const schema::Process& process, void* object, const schema::Schema& from,
-                                           const schema::Process& saved_as, ByteView state) const {
+                                           const schema::Process& saved_as, ByteView state,
+                                           const schema::Conversion& rules) const {
     if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process)) {
         return run_load(code(process).upgrades[*hook], object, state);
     }
-    if (auto problem = schema::check_rollback(from, saved_as, schema_, process)) return problem;
+    if (auto problem = schema::check_rollback(from, saved_as, schema_, process, rules.drops)) return problem;
     Buffer converted;
-    if (auto problem = schema::transcode(from, saved_as.state, state, schema_, process.state, converted))
+    if (auto problem = schema::transcode(from, saved_as.state, state, schema_, process.state, converted, rules))
         return problem;
     return run_load(code(process).load, object, converted.view());
+}
+
+schema::Problem Module::upgrade_message(std::size_t hook, ByteView message, Buffer& out) const {
+    return run_upgrade([&](abi::Output* error) {
+        BufferOutput later(out);
+        return exports_.message_upgrades[hook](to_abi(message.substr(schema::fingerprint_size)), &later, error);
+    });
 }
 
 }  // namespace tandem

@@ -6,7 +6,7 @@
 #include <tandem/abi.hpp>
 
 #include "module/library.hpp"
-#include "module/schema/schema.hpp"
+#include "module/schema/evolution.hpp"
 
 namespace tandem {
 
@@ -47,21 +47,24 @@ public:
     [[nodiscard]] const schema::Schema& schema() const { return schema_; }
     // `process` is one of schema().processes().
     [[nodiscard]] const abi::ProcessType& code(const schema::Process& process) const {
-        return exports_->processes[&process - schema_.processes().data()];
+        return code_[static_cast<std::size_t>(&process - schema_.processes().data())];
     }
 
     // Fills a newly constructed `object` from a state that was saved as `saved_as`, a process of the version `from`:
     // through the upgrade hook if one fits, and otherwise by the fields' names.
     [[nodiscard]] schema::Problem load_earlier_state(const schema::Process& process, void* object,
                                                      const schema::Schema& from, const schema::Process& saved_as,
-                                                     ByteView state) const;
+                                                     ByteView state, const schema::Conversion& rules = {}) const;
+    // Appends what the hook at that place in schema().message_hooks() makes of the earlier message.
+    [[nodiscard]] schema::Problem upgrade_message(std::size_t hook, ByteView message, Buffer& out) const;
 
 private:
     Module(Library library, abi::Entry entry);
 
     Library library_;
-    const abi::Module* exports_;
+    abi::Module exports_;
     schema::Schema schema_;
+    std::vector<abi::ProcessType> code_;
 };
 
 }  // namespace tandem

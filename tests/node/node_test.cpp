@@ -8,6 +8,7 @@
 #include "base/os/child.hpp"
 #include "io/pipe/host_pipe.hpp"
 #include "io/pipe/node_pipe.hpp"
+#include "module/module_file.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "support/eventually.hpp"
@@ -21,13 +22,17 @@ using testing::AnyOf;
 using testing::HasSubstr;
 using testing::StartsWith;
 
+std::string wrecker_name() {
+    return module_hash(read_module_file(WRECKER));
+}
+
 class RealNode {
 public:
     explicit RealNode(const std::vector<event::Park>& parks = {}, const std::string& event_mib = "1024") {
-        std::filesystem::copy_file(WRECKER, modules_ / "00000000000000ab.so");
+        std::filesystem::copy_file(WRECKER, modules_ / (wrecker_name() + ".so"));
         child_.emplace(os::Command{TANDEM_PROGRAM,
                                    {"node", "--shards", "1", "--modules", modules_.path(), "--spill", modules_.path(),
-                                    "--first-module", "ab", "--event-mib", event_mib},
+                                    "--first-module", wrecker_name(), "--event-mib", event_mib},
                                    {{pipe_.memory_fd(), pipe_memory_fd}}});
         order(to_node::Load{.generation = 3, .parks = parks});
         order(to_node::Lead{.generation = 3});
@@ -132,7 +137,7 @@ TEST(Node, ReportsAThrow) {
 TEST(Node, ReportsABadAccessWithItsStack) {
     const std::string reason = reason_for(Way::bad_access);
     EXPECT_THAT(reason, HasSubstr("SIGSEGV"));
-    EXPECT_THAT(reason, HasSubstr("\n  at 00000000000000ab.so+0x"));
+    EXPECT_THAT(reason, HasSubstr("\n  at " + wrecker_name() + ".so+0x"));
 }
 
 TEST(Node, ReportsADivisionByZero) {

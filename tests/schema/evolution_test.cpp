@@ -106,6 +106,82 @@ TEST(Evolution, HookThatDoesNotFitMayNotLetItsFieldsBeDropped) {
                 HasSubstr("Meter.history would be dropped"));
 }
 
+Problem convert_meter(const v1::Meter& meter, const std::vector<std::string>& drops) {
+    const Schema from = schema_of<v1::Meter>();
+    const Schema to = schema_of<v2::Meter>();
+    Buffer out;
+    return transcode(from, from.processes()[0].state, encode_value(meter), to, to.processes()[0].state, out,
+                     {.removed = Conversion::Removed::refused_unless_default, .drops = drops});
+}
+
+TEST(Evolution, ARemovedFieldMayHoldDataOnlyIfItIsDropped) {
+    const v1::Meter meter{.samples = {{"a", {-7, "x"}}}};
+    EXPECT_EQ(convert_meter({.samples = {{"a", {-7, ""}}}}, {}), std::nullopt);
+    EXPECT_THAT(convert_meter(meter, {"Meter.period"}).value_or(""), HasSubstr("--drop Sample.removed"));
+    EXPECT_EQ(convert_meter(meter, {"Sample.removed"}), std::nullopt);
+}
+
+TEST(Evolution, AMessageThatHandlersSendMayLoseNothingWhateverItHolds) {
+    const Schema from_clients = schema_of<Nothing, v1::Sample>();
+    const Schema from_handlers = schema_of<Nothing, v1::Sample>([](detail::Describer& describer, Process& /*process*/) {
+        describer.module().outgoing = {fingerprint_of<v1::Sample>};
+    });
+    const Schema next = schema_of<Nothing, v2::Sample>();
+    EXPECT_EQ(check_sendable_messages(from_clients, next, {}), std::nullopt);
+    EXPECT_THAT(check_sendable_messages(from_handlers, next, {}).value_or(""), HasSubstr("--drop Sample.removed"));
+    EXPECT_EQ(check_sendable_messages(from_handlers, next, std::vector<std::string>{"Sample.removed"}), std::nullopt);
+    EXPECT_THAT(check_sendable_messages(from_handlers, schema_of<Nothing>(), {}).value_or(""),
+                HasSubstr("no longer accepts Sample"));
+}
+
+namespace slim {
+struct Batch {
+    std::vector<Nothing> items;
+};
+TANDEM_FIELDS(Batch, items)
+}  // namespace slim
+
+namespace wide {
+struct Item {
+    std::array<double, 100> history{};
+};
+TANDEM_FIELDS(Item, history)
+struct Batch {
+    std::vector<Item> items;
+};
+TANDEM_FIELDS(Batch, items)
+}  // namespace wide
+
+TEST(Evolution, DefaultsStopInflatingAMessageAtTheLimit) {
+    const Schema to = schema_of<Nothing, wide::Batch>();
+    Buffer out;
+    const Problem problem = transcode_message(schema_of<Nothing, slim::Batch>(),
+                                              encode_message(slim::Batch{std::vector<Nothing>(1'000'000)}), to,
+                                              to.processes()[0], out, {.most_bytes = 8000});
+    EXPECT_THAT(problem.value_or(""), HasSubstr("items[9].history: the message is over 8000 bytes"));
+}
+
+namespace bought {
+struct Sample {
+    std::uint16_t watts = 0;
+};
+TANDEM_FIELDS(Sample, watts)
+}  // namespace bought
+
+TEST(Evolution, StructsThatDifferOnlyInTheirNamespaceAreDifferentMessages) {
+    EXPECT_NE(fingerprint_of<bought::Sample>, fingerprint_of<lossy::Sample>);
+    EXPECT_FALSE(decode_message<bought::Sample>(encode_message(lossy::Sample{})));
+}
+
+TEST(Evolution, TwoKeysThatAreNotUtf8StayTwo) {
+    const Schema schema = schema_of<v1::Meter>();
+    const v1::Meter meter{.samples = {{"KFM\x9A", {}}, {"KFM\xB7", {}}, {"KFM\uFFFD9A", {}}, {"é", {}}}};
+    Buffer out;
+    ASSERT_EQ(value_to_json(schema, schema.processes()[0].state, encode_value(meter), out), std::nullopt);
+    EXPECT_THAT(out.view(), AllOf(HasSubstr("\"KFM\uFFFD9A\":"), HasSubstr("\"KFM\uFFFDB7\":"),
+                                  HasSubstr("\"KFM\uFFFDEF\uFFFDBF\uFFFDBD9A\":"), HasSubstr("\"é\":")));
+}
+
 TEST(Evolution, ClientWithOtherFieldsIsToldSo) {
     const Schema schema = schema_of<Nothing, v2::Sample>();
     EXPECT_THAT(validate_input(schema, schema.processes()[0], encode_message(v1::Sample{})).value_or(""),

@@ -178,9 +178,10 @@ TEST_F(Json, MutatedBytesPassValidationExactlyWhenTheModuleCanDecodeThem) {
         const std::string bytes = mutated(encode_message(filled()), random);
         const bool valid = !validate_input(schema, schema.processes()[0], bytes);
         out.clear();
-        ASSERT_EQ(valid, decode_message<Everything>(bytes).has_value()) << round;
-        ASSERT_EQ(valid, !message_to_json(schema, bytes, out)) << round;
-        ASSERT_TRUE(valid ? boost_accepts(out.view()) : out.empty()) << out.view();
+        const std::optional<Everything> decoded = decode_message<Everything>(bytes);
+        ASSERT_EQ(valid, decoded && decoded->mode <= Mode::on) << round;
+        ASSERT_EQ(decoded.has_value(), !message_to_json(schema, bytes, out)) << round;
+        ASSERT_TRUE(decoded ? boost_accepts(out.view()) : out.empty()) << out.view();
         accepted_count += valid ? 1 : 0;
     }
     EXPECT_GT(accepted_count, 1000);

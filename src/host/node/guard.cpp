@@ -184,8 +184,13 @@ private:
         Dl_info place{};
         dladdr(this, &own);
         if (dladdr(frame, &place) == 0 || place.dli_fbase == own.dli_fbase) return;
-        const std::string_view file = place.dli_fname;
-        write("\n  at {}+{:#x}", file.substr(file.rfind('/') + 1),
+        // A module is loaded through a link to "/memfd:NAME.so (deleted)".
+        std::array<char, 64> target{};
+        const bool is_module = ::readlink(place.dli_fname, target.data(), target.size() - 1) > 0 &&
+                               std::string_view(target.data()).starts_with("/memfd:");
+        std::string_view file = is_module ? target.data() : place.dli_fname;
+        file.remove_prefix(file.find_last_of("/:") + 1);
+        write("\n  at {}+{:#x}", file.substr(0, file.find(' ')),
               static_cast<const char*>(frame) - static_cast<char*>(place.dli_fbase));
         if (place.dli_sname != nullptr) write(" {:.100}", place.dli_sname);
     }

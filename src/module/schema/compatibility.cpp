@@ -1,72 +1,65 @@
 #include <algorithm>
-#include <set>
 
+#include "module/schema/comparison.hpp"
 #include "module/schema/conversions.hpp"
 #include "module/schema/evolution.hpp"
 
 namespace tandem::schema {
 namespace {
 
-// Compares types of two versions. Each pair is visited once, since a type may hold itself.
-class Comparison {
-public:
-    Comparison(const Schema& from, const Schema& to) : from_(from), to_(to) {}
+using Effect = Difference::Effect;
+using Lines = std::vector<std::string>;
 
-    bool identical(TypeId from_id, TypeId to_id) {
-        if (!visited_.emplace(from_id, to_id).second) return true;
-        const Type& from = from_.type(from_id);
-        const Type& to = to_.type(to_id);
-        if (from.kind != to.kind || from.size != to.size || (is_number(from) && from.name != to.name)) return false;
-        return std::ranges::equal(from.parts, to.parts, [&](const auto& earlier, const auto& later) {
-            return earlier.name == later.name && identical(earlier.type, later.type);
-        });
+// Several process types may accept one message.
+void add_once(Lines& lines, std::string line) {
+    if (std::ranges::count(lines, line) == 0) lines.push_back(std::move(line));
+}
+
+Problem problem_of(const Lines& lines) {
+    return lines.empty() ? Problem() : fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+// Calls `visit(earlier, later)` for each process type that both modules have.
+void for_each_shared_type(const Schema& running, const Schema& next, const auto& visit) {
+    for (const Process& earlier : running.processes()) {
+        if (const Process* later = next.find_process(earlier.name)) visit(earlier, *later);
     }
+}
 
-    // Adds a line for each part that cannot be carried over by name.
-    void find_obstacles(TypeId from_id, TypeId to_id, const std::string& path, std::vector<std::string>& obstacles) {
-        const Type& from = from_.type(from_id);
-        const Type& to = to_.type(to_id);
-        if (!converts(from, to)) return obstacles.push_back(fmt::format("{} {}", path, explain_change(from, to)));
-        if (!visited_.emplace(from_id, to_id).second) return;
-        if (to.kind == Kind::optional) {
-            const TypeId held = from.kind == Kind::optional ? from.parts[0].type : from_id;
-            return find_obstacles(held, to.parts[0].type, path, obstacles);
-        }
-        for (std::size_t place = 0; place < to.parts.size(); ++place) {
-            const auto& part = to.parts[place];
-            if (to.kind != Kind::structure) {
-                find_obstacles(from.parts[place].type, part.type, path + "[]", obstacles);
-            } else if (const auto* earlier = find_field(from, part.name)) {
-                find_obstacles(earlier->type, part.type, path + "." + part.name, obstacles);
-            }
-        }
+// Calls `visit(sent, later)` for each message that goes to `receiver` by its name, with no hook. `later` may be null.
+void for_each_unhooked_message(const Schema& running, const Process& earlier, const Schema& next,
+                               const Process& receiver, Drops drops, const auto& visit) {
+    for (const Message& sent : earlier.accepts) {
+        if (is_dropped(drops, sent.name) || find_message_hook(running, sent, next, receiver)) continue;
+        visit(sent, find_accepted(receiver, sent.name));
     }
+}
 
-private:
-    const Schema& from_;
-    const Schema& to_;
-    std::set<std::pair<TypeId, TypeId>> visited_;
-};
+Lines unreadable_among(const std::vector<Difference>& found) {
+    Lines obstacles;
+    for (const Difference& difference : found) {
+        if (difference.effect == Effect::unreadable) obstacles.push_back(difference.text);
+    }
+    return obstacles;
+}
 
 // A hook that was written for a renamed field, but does not fit the running state, would let that field be dropped.
-void find_missed_hooks(const Type& running, const Schema& next, const Process& process,
-                       std::vector<std::string>& obstacles) {
+void find_missed_hooks(const Type& running, const Schema& next, const Process& process, Drops drops, Lines& obstacles) {
     for (const TypeId hook : process.upgrades_from) {
         for (const auto& field : running.parts) {
             if (find_field(next.type(process.state), field.name) != nullptr) continue;
-            if (find_field(next.type(hook), field.name) == nullptr) continue;
+            if (find_field(next.type(hook), field.name) == nullptr || is_dropped(drops, running, field.name)) continue;
             obstacles.push_back(fmt::format("{}.{} would be dropped, because {} differs from the running state ({})",
                                             running.name, field.name, next.type(hook).name, names_in(running.parts)));
         }
     }
 }
 
-void check_state(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
-                 std::vector<std::string>& lines) {
+void check_state(const Schema& running, const Process& earlier, const Schema& next, const Process& process, Drops drops,
+                 Lines& lines) {
     if (find_upgrade_hook(running, earlier.state, next, process)) return;
-    std::vector<std::string> obstacles;
-    Comparison(running, next).find_obstacles(earlier.state, process.state, next.type(process.state).name, obstacles);
-    find_missed_hooks(running.type(earlier.state), next, process, obstacles);
+    Lines obstacles = unreadable_among(differences(running, earlier.state, next, process.state, drops));
+    find_missed_hooks(running.type(earlier.state), next, process, drops, obstacles);
     if (obstacles.empty()) return;
     lines.push_back(
         fmt::format("\"{}\" cannot read the running state: {}. Copy the running struct exactly, and name it in "
@@ -74,16 +67,37 @@ void check_state(const Schema& running, const Process& earlier, const Schema& ne
                     process.name, fmt::join(obstacles, "; ")));
 }
 
-void check_messages(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
-                    std::vector<std::string>& lines) {
-    for (const Message& message : earlier.accepts) {
-        const Message* later = find_accepted(process, message.name);
-        if (later == nullptr) continue;
-        std::vector<std::string> obstacles;
-        Comparison(running, next).find_obstacles(message.type, later->type, message.name, obstacles);
-        if (obstacles.empty()) continue;
-        lines.push_back(fmt::format("\"{}\" cannot read messages that are on their way: {}. Add a new field or message",
-                                    process.name, fmt::join(obstacles, "; ")));
+// Such a message would be taken as it is, and never converted.
+void check_fingerprints(const Schema& running, const Schema& next, Lines& lines) {
+    for (const Message& earlier : running.messages()) {
+        const Message* later = next.find_message(earlier.fingerprint);
+        if (later == nullptr || (later->name == earlier.name && identical(running, earlier.type, next, later->type))) {
+            continue;
+        }
+        lines.push_back(
+            fmt::format("{} happens to share a fingerprint with the running module's {}. Reorder its fields",
+                        later->name, earlier.name));
+    }
+}
+
+void list_differences(const std::vector<Difference>& found, Lines& lines) {
+    for (const Difference& difference : found) add_once(lines, difference.text);
+}
+
+void list_message_changes(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
+                          Lines& lines) {
+    for (const Message& sent : earlier.accepts) {
+        if (find_message_hook(running, sent, next, process)) {
+            add_once(lines, fmt::format("{} goes through its upgrade hook", sent.name));
+        } else if (const Message* later = find_accepted(process, sent.name)) {
+            list_differences(differences(running, sent.type, next, later->type, {}), lines);
+        } else {
+            lines.push_back(fmt::format("\"{}\" no longer accepts {}", process.name, sent.name));
+        }
+    }
+    for (const Message& message : process.accepts) {
+        if (find_accepted(earlier, message.name) != nullptr) continue;
+        lines.push_back(fmt::format("\"{}\" now accepts {}", process.name, message.name));
     }
 }
 
@@ -92,35 +106,101 @@ void check_messages(const Schema& running, const Process& earlier, const Schema&
 std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to,
                                              const Process& process) {
     for (std::size_t place = 0; place < process.upgrades_from.size(); ++place) {
-        if (Comparison(from, to).identical(state, process.upgrades_from[place])) return place;
+        if (identical(from, state, to, process.upgrades_from[place])) return place;
     }
     return std::nullopt;
 }
 
-Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next, const Process& process) {
+std::optional<std::size_t> find_message_hook(const Schema& from, const Message& sent, const Schema& to,
+                                             const Process& receiver) {
+    if (find_accepted(receiver, sent.fingerprint) != nullptr) return std::nullopt;
+    for (std::size_t place = 0; place < to.message_hooks().size(); ++place) {
+        const auto& [earlier, later] = to.message_hooks()[place];
+        // A hook that only renames a message is not for those that have the new name already.
+        const bool is_named =
+            sent.name == later.name ? !identical(to, earlier, to, later.type) : sent.name == to.type(earlier).name;
+        const bool is_accepted = find_accepted(receiver, later.fingerprint) != nullptr;
+        if (is_named && is_accepted && identical(from, sent.type, to, earlier)) return place;
+    }
+    return std::nullopt;
+}
+
+Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
+                       Drops drops) {
     if (find_upgrade_hook(running, earlier.state, next, process)) return std::nullopt;
     if (!find_upgrade_hook(next, process.state, running, earlier)) return std::nullopt;
     const Type& state = next.type(process.state);
     for (const auto& field : state.parts) {
         if (find_field(running.type(earlier.state), field.name) != nullptr) continue;
+        if (is_dropped(drops, state, field.name)) continue;
         return fmt::format(
-            "{}.{} would be reset, because the running version's upgrade hook replaced it. "
-            "Give this module a hook for the way back",
+            "{0}.{1} would be reset, because the running version's upgrade hook replaced it. "
+            "Give this module a hook for the way back, or allow the loss with --drop {0}.{1}",
             state.name, field.name);
     }
     return std::nullopt;
 }
 
-Problem check_upgrade(const Schema& running, const Schema& next) {
-    std::vector<std::string> lines;
-    for (const Process& earlier : running.processes()) {
-        if (const Process* process = next.find_process(earlier.name)) {
-            check_state(running, earlier, next, *process, lines);
-            check_messages(running, earlier, next, *process, lines);
+Problem check_upgrade(const Schema& running, const Schema& next, Drops drops) {
+    Lines lines;
+    for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
+        check_state(running, earlier, next, process, drops, lines);
+        const auto check_message = [&](const Message& sent, const Message* later) {
+            if (later == nullptr) return;
+            const Lines obstacles = unreadable_among(differences(running, sent.type, next, later->type, drops));
+            if (obstacles.empty()) return;
+            lines.push_back(
+                fmt::format("\"{}\" cannot read messages that are on their way: {}. Give {} an "
+                            "upgrade_from<>() hook",
+                            process.name, fmt::join(obstacles, "; "), sent.name));
+        };
+        for_each_unhooked_message(running, earlier, next, process, drops, check_message);
+    });
+    check_fingerprints(running, next, lines);
+    return problem_of(lines);
+}
+
+Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops) {
+    Lines lines;
+    const auto refuse = [&](std::string_view cause, const Message& sent, std::string_view drop) {
+        add_once(lines, fmt::format("{}, and the running module may still send {} or set it as a timer. Carry it over "
+                                    "with an upgrade_from<>() hook, or allow the loss with --drop {}",
+                                    cause, sent.name, drop));
+    };
+    for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
+        const auto check_message = [&](const Message& sent, const Message* later) {
+            if (!running.may_send(sent)) return;
+            if (later == nullptr) {
+                return refuse(fmt::format("\"{}\" no longer accepts {}", process.name, sent.name), sent, sent.name);
+            }
+            for (const Difference& difference : differences(running, sent.type, next, later->type, drops)) {
+                if (difference.effect == Effect::loss) refuse(difference.text, sent, difference.field);
+            }
+        };
+        for_each_unhooked_message(running, earlier, next, process, drops, check_message);
+    });
+    return problem_of(lines);
+}
+
+std::vector<std::string> list_changes(const Schema& running, const Schema& next) {
+    Lines lines;
+    const auto list_types_only_in = [&](const Schema& one, const Schema& other, std::string_view what) {
+        for (const Process& process : one.processes()) {
+            if (other.find_process(process.name) != nullptr) continue;
+            lines.push_back(fmt::format("the process type \"{}\" is {}", process.name, what));
         }
-    }
-    if (lines.empty()) return std::nullopt;
-    return fmt::format("{}", fmt::join(lines, "\n"));
+    };
+    list_types_only_in(next, running, "added");
+    list_types_only_in(running, next, "removed");
+    for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
+        if (find_upgrade_hook(running, earlier.state, next, process)) {
+            lines.push_back(fmt::format("the state of \"{}\" goes through its upgrade hook", process.name));
+        } else {
+            list_differences(differences(running, earlier.state, next, process.state, {}), lines);
+        }
+        list_message_changes(running, earlier, next, process, lines);
+    });
+    return lines;
 }
 
 }  // namespace tandem::schema

@@ -1,6 +1,7 @@
 // The one rule for which changes of type need no upgrade hook: those that can lose nothing, whatever the value.
 #pragma once
 
+#include "module/schema/evolution.hpp"
 #include "module/schema/walk.hpp"
 
 namespace tandem::schema {
@@ -17,6 +18,17 @@ inline bool converts(const Type& from, const Type& to) {
 
 inline std::string explain_change(const Type& from, const Type& to) {
     return fmt::format("was {} and is now {}", describe(from), describe(to));
+}
+
+inline bool is_dropped(Drops drops, const Type& structure, std::string_view field) {
+    return !drops.empty() && is_dropped(drops, fmt::format("{}.{}", structure.name, field));
+}
+
+inline std::string explain_removal(const Type& structure, std::string_view field) {
+    return fmt::format(
+        "the new module has no such field, so its data would be lost. Carry it over with an "
+        "upgrade_from<>() hook, or allow the loss with --drop {}.{}",
+        structure.name, field);
 }
 
 }  // namespace tandem::schema

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/walk.hpp"
@@ -81,9 +82,15 @@ private:
 
     void value(TypeId id, Width width) {
         const Type& type = schema_.type(id);
-        if (is_number(type)) {
-            expect(JsonKind::number, type);
-            is_integer(type) ? integer(type, width) : floating(type);
+        if (const Enum* const named = schema_.enum_of(id)) {
+            const bool by_name = json_.peek() == JsonKind::string;
+            const std::uint64_t bits = by_name ? number_named(*named, json_.string()) : integer(type);
+            require_enumerator(*named, bits);
+            write_integer(out_, type, width, bits);
+        } else if (is_integer(type)) {
+            write_integer(out_, type, width, integer(type));
+        } else if (type.kind == Kind::floating) {
+            floating(type);
         } else if (type.kind == Kind::text) {
             expect(JsonKind::string, type);
             wire::put(out_, json_.string());
@@ -111,7 +118,8 @@ private:
         throw BadValue(fmt::format("expected {}{}, found {}", describe(wanted), detail, describe(found)));
     }
 
-    void integer(const Type& type, Width width) {
+    std::uint64_t integer(const Type& type) {
+        expect(JsonKind::number, type);
         const std::string_view text = json_.number();
         std::optional<std::uint64_t> bits = integer_in_range(text, type);
         if (!bits) {
@@ -122,10 +130,11 @@ private:
         if (!bits) {
             throw BadValue(fmt::format("{} is out of range ({} to {})", shortened(text), lowest(type), highest(type)));
         }
-        write_integer(out_, type, width, *bits);
+        return *bits;
     }
 
     void floating(const Type& type) {
+        expect(JsonKind::number, type);
         const std::string_view text = json_.number();
         float narrow = 0;
         double wide = 0;
@@ -227,10 +236,8 @@ private:
             const std::size_t start = out_.size();
             if (key_type.kind == Kind::text) {
                 wire::put(out_, key);
-            } else if (const auto bits = integer_in_range(key, key_type)) {
-                write_integer(out_, key_type, Width::compact, *bits);
             } else {
-                throw BadValue(fmt::format("the key {} is not a valid {}", in_quotes(key), describe(key_type)));
+                write_integer(out_, key_type, Width::compact, integer_key(map.parts[0].type, key));
             }
             if (!keys.emplace(out_.view().substr(start)).second) {
                 throw BadValue(fmt::format("the key {} is given twice", in_quotes(key)));
@@ -240,6 +247,16 @@ private:
             path_.leave();
         });
         return keys.size();
+    }
+
+    [[nodiscard]] std::uint64_t integer_key(TypeId id, std::string_view key) const {
+        const std::optional<std::uint64_t> bits = integer_in_range(key, schema_.type(id));
+        if (const Enum* const named = schema_.enum_of(id)) {
+            if (!bits) return number_named(*named, key);
+            require_enumerator(*named, *bits);
+        }
+        if (bits) return *bits;
+        throw BadValue(fmt::format("the key {} is not a valid {}", in_quotes(key), describe(schema_.type(id))));
     }
 
     void require_new(std::set<std::string>& keys, std::size_t start) {
@@ -256,7 +273,7 @@ private:
 }  // namespace
 
 Problem message_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
-    Path path(max_input_depth);
+    Path path(Origin::client);
     return attempt(message.name, path, out, [&] { JsonDecoder(schema, json, path, out).message(message); });
 }
 

@@ -6,16 +6,20 @@
 namespace tandem::schema {
 
 // Appends a whole message: fingerprint and body. Strict: an unknown or repeated field, a wrong type, a number out of
-// range or invalid UTF-8 is a problem. A field that is left out takes its C++ default, so that old clients outlive an
-// added field. Blank text is accepted only for a message that has no fields. A byte-order mark is skipped.
+// range or unknown to its enum, or invalid UTF-8 is a problem. A field that is left out takes its C++ default, so that
+// old clients outlive an added field. Blank text is accepted only for a message that has no fields. A byte-order mark
+// is skipped.
 [[nodiscard]] Problem message_from_json(const Schema& schema, const Message& message, std::string_view json,
                                         Buffer& out);
 
-// These write valid JSON on one line, whatever the strings and numbers hold.
+// These write valid JSON on one line, whatever the strings and numbers hold. An enumerator gets the number that it has
+// in `current`, if that is given, since that is how a reader will take it. One that `current` lacks is given by name.
 // `value` has no fingerprint: it is a process's state or a message's body.
-[[nodiscard]] Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out);
+[[nodiscard]] Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out,
+                                    const Schema* current = nullptr);
 // Writes {"type":"Reading","body":{...}}. A fingerprint that this schema does not know is a problem.
-[[nodiscard]] Problem message_to_json(const Schema& schema, ByteView message, Buffer& out);
+[[nodiscard]] Problem message_to_json(const Schema& schema, ByteView message, Buffer& out,
+                                      const Schema* current = nullptr);
 
 // Writes a quoted JSON string. Bytes that are not UTF-8 become U+FFFD.
 void append_json_string(std::string_view text, Buffer& out);

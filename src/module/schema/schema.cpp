@@ -41,6 +41,13 @@ void check_references(const description::Module& module) {
         for (const auto& part : type.parts) require_sound(part.type < module.types.size());
     }
     for (const Message& message : module.messages) require_message(message);
+    for (const Enum& named : module.enums) {
+        require_sound(named.type < module.types.size() && is_integer(module.types[named.type]));
+    }
+    for (const MessageHook& hook : module.message_hooks) {
+        require_struct(hook.earlier);
+        require_message(hook.later);
+    }
     for (const Process& process : module.processes) {
         require_struct(process.state);
         for (const TypeId earlier : process.upgrades_from) require_struct(earlier);
@@ -115,17 +122,25 @@ const Item* find_by(const std::vector<Item>& items, const Key& key, Member membe
 }  // namespace
 
 Schema::Schema(ByteView description) : encoded_(description) {
-    const bool whole = decode_value(description, module_);
-    if (module_.format != description::format) {
-        throw std::runtime_error(fmt::format("the module's description has format {}, but this Tandem reads format {}",
-                                             module_.format, description::format));
+    const std::uint64_t format = Input(description).varint();
+    if (format == 0 || format > description::format) {
+        throw std::runtime_error(fmt::format("the module's description has format {}, but this Tandem reads 1 to {}",
+                                             format, description::format));
     }
-    require_sound(whole);
+    constexpr std::size_t lists_added_by_format_2 = 3;
+    require_sound(decode_value(encoded_ + std::string(format == 1 ? lists_added_by_format_2 : 0, '\0'), module_));
     check_references(module_);
     check_optionals_end(module_.types);
     smallest_sizes_.resize(module_.types.size());
     for (TypeId id = 0; id < module_.types.size(); ++id) measure(module_.types, id, 0, smallest_sizes_);
+    enum_places_.resize(module_.types.size());
+    for (std::size_t place = 0; place < enums().size(); ++place) enum_places_[enums()[place].type] = place + 1;
     check_names(*this);
+}
+
+bool Schema::may_send(const Message& message) const {
+    return module_.format == 1 || message.fingerprint == fingerprint_of<Exited> ||
+           std::ranges::count(module_.outgoing, message.fingerprint) != 0;
 }
 
 const Process* Schema::find_process(std::string_view type_name) const {
@@ -150,6 +165,9 @@ std::string explain_unknown_process(const Schema& schema, std::string_view type_
 }
 
 std::string explain_unaccepted(const Process& process, std::string_view message_name) {
+    if (find_accepted(process, message_name) != nullptr) {
+        return fmt::format("\"{}\" accepts a different struct that is also named {}", process.name, message_name);
+    }
     return fmt::format("\"{}\" does not accept {}; it accepts: {}", process.name, in_quotes(message_name),
                        names_in(process.accepts));
 }
@@ -165,7 +183,7 @@ Problem validate_input(const Schema& schema, const Process& process, ByteView me
             "Build the client with the same structs as the module",
             process.name, names_in(process.accepts));
     }
-    Path path(max_input_depth);
+    Path path(Origin::client);
     Buffer nothing;
     return attempt(accepted->name, path, nothing, [&] {
         Input in(message.substr(fingerprint_size));

@@ -13,14 +13,19 @@
 
 namespace tandem::schema {
 
+using description::Enum;
 using description::Kind;
 using description::Message;
+using description::MessageHook;
 using description::Process;
 using description::Type;
 using description::TypeId;
 
 // Empty on success; otherwise a sentence for a person, which names the field and the cause.
 using Problem = std::optional<std::string>;
+
+// A client's value may nest less deeply than a module's own, and may hold no number that its enum lacks.
+enum class Origin : bool { module, client };
 
 inline constexpr std::size_t max_input_depth = 64;
 inline constexpr std::size_t fingerprint_size = 4;
@@ -39,8 +44,16 @@ public:
     [[nodiscard]] const std::vector<Process>& processes() const { return module_.processes; }
     [[nodiscard]] const std::vector<Message>& messages() const { return module_.messages; }
     [[nodiscard]] const Type& type(TypeId id) const { return module_.types[id]; }
+    [[nodiscard]] const std::vector<Enum>& enums() const { return module_.enums; }
+    [[nodiscard]] const std::vector<MessageHook>& message_hooks() const { return module_.message_hooks; }
+
+    // Whether anything but a client can be the source of this message.
+    [[nodiscard]] bool may_send(const Message& message) const;
 
     // Each is null if there is none.
+    [[nodiscard]] const Enum* enum_of(TypeId id) const {
+        return enum_places_[id] == 0 ? nullptr : &module_.enums[enum_places_[id] - 1];
+    }
     [[nodiscard]] const Process* find_process(std::string_view type_name) const;
     [[nodiscard]] const Message* find_message(std::uint32_t fingerprint) const;
 
@@ -51,6 +64,7 @@ private:
     std::string encoded_;
     description::Module module_;
     std::vector<std::size_t> smallest_sizes_;
+    std::vector<std::size_t> enum_places_;  // By type, and counted from 1.
 };
 
 // The message that the process accepts by that name or fingerprint, or null.

@@ -1,6 +1,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/utf8.hpp"
 #include "module/schema/walk.hpp"
@@ -22,10 +23,24 @@ void append_escaped(unsigned char byte, Buffer& out) {
     out.append(byte < 0x80 ? fmt::format("\\u{:04x}", byte) : "\\ufffd");
 }
 
+// Two keys must not look alike, so each byte that is not UTF-8 is spelt after its U+FFFD. So is U+FFFD itself.
+void append_key(std::string_view key, Buffer& out) {
+    constexpr std::string_view replacement = "\xEF\xBF\xBD";
+    if (plain_ascii_size(key) == key.size()) return append_json_string(key, out);
+    std::string spelt;
+    while (!key.empty()) {
+        const std::size_t size = key.starts_with(replacement) ? 0 : utf8_character_size(key);
+        spelt += size != 0 ? std::string(key.substr(0, size))
+                           : fmt::format("{}{:02X}", replacement, static_cast<unsigned char>(key.front()));
+        key.remove_prefix(std::max<std::size_t>(size, 1));
+    }
+    append_json_string(spelt, out);
+}
+
 class JsonEncoder {
 public:
-    JsonEncoder(const Schema& schema, ByteView bytes, Path& path, Buffer& out)
-        : schema_(schema), in_(bytes), path_(path), out_(out) {}
+    JsonEncoder(const Schema& schema, const Schema* current, ByteView bytes, Path& path, Buffer& out)
+        : schema_(schema), current_(current == &schema ? nullptr : current), in_(bytes), path_(path), out_(out) {}
 
     void whole(TypeId id) {
         value(id, Width::compact);
@@ -36,9 +51,7 @@ private:
     void value(TypeId id, Width width) {
         const Type& type = schema_.type(id);
         if (is_integer(type)) {
-            const std::uint64_t bits = read_integer(in_, type, width);
-            type.kind == Kind::signed_integer ? append_number(static_cast<std::int64_t>(bits), out_)
-                                              : append_number(bits, out_);
+            integer(id, width, "");
         } else if (type.kind == Kind::floating) {
             floating(type);
         } else if (type.kind == Kind::text) {
@@ -55,6 +68,27 @@ private:
             collection(type);
         }
         require_ok(in_);
+    }
+
+    void integer(TypeId id, Width width, std::string_view quote) {
+        const Type* type = &schema_.type(id);
+        std::uint64_t bits = read_integer(in_, *type, width);
+        if (const Enum* const later = current_enum(id)) {
+            const std::optional<std::uint64_t> renumbered = renumber(*schema_.enum_of(id), *later, bits);
+            if (!renumbered) return append_json_string(spell_enumerator(*schema_.enum_of(id), bits), out_);
+            bits = *renumbered;
+            type = &current_->type(later->type);
+        }
+        if (!quote.empty()) out_.append(quote);
+        type->kind == Kind::signed_integer ? append_number(static_cast<std::int64_t>(bits), out_)
+                                           : append_number(bits, out_);
+        if (!quote.empty()) out_.append(quote);
+    }
+
+    [[nodiscard]] const Enum* current_enum(TypeId id) const {
+        if (current_ == nullptr || schema_.enum_of(id) == nullptr) return nullptr;
+        const auto found = std::ranges::find(current_->enums(), schema_.enum_of(id)->name, &Enum::name);
+        return found == current_->enums().end() ? nullptr : &*found;
     }
 
     void floating(const Type& type) {
@@ -89,10 +123,9 @@ private:
     }
 
     void member(const Type& map) {
-        const bool needs_quotes = is_integer(schema_.type(map.parts[0].type));
-        if (needs_quotes) write_raw(out_, '"');
-        value(map.parts[0].type, Width::compact);
-        out_.append(needs_quotes ? "\":" : ":");
+        const TypeId key = map.parts[0].type;
+        is_integer(schema_.type(key)) ? integer(key, Width::compact, "\"") : append_key(in_.take(in_.count(1)), out_);
+        write_raw(out_, ':');
         value(map.parts[1].type, Width::compact);
     }
 
@@ -113,6 +146,7 @@ private:
     }
 
     const Schema& schema_;
+    const Schema* current_;
     Input in_;
     Path& path_;
     Buffer& out_;
@@ -136,20 +170,21 @@ void append_json_string(std::string_view text, Buffer& out) {
     write_raw(out, '"');
 }
 
-Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out) {
-    Path path(max_trusted_depth);
-    return attempt(schema.type(type).name, path, out, [&] { JsonEncoder(schema, value, path, out).whole(type); });
+Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out, const Schema* current) {
+    Path path(Origin::module);
+    return attempt(schema.type(type).name, path, out,
+                   [&] { JsonEncoder(schema, current, value, path, out).whole(type); });
 }
 
-Problem message_to_json(const Schema& schema, ByteView message, Buffer& out) {
+Problem message_to_json(const Schema& schema, ByteView message, Buffer& out, const Schema* current) {
     const Message* known = schema.find_message(fingerprint_in(message));
     if (known == nullptr) return explain_unknown_message(message);
-    Path path(max_trusted_depth);
+    Path path(Origin::module);
     return attempt(known->name, path, out, [&] {
         out.append("{\"type\":");
         append_json_string(known->name, out);
         out.append(",\"body\":");
-        JsonEncoder(schema, message.substr(fingerprint_size), path, out).whole(known->type);
+        JsonEncoder(schema, current, message.substr(fingerprint_size), path, out).whole(known->type);
         write_raw(out, '}');
     });
 }

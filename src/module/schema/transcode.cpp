@@ -1,4 +1,5 @@
 #include "module/schema/conversions.hpp"
+#include "module/schema/enums.hpp"
 #include "module/schema/evolution.hpp"
 #include "module/schema/walk.hpp"
 
@@ -7,8 +8,8 @@ namespace {
 
 class Transcoder {
 public:
-    Transcoder(const Schema& from, const Schema& to, Path& path, Buffer& out)
-        : from_(from), to_(to), path_(path), out_(out) {}
+    Transcoder(const Schema& from, const Schema& to, const Conversion& rules, Path& path, Buffer& out)
+        : from_(from), to_(to), rules_(rules), path_(path), out_(out), start_(out.size()) {}
 
     void whole(ByteView bytes, TypeId from, TypeId to) {
         Input in(bytes);
@@ -24,7 +25,7 @@ private:
         if (to.kind == Kind::optional) {
             optional(in, from_id, from_width, to);
         } else if (is_integer(to)) {
-            write_integer(out_, to, to_width, read_integer(in, from, from_width));
+            write_integer(out_, to, to_width, renumbered(from_id, to_id, read_integer(in, from, from_width)));
         } else if (to.kind == Kind::floating) {
             write_floating(out_, to, read_floating(in, from));
         } else if (to.kind == Kind::boolean || to.kind == Kind::text) {
@@ -35,6 +36,26 @@ private:
             items(in, from, to);
         }
         require_ok(in);
+        require_room(0);
+    }
+
+    // Defaults and wider numbers can make a short value a long one.
+    void require_room(std::size_t bytes) const {
+        if (out_.size() - start_ + bytes <= rules_.most_bytes) return;
+        throw BadValue(fmt::format("the message is over {} bytes once defaults fill it", rules_.most_bytes));
+    }
+
+    [[nodiscard]] bool renumbers(TypeId from_id, TypeId to_id) const {
+        return have_other_enumerators(from_.enum_of(from_id), to_.enum_of(to_id));
+    }
+
+    [[nodiscard]] std::uint64_t renumbered(TypeId from_id, TypeId to_id, std::uint64_t bits) const {
+        if (!renumbers(from_id, to_id)) return bits;
+        const Enum& from = *from_.enum_of(from_id);
+        const Enum& to = *to_.enum_of(to_id);
+        if (const auto number = renumber(from, to, bits)) return *number;
+        throw BadValue(fmt::format("it holds {}, but {} has only: {}", spell_enumerator(from, bits), to.name,
+                                   names_in(to.enumerators)));
     }
 
     void optional(Input& in, TypeId from_id, Width from_width, const Type& to) {
@@ -53,17 +74,52 @@ private:
         for (const auto& field : from.parts) {
             path_.enter(field.name);
             values.push_back(skip_value(from_, field.type, Width::compact, in, path_));
+            if (find_field(to, field.name) == nullptr) leave_out(from, field, values.back(), to);
             path_.leave();
         }
         if (to.parts.empty()) write_raw(out_, false);
         for (const auto& field : to.parts) {
             path_.enter(field.name);
             if (const auto* earlier = find_field(from, field.name)) {
-                whole(values[static_cast<std::size_t>(earlier - from.parts.data())], earlier->type, field.type);
+                const ByteView bytes = values[static_cast<std::size_t>(earlier - from.parts.data())];
+                is_dropped(rules_.drops, from, field.name) ? carry_or_reset(bytes, earlier->type, field)
+                                                           : whole(bytes, earlier->type, field.type);
             } else {
-                write_initial(to_, field, out_);
+                add(from, to, field);
             }
             path_.leave();
+        }
+    }
+
+    void leave_out(const Type& from, const description::Part& field, ByteView bytes, const Type& to) const {
+        if (rules_.removed == Conversion::Removed::dropped || is_dropped(rules_.drops, from, field.name)) return;
+        if (rules_.removed == Conversion::Removed::refused) {
+            throw BadValue(
+                fmt::format("unknown field {}; the fields are: {}", in_quotes(field.name), names_in(to.parts)));
+        }
+        Buffer initial;
+        write_initial(from_, field, initial);
+        if (bytes != initial.view()) throw BadValue(explain_removal(from, field.name));
+    }
+
+    void add(const Type& from, const Type& to, const description::Part& field) {
+        const auto is_removed = [&](const auto& earlier) { return find_field(to, earlier.name) == nullptr; };
+        if (rules_.refuses_new_fields || (rules_.refuses_renames && std::ranges::any_of(from.parts, is_removed))) {
+            throw BadValue(fmt::format("there is no such field; the fields are: {}", names_in(from.parts)));
+        }
+        require_room(to_.smallest_size(field.type));
+        write_initial(to_, field, out_);
+    }
+
+    void carry_or_reset(ByteView bytes, TypeId from_id, const description::Part& field) {
+        const std::size_t size_before = out_.size();
+        const Path path_before = path_;
+        try {
+            whole(bytes, from_id, field.type);
+        } catch (const BadValue&) {
+            path_ = path_before;
+            out_.truncate(size_before);
+            write_initial(to_, field, out_);
         }
     }
 
@@ -71,7 +127,7 @@ private:
     void items(Input& in, const Type& from, const Type& to) {
         const std::size_t count = from.kind == Kind::pair ? 1 : read_count(in, from);
         if (to.kind != Kind::array && to.kind != Kind::pair) wire::put_varint(out_, count);
-        if (is_sequence(from) && keeps_bytes(from_.type(from.parts[0].type), to_.type(to.parts[0].type))) {
+        if (is_sequence(from) && keeps_bytes(from.parts[0].type, to.parts[0].type)) {
             return out_.append(in.take(count * from_.type(from.parts[0].type).size));
         }
         const Width width = is_sequence(from) ? Width::full : Width::compact;
@@ -84,34 +140,40 @@ private:
         }
     }
 
-    static bool keeps_bytes(const Type& from, const Type& to) {
-        return is_number(from) && is_number(to) && from.size == to.size && converts(from, to);
+    [[nodiscard]] bool keeps_bytes(TypeId from_id, TypeId to_id) const {
+        const Type& from = from_.type(from_id);
+        const Type& to = to_.type(to_id);
+        return is_number(from) && is_number(to) && from.size == to.size && converts(from, to) &&
+               !renumbers(from_id, to_id);
     }
 
     const Schema& from_;
     const Schema& to_;
+    const Conversion& rules_;
     Path& path_;
     Buffer& out_;
+    std::size_t start_;
 };
 
 }  // namespace
 
-Problem transcode(const Schema& from, TypeId from_type, ByteView value, const Schema& to, TypeId to_type, Buffer& out) {
-    Path path(max_trusted_depth);
+Problem transcode(const Schema& from, TypeId from_type, ByteView value, const Schema& to, TypeId to_type, Buffer& out,
+                  const Conversion& rules) {
+    Path path(rules.origin);
     return attempt(to.type(to_type).name, path, out,
-                   [&] { Transcoder(from, to, path, out).whole(value, from_type, to_type); });
+                   [&] { Transcoder(from, to, rules, path, out).whole(value, from_type, to_type); });
 }
 
-Problem transcode_message(const Schema& from, ByteView message, const Schema& to, const Process& receiver,
-                          Buffer& out) {
+Problem transcode_message(const Schema& from, ByteView message, const Schema& to, const Process& receiver, Buffer& out,
+                          const Conversion& rules) {
     const Message* sent = from.find_message(fingerprint_in(message));
     if (sent == nullptr) return explain_unknown_message(message);
     const Message* accepted = find_accepted(receiver, sent->name);
     if (accepted == nullptr) return explain_unaccepted(receiver, sent->name);
-    Path path(max_trusted_depth);
+    Path path(rules.origin);
     return attempt(sent->name, path, out, [&] {
         write_raw(out, accepted->fingerprint);
-        Transcoder(from, to, path, out).whole(message.substr(fingerprint_size), sent->type, accepted->type);
+        Transcoder(from, to, rules, path, out).whole(message.substr(fingerprint_size), sent->type, accepted->type);
     });
 }
 

@@ -1,5 +1,6 @@
 #include "module/schema/walk.hpp"
 
+#include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 
 namespace tandem::schema {
@@ -9,16 +10,21 @@ bool is_varint(const Type& integer, Width width) {
     return width == Width::compact && integer.size > 1;
 }
 
+const Enum* enum_to_check(const Schema& schema, TypeId id, const Path& path) {
+    return path.origin() == Origin::client ? schema.enum_of(id) : nullptr;
+}
+
 void skip_items(const Schema& schema, const Type& type, Input& in, Path& path) {
     const std::size_t count = read_count(in, type);
     const Type& first = schema.type(type.parts[0].type);
-    if (is_sequence(type) && is_number(first)) {
+    if (is_sequence(type) && is_number(first) && enum_to_check(schema, type.parts[0].type, path) == nullptr) {
         in.take(count * first.size);
         return;
     }
+    const Width width = is_sequence(type) ? Width::full : Width::compact;
     for (std::size_t place = 0; place < count; ++place) {
         path.enter(place);
-        for (const auto& part : type.parts) skip_value(schema, part.type, Width::compact, in, path);
+        for (const auto& part : type.parts) skip_value(schema, part.type, width, in, path);
         path.leave();
     }
 }
@@ -97,7 +103,10 @@ ByteView skip_value(const Schema& schema, TypeId id, Width width, Input& in, Pat
     const char* const start = in.position();
     const Type& type = schema.type(id);
     if (is_integer(type)) {
-        read_integer(in, type, width);
+        const std::uint64_t bits = read_integer(in, type, width);
+        // Zero is what a C++ client's field holds until it is set.
+        const Enum* const named = bits == 0 ? nullptr : enum_to_check(schema, id, path);
+        if (named != nullptr) require_enumerator(*named, bits);
     } else if (type.kind == Kind::floating) {
         in.take(type.size);
     } else if (type.kind == Kind::boolean) {

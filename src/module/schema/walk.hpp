@@ -27,7 +27,9 @@ public:
 // The way to the value being visited, such as "phases[2].amps". An exception leaves it where the problem was.
 class Path {
 public:
-    explicit Path(std::size_t max_depth) : max_depth_(max_depth) {}
+    explicit Path(Origin origin) : origin_(origin) {}
+
+    [[nodiscard]] Origin origin() const { return origin_; }
 
     void enter(std::string_view field) { push({field, 0, false}); }
     void enter(std::size_t place) { push({{}, place, false}); }
@@ -48,11 +50,12 @@ private:
         bool is_key = false;  // Then `place` is in keys_.
     };
     void push(Step step) {
-        if (steps_.size() == max_depth_) throw BadValue(fmt::format("nested more than {} deep", max_depth_));
+        const std::size_t max_depth = origin_ == Origin::client ? max_input_depth : max_trusted_depth;
+        if (steps_.size() == max_depth) throw BadValue(fmt::format("nested more than {} deep", max_depth));
         steps_.push_back(step);
     }
 
-    std::size_t max_depth_;
+    Origin origin_;
     boost::container::small_vector<Step, 8> steps_;
     std::vector<std::string> keys_;
 };

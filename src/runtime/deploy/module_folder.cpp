@@ -3,15 +3,41 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <fstream>
+#include <thread>
 
 #include "module/module.hpp"
+#include "module/stored_file.hpp"
 
 namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration fetch_patience = 10s;
+constexpr Duration look_gap = 20ms;
+
+std::string read_or_await(const std::filesystem::path& folder, ModuleHash hash, Duration patience) {
+    const std::string name = fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
+    for (const Instant deadline = steady_now() + patience;; std::this_thread::sleep_for(look_gap)) {
+        if (std::optional<std::string> content = read_stored_module(folder, name)) return std::move(*content);
+        if (steady_now() >= deadline) break;
+        const std::ofstream note(wanted_modules_folder(folder) / name);
+    }
+    throw std::runtime_error(fmt::format("{} is missing or damaged", stored_module_file(folder, name).string()));
+}
+
+}  // namespace
 
 ModuleSource modules_in(const std::filesystem::path& folder, const LibraryOpener& open) {
     return [folder, open](ModuleHash hash) {
-        return Module::load(folder / fmt::format("{:016x}.so", static_cast<std::uint64_t>(hash)), open);
+        return Module::load(copy_to_memory(read_or_await(folder, hash, fetch_patience), DebugInformation::dropped),
+                            open);
     };
+}
+
+ModuleSource modules_for_debugging_in(const std::filesystem::path& folder) {
+    return [folder](ModuleHash hash) { return Module::load(copy_to_memory(read_or_await(folder, hash, {}))); };
 }
 
 ModuleHash parse_module_hash(std::string_view digits) {

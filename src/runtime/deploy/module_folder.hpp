@@ -1,4 +1,4 @@
-// Modules as a box keeps them: each in the file FOLDER/<its hash as 16 hexadecimal digits>.so.
+// Loads modules from the folder in which a box keeps them, as module/stored_file.hpp describes it.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +8,10 @@
 
 namespace tandem {
 
+// For a node. If a file is missing or damaged, it waits while its host fetches another.
 ModuleSource modules_in(const std::filesystem::path& folder, const LibraryOpener& open = open_library);
+// Keeps the debug information, and waits for no host.
+ModuleSource modules_for_debugging_in(const std::filesystem::path& folder);
 
 // Zero for empty text, which stands for no module. Throws std::runtime_error if the text is not a hash.
 ModuleHash parse_module_hash(std::string_view digits);

@@ -23,7 +23,7 @@ Source read_source(const std::filesystem::path& data, std::string_view process) 
     const MapPtr map = decode_map(read_journaled_map(data));
     if (!map) return {};
     const auto shard_count = static_cast<std::uint32_t>(map->shards.size());
-    Source source{{shard_count, parse_module_hash(map->modules.first), modules_in(data / "modules")},
+    Source source{{shard_count, parse_module_hash(map->modules.first), modules_for_debugging_in(data / "modules")},
                   storage::read_holdings(data, shard_of(process, shard_count))};
     source.end = longest_chain({&source.holdings, 1}).end;
     return source;

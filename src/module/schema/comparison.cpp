@@ -1,0 +1,110 @@
+#include "module/schema/comparison.hpp"
+
+#include <set>
+
+#include "module/schema/conversions.hpp"
+#include "module/schema/enums.hpp"
+
+namespace tandem::schema {
+namespace {
+
+using Effect = Difference::Effect;
+
+// Each pair of types is visited once, since a type may hold itself.
+class Comparison {
+public:
+    Comparison(const Schema& from, const Schema& to, Drops drops = {}) : from_(from), to_(to), drops_(drops) {}
+
+    bool identical(TypeId from_id, TypeId to_id) {
+        if (!visited_.emplace(from_id, to_id).second) return true;
+        const Type& from = from_.type(from_id);
+        const Type& to = to_.type(to_id);
+        if (from.kind != to.kind || from.size != to.size || (is_number(from) && from.name != to.name)) return false;
+        if (have_other_enumerators(from_.enum_of(from_id), to_.enum_of(to_id))) return false;
+        return std::ranges::equal(from.parts, to.parts, [&](const auto& earlier, const auto& later) {
+            return earlier.name == later.name && identical(earlier.type, later.type);
+        });
+    }
+
+    std::vector<Difference> differences(TypeId from_id, TypeId to_id) {
+        compare(from_id, to_id, {to_.type(to_id).name, {}});
+        return std::move(found_);
+    }
+
+private:
+    struct Place {
+        std::string path;
+        std::string field;
+    };
+
+    void note(Effect effect, const Place& place, std::string_view what) {
+        found_.push_back({effect, fmt::format("{} {}", place.path, what), place.field});
+    }
+
+    void compare(TypeId from_id, TypeId to_id, const Place& place) {
+        const Type& from = from_.type(from_id);
+        const Type& to = to_.type(to_id);
+        if (!converts(from, to)) return note(Effect::unreadable, place, explain_change(from, to));
+        if (from.kind != to.kind || from.size != to.size) note(Effect::none, place, explain_change(from, to));
+        if (is_integer(to)) return compare_enums(from_.enum_of(from_id), to_.enum_of(to_id), place);
+        if (to.kind == Kind::optional) {
+            return compare(from.kind == Kind::optional ? from.parts[0].type : from_id, to.parts[0].type, place);
+        }
+        if (!visited_.emplace(from_id, to_id).second) return;
+        if (to.kind == Kind::structure) return compare_fields(from, to, place.path);
+        for (std::size_t part = 0; part < to.parts.size(); ++part) {
+            compare(from.parts[part].type, to.parts[part].type, {place.path + "[]", place.field});
+        }
+    }
+
+    void compare_fields(const Type& from, const Type& to, const std::string& path) {
+        const auto place_of = [&](const description::Part& field) {
+            return Place{path + "." + field.name, from.name + "." + field.name};
+        };
+        for (const auto& field : to.parts) {
+            const auto* const earlier = find_field(from, field.name);
+            if (earlier == nullptr) {
+                note(Effect::none, place_of(field), "is added, with its default");
+            } else if (!is_dropped(drops_, from, field.name)) {
+                compare(earlier->type, field.type, place_of(field));
+            }
+        }
+        for (const auto& field : from.parts) {
+            if (find_field(to, field.name) != nullptr || is_dropped(drops_, from, field.name)) continue;
+            note(Effect::loss, place_of(field), "is removed");
+        }
+    }
+
+    void compare_enums(const Enum* from, const Enum* to, const Place& place) {
+        if ((from == nullptr) != (to == nullptr)) {
+            note(Effect::none, place, "keeps its numbers, since only one of the modules names its enumerators");
+        }
+        if (!have_other_enumerators(from, to)) return;
+        for (const auto& [name, number] : from->enumerators) {
+            const auto later = renumber(*from, *to, static_cast<std::uint64_t>(number));
+            if (!later) {
+                note(Effect::loss, place, fmt::format("can no longer be {}", name));
+            } else if (const auto now = static_cast<std::int64_t>(*later); now != number) {
+                note(Effect::none, place, fmt::format("has {} as {}, which was {}", name, now, number));
+            }
+        }
+    }
+
+    const Schema& from_;
+    const Schema& to_;
+    Drops drops_;
+    std::set<std::pair<TypeId, TypeId>> visited_;
+    std::vector<Difference> found_;
+};
+
+}  // namespace
+
+bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id) {
+    return Comparison(from, to).identical(from_id, to_id);
+}
+
+std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops) {
+    return Comparison(from, to, drops).differences(from_id, to_id);
+}
+
+}  // namespace tandem::schema

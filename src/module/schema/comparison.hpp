@@ -1,0 +1,27 @@
+// Compares the types of two versions of a module, with no value at hand.
+#pragma once
+
+#include <vector>
+
+#include "module/schema/evolution.hpp"
+
+namespace tandem::schema {
+
+// The same fields, units and enumerators, in the same order. Structs may have other names.
+bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
+
+struct Difference {
+    enum class Effect : std::uint8_t {
+        none,        // Every value is carried over.
+        loss,        // Some values would lose data.
+        unreadable,  // The types do not convert.
+    };
+    Effect effect = Effect::none;
+    std::string text;   // Such as "Meter.count was uint8 and is now string".
+    std::string field;  // What --drop would call the innermost field that holds it.
+};
+
+// What matching by name meets on the way from one type to the other. It passes over the fields in `drops`.
+std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops);
+
+}  // namespace tandem::schema

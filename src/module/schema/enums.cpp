@@ -1,0 +1,79 @@
+#include "module/schema/enums.hpp"
+
+#include <algorithm>
+
+#include "module/schema/walk.hpp"
+
+namespace tandem::schema {
+namespace {
+
+using description::Enumerator;
+
+std::uint64_t bits_of(const Enumerator& enumerator) {
+    return static_cast<std::uint64_t>(enumerator.number);
+}
+
+const Enumerator* find_number(const Enum& named, std::uint64_t bits) {
+    const auto found = std::ranges::find(named.enumerators, bits, bits_of);
+    return found == named.enumerators.end() ? nullptr : &*found;
+}
+
+std::optional<std::uint64_t> find_name(const Enum& named, std::string_view name) {
+    const auto found = std::ranges::find(named.enumerators, name, &Enumerator::name);
+    return found == named.enumerators.end() ? std::nullopt : std::optional(bits_of(*found));
+}
+
+std::uint64_t named_bits(const Enum& named) {
+    std::uint64_t all = 0;
+    for (const Enumerator& enumerator : named.enumerators) {
+        if (std::has_single_bit(bits_of(enumerator))) all |= bits_of(enumerator);
+    }
+    return all;
+}
+
+// Without an operator|, it takes three bits to tell: 0, 1 and 2 are how a plain enum begins.
+bool is_flags(const Enum& named) {
+    const std::uint64_t all = named_bits(named);
+    const auto fits = [&](const Enumerator& one) { return std::popcount(bits_of(one)) <= 1 || bits_of(one) == all; };
+    return named.has_or || (std::popcount(all) >= 3 && std::ranges::all_of(named.enumerators, fits));
+}
+
+std::optional<std::uint64_t> renumber_flags(const Enum& from, const Enum& to, std::uint64_t bits) {
+    std::uint64_t carried = bits & ~named_bits(from);
+    if ((carried & named_bits(to)) != 0) return std::nullopt;
+    for (const Enumerator& flag : from.enumerators) {
+        if (!std::has_single_bit(bits_of(flag)) || (bits & bits_of(flag)) == 0) continue;
+        const std::optional<std::uint64_t> later = find_name(to, flag.name);
+        if (!later) return std::nullopt;
+        carried |= *later;
+    }
+    return carried;
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits) {
+    const Enumerator* const earlier = find_number(from, bits);
+    if (earlier != nullptr && !(is_flags(from) && is_flags(to))) return find_name(to, earlier->name);
+    if (is_flags(from) || is_flags(to)) return renumber_flags(from, to, bits);
+    return find_number(to, bits) == nullptr ? std::optional(bits) : std::nullopt;
+}
+
+std::string spell_enumerator(const Enum& named, std::uint64_t bits) {
+    const Enumerator* const found = find_number(named, bits);
+    return found != nullptr ? found->name : std::to_string(static_cast<std::int64_t>(bits));
+}
+
+std::uint64_t number_named(const Enum& named, std::string_view name) {
+    if (const auto bits = find_name(named, name)) return *bits;
+    throw BadValue(fmt::format("{} has no {}; it has: {}", named.name, in_quotes(name), names_in(named.enumerators)));
+}
+
+void require_enumerator(const Enum& named, std::uint64_t bits) {
+    const auto number = static_cast<std::int64_t>(bits);
+    const bool was_looked_for = number >= detail::lowest_enumerator && number <= detail::highest_enumerator;
+    if (!was_looked_for || find_number(named, bits) != nullptr || is_flags(named)) return;
+    throw BadValue(fmt::format("{} has no number {}; it has: {}", named.name, number, names_in(named.enumerators)));
+}
+
+}  // namespace tandem::schema

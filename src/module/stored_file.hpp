@@ -1,0 +1,31 @@
+// Modules as a box keeps them: each in the file FOLDER/NAME.so, where NAME is the hash of its content. No file is used
+// without a look at its hash. A node that finds one missing or damaged leaves its name in FOLDER/wanted, for its host.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/buffer.hpp"
+
+namespace tandem {
+
+inline std::filesystem::path stored_module_file(const std::filesystem::path& folder, const std::string& name) {
+    return folder / (name + ".so");
+}
+
+inline std::filesystem::path wanted_modules_folder(const std::filesystem::path& folder) {
+    return folder / "wanted";
+}
+
+// Empty if the file is missing, unreadable or damaged.
+std::optional<std::string> read_stored_module(const std::filesystem::path& folder, const std::string& name);
+
+enum class DebugInformation : bool { dropped, kept };  // It is most of a file, and a box has many nodes.
+
+// The path of a copy in memory, which lasts as long as this program. Code that is loaded from it runs even if the
+// file's own mount forbids that, and stays the same whatever becomes of the file. The path is a link to
+// "/memfd:NAME.so".
+std::filesystem::path copy_to_memory(ByteView content, DebugInformation debug = DebugInformation::kept);
+
+}  // namespace tandem

@@ -1,0 +1,102 @@
+#include "schema/samples.hpp"
+
+namespace samples {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+template <class Position>
+struct Switch {
+    Position position{};
+    std::vector<Position> history;
+    std::map<Position, std::int32_t> counts;
+};
+
+enum class Two : std::uint8_t { open, closed };
+enum class Three : std::uint8_t { unknown, open, closed };
+enum Unscoped { before = -128, after = 1023 };
+enum class Rights : std::uint32_t { read = 1, write = 2, run = 4 };
+enum class MoreRights : std::uint32_t { list = 1, read = 2, write = 4, run = 1U << 31U };
+enum class Far : std::int32_t { near, far = 5000 };
+enum class Serial : std::uint16_t {};
+
+TANDEM_FIELDS(Switch<Two>, position, history, counts)
+TANDEM_FIELDS(Switch<Three>, position, history, counts)
+TANDEM_FIELDS(Switch<Unscoped>, position, history, counts)
+TANDEM_FIELDS(Switch<Rights>, position, history, counts)
+TANDEM_FIELDS(Switch<MoreRights>, position, history, counts)
+TANDEM_FIELDS(Switch<Far>, position, history, counts)
+TANDEM_FIELDS(Switch<Serial>, position, history, counts)
+
+// The encoded value, or the problem.
+template <class To, class From>
+std::string converted(const Switch<From>& value) {
+    const Schema from = schema_of<Switch<From>>();
+    const Schema to = schema_of<Switch<To>>();
+    Buffer out;
+    const Problem problem =
+        transcode(from, from.processes()[0].state, encode_value(value), to, to.processes()[0].state, out);
+    return problem.value_or(std::string(out.view()));
+}
+
+template <class Position>
+std::string parsed(std::string_view json) {
+    const Schema schema = schema_of<Nothing, Switch<Position>>();
+    Buffer out;
+    const Problem problem = message_from_json(schema, schema.messages()[0], json, out);
+    return problem.value_or(std::string(out.view()));
+}
+
+TEST(Enums, EnumeratorsAreMatchedByName) {
+    EXPECT_EQ(converted<Three>(Switch<Two>{Two::closed, {Two::open, Two::closed}, {{Two::open, 7}}}),
+              encode_value(Switch<Three>{Three::closed, {Three::open, Three::closed}, {{Three::open, 7}}}));
+    EXPECT_EQ(converted<Two>(Switch<Three>{Three::closed}), encode_value(Switch<Two>{Two::closed}));
+    EXPECT_THAT(converted<Two>(Switch<Three>{Three::open, {Three::unknown}}),
+                HasSubstr("history[0]: it holds unknown"));
+}
+
+TEST(Enums, FlagsAreMatchedOneByOne) {
+    EXPECT_EQ(converted<MoreRights>(Switch<Rights>{Rights{5}}),
+              encode_value(Switch<MoreRights>{MoreRights{2U | 1U << 31U}}));
+    EXPECT_THAT(converted<Rights>(Switch<MoreRights>{MoreRights{3}}), HasSubstr("it holds 3"));
+}
+
+TEST(Enums, ANumberWithNoNameIsNeverGivenOne) {
+    EXPECT_EQ(converted<Three>(Switch<Two>{Two{9}}), encode_value(Switch<Three>{Three{9}}));
+    EXPECT_THAT(converted<Three>(Switch<Two>{Two{2}}), HasSubstr("it holds 2"));
+}
+
+TEST(Enums, InputsTakeNamesAndRefuseUnknownNumbers) {
+    EXPECT_EQ(parsed<Two>(R"({"position":"closed","history":[1,"open"],"counts":{"0":4,"closed":3}})"),
+              encode_message(Switch<Two>{Two::closed, {Two::closed, Two::open}, {{Two::open, 4}, {Two::closed, 3}}}));
+    EXPECT_EQ(parsed<Unscoped>(R"({"position":"before","history":["after"]})"),
+              encode_message(Switch<Unscoped>{before, {after}}));
+    EXPECT_THAT(parsed<Two>(R"({"position":"ajar"})"), AllOf(HasSubstr("has no \"ajar\""), HasSubstr("open, closed")));
+    EXPECT_THAT(parsed<Two>(R"({"position":2})"), HasSubstr("has no number 2"));
+    EXPECT_THAT(parsed<Two>(R"({"counts":{"2":1}})"), HasSubstr("has no number 2"));
+
+    const Schema schema = schema_of<Nothing, Switch<Two>>();
+    EXPECT_THAT(validate_input(schema, schema.processes()[0], encode_message(Switch<Two>{{}, {Two{7}}})).value_or(""),
+                HasSubstr("has no number 7"));
+}
+
+TEST(Enums, InputsStillTakeFlagsSerialsAndEnumeratorsThatCannotBeFound) {
+    EXPECT_EQ(parsed<Rights>(R"({"position":3})"), encode_message(Switch<Rights>{Rights{3}}));
+    EXPECT_EQ(parsed<Serial>(R"({"position":3})"), encode_message(Switch<Serial>{Serial{3}}));
+    EXPECT_EQ(parsed<Far>(R"({"position":5000})"), encode_message(Switch<Far>{Far::far}));
+}
+
+TEST(Enums, AnOldRecordIsShownWithTheCurrentNumbers) {
+    const Schema old = schema_of<Nothing, Switch<Three>>();
+    const Schema current = schema_of<Switch<Two>>([](detail::Describer& describer, Process& /*process*/) {
+        describer.module().enums[0].name = detail::qualified_name<Three>();
+    });
+    const std::string record = encode_message(Switch<Three>{Three::closed, {Three::unknown}, {{Three::open, 7}}});
+    Buffer out;
+    ASSERT_EQ(message_to_json(old, record, out, &current), std::nullopt);
+    EXPECT_THAT(out.view(), HasSubstr(R"({"position":1,"history":["unknown"],"counts":{"0":7}})"));
+}
+
+}  // namespace
+}  // namespace samples
