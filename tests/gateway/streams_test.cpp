@@ -57,6 +57,30 @@ TEST_F(Streams, AReaderThatStopsHoldsUpNobodyAndResumesExactly) {
     expect_lines(stopped, 1, rounds * lines);
 }
 
+TEST_F(Streams, OneConnectionCarriesManyReadersAndEachFailsAlone) {
+    ASSERT_TRUE(call("POST", "/v1/inputs", line("a", 1) + "\n" + line("a", 2)).ok());
+    const std::string readers = R"({"process":"tally/a","after":1}
+                                   {"process":"secret/1"}
+                                   {"process":"tally/a"}
+                                   {"process":"tally/b","after":9})";
+    Socket many = connect();
+    many.send(fmt::format("POST /v1/outputs HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{}",
+                          make_token("screen", "read", "tally/"), readers.size(), readers));
+    ASSERT_THAT(many.through("\r\n\r\n"), testing::StartsWith("HTTP/1.1 200"));
+    std::vector<std::string> events(7);
+    for (std::string& event : events) event = next_event(many);
+    EXPECT_THAT(events,
+                testing::UnorderedElementsAre(
+                    ": open\n\n", "event: start\ndata: {\"reader\":0,\"after\":1}\n\n",
+                    "data: {\"reader\":0,\"number\":2,\"record\":{\"type\":\"Total\",\"body\":{\"total\":2}}}\n\n",
+                    testing::StartsWith("event: refused\ndata: {\"reader\":1,\"status\":403,"),
+                    "event: start\ndata: {\"reader\":2,\"after\":2}\n\n",
+                    testing::StartsWith("event: start\ndata: {\"reader\":3,"),
+                    "event: reset\ndata: {\"reader\":3,\"after\":0}\n\n"));
+    EXPECT_THAT(call("POST", "/v1/outputs", R"({"process":"tally/a","after":-1})"), IsProblem(400, "after"));
+    EXPECT_THAT(call("POST", "/v1/outputs"), IsProblem(400, "a line"));
+}
+
 TEST_F(Streams, ABoxThatIsCutOffSendsItsClientsAway) {
     Socket reader = stream("a/output?after=0");
     cluster.freeze(1);

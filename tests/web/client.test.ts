@@ -43,6 +43,65 @@ test("any key reaches its process, and a stream with no position starts now", as
     assert.equal((await records.next()).done, true);
 });
 
+test("hundreds of readers share one connection, while others come and go", async (context) => {
+    const client = connect();
+    const realFetch = fetch;
+    let open = 0;
+    let mostOpen = 0;
+    context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
+        if (url.includes("output")) {
+            mostOpen = Math.max(mostOpen, ++open);
+            init.signal?.addEventListener("abort", () => --open);
+        }
+        return realFetch(url, init);
+    });
+    const names = Array.from({ length: 200 }, (_, key) => `tally/many${key}` as const);
+    const reading = names.map(async (name, key) => {
+        await sleep(key);
+        const records = await client.follow(name);
+        const sending = Promise.all([1, 2, 3].map(() => client.send(name, "Add", { amount: key })));
+        const seen: unknown[] = [];
+        for await (const { body } of records) if (seen.push(body) === 3) break;
+        await sending;
+        assert.deepEqual(seen, [{ total: key }, { total: 2 * key }, { total: 3 * key }]);
+    });
+    await Promise.all(reading);
+    assert.ok(mostOpen <= 2, `${mostOpen} at once`); // The second asks where a new reader starts.
+    assert.equal(open, 0);
+});
+
+test("a reader that stops holds up no other, and later gets every record", async () => {
+    const client = connect();
+    const count = 60;
+    const stopped = await client.follow("tally/slow", { after: 0 });
+    const keen = await client.follow("tally/slow", { after: 0 });
+    const first = stopped.next();
+    for (let number = 1; number <= count; ++number) {
+        await client.send("tally/slow", "Note", { text: "x".repeat(100_000) });
+        assert.equal((await keen.next()).value?.number, number);
+    }
+    assert.equal((await first).value?.number, 1);
+    for (let number = 2; number <= count; ++number) {
+        const { value } = await stopped.next();
+        assert.deepEqual([value?.number, value?.missed], [number, 0]);
+    }
+    client.close();
+});
+
+test("a reader is told of a reset, and one that is refused fails alone", async () => {
+    const client = connect();
+    const records = await client.follow("tally/reset", { after: 100 });
+    const next = records.next();
+    await assert.rejects((await client.follow(`tally/${"x".repeat(5000)}`, { after: 0 })).next(), { kind: "refused" });
+    await assert.rejects(client.follow("tally/reset", { after: -1 }), { kind: "refused" });
+    await eventually(async () => {
+        await client.send("tally/reset", "Add", { amount: 0 });
+        const record = (await Promise.race([next, sleep(100)]))?.value;
+        assert.deepEqual([record?.reset, record?.missed], [true, 0]);
+    });
+    client.close();
+});
+
 test("a refused input says why, and those behind it carry on", async () => {
     const client = connect();
     const huge = "x".repeat(17 * 2 ** 20);

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseJson, stringifyJson } from "tandem-client";
-import { EventParser } from "../../clients/typescript/src/output.js";
+import { EventParser } from "../../clients/typescript/src/events.js";
 import { seeded } from "./seeded.js";
 
 const leaves = [
@@ -44,7 +44,18 @@ test("any value comes back as it went", () => {
 });
 
 test("what JSON would change without a word is refused by name", () => {
-    for (const volts of [NaN, Infinity, new Map(), new Set()]) {
+    const others = [
+        undefined,
+        Promise.resolve(1),
+        () => 1,
+        Symbol(),
+        new Date(NaN),
+        new Uint8Array(1),
+        /1/,
+        new Error(),
+    ];
+    assert.throws(() => stringifyJson({ phases: [1, undefined] }), { kind: "refused" });
+    for (const volts of [NaN, Infinity, new Map(), new Set(), ...others]) {
         assert.throws(() => stringifyJson({ volts }), { kind: "refused", message: /^volts: / });
     }
 });

@@ -33,7 +33,7 @@ class World {
     };
 
     take(): string[] {
-        return this.numbering.take(100, Infinity);
+        return this.numbering.take(100, Infinity).lines;
     }
 
     drain(): void {
@@ -50,7 +50,7 @@ test("each valid input is applied once and in order, though old copies turn up a
         const late: string[] = [];
         while (unsent.length + world.numbering.size > 0) {
             for (const value of unsent.splice(0, 1 + below(5))) world.add(value);
-            const lines = world.numbering.take(1 + below(8), Infinity);
+            const { lines } = world.numbering.take(1 + below(8), Infinity);
             const order = [...lines.entries()];
             if (below(5) === 0) order.reverse();
             const answers: Answer[] = [];

@@ -42,16 +42,17 @@ async function against(
     return requests;
 }
 
+function record(number: number, type = "Tick"): string {
+    return `data: {"reader":0,"number":${number},"record":{"type":"${type}","body":{}}}\n\n`;
+}
+
 const deadBox: RequestListener = () => undefined;
 
 /** It replies to an input with its name, and streams one record of that type. */
 function liveBox(name: string, { pingMs = 0, otherMs = 0 } = {}): RequestListener {
     return (request, response) => {
         if (request.url === "/v1/ping") return void sleep(pingMs).then(() => response.writeHead(204).end());
-        const answer =
-            request.method === "POST"
-                ? `{"status":"saved","reply":"${name}"}\n`
-                : `id: 1\ndata: {"type":"${name}","body":{}}\n\n`;
+        const answer = request.url === "/v1/inputs" ? `{"status":"saved","reply":"${name}"}\n` : record(1, name);
         void sleep(otherMs).then(() => response.end(answer));
     };
 }
@@ -79,10 +80,9 @@ test("sends share a batch, and what is turned away goes again under the same num
 });
 
 test("a stream resumes after its last whole record, and counts those no longer kept", async () => {
-    const record = (id: number): string => `id: ${id}\ndata: {"type":"Tick","body":{}}\n\n`;
     const answers: [number, string][] = [
         [200, record(1) + record(2).slice(0, -5)],
-        [200, `event: gap\nid: 6\ndata: {"first":2,"last":6}\n\n${record(7)}${record(8)}`],
+        [200, `event: gap\ndata: {"reader":0,"first":2,"last":6}\n\n${record(7)}${record(8)}`],
     ];
     const seen: number[][] = [];
     const requests = await against(answers, async (client) => {
@@ -96,9 +96,52 @@ test("a stream resumes after its last whole record, and counts those no longer k
         [8, 0],
     ]);
     assert.deepEqual(
-        requests.map(([path]) => /after=\d+/.exec(path)?.[0]),
-        ["after=0", "after=1"],
+        requests.slice(0, 2).map(([, body]) => body),
+        ['{"process":"tally/a","after":0}', '{"process":"tally/a","after":1}'],
     );
+});
+
+test("a batch that something on the way finds too large is split, and sizes count in bytes", async () => {
+    const proxyBytes = 100_000;
+    const saved: number[] = [];
+    let largest = 0;
+    const proxy: RequestListener = (request, response) => {
+        void text(request).then((body) => {
+            largest = Math.max(largest, Buffer.byteLength(body));
+            if (Buffer.byteLength(body) > proxyBytes) return response.writeHead(413).end("<h1>Too large</h1>");
+            const numbers = numbersIn(["", body]);
+            saved.push(...numbers);
+            return response.end('{"status":"saved"}\n'.repeat(numbers.length));
+        });
+    };
+    const numbers = Array.from({ length: 100 }, (_, place) => place + 1);
+    await withBoxes([proxy], async (client) => {
+        await Promise.all(numbers.map(() => client.send("tally/a", "Note", { text: "語".repeat(4000) })));
+        await assert.rejects(client.send("tally/a", "Note", { text: "x".repeat(proxyBytes) }), { kind: "refused" });
+    });
+    assert.deepEqual(saved, numbers);
+    assert.ok(largest <= 500_000, `${largest} bytes`);
+});
+
+test("a request that is turned down unread says nothing of an earlier copy", async () => {
+    const answers: [number, string][] = [
+        [503, ""],
+        [413, ""],
+    ];
+    await against(answers, (client) => assert.rejects(client.send("tally/a", "Add", {}), { kind: "unknown" }));
+});
+
+test("a number that another input took is reported, and later inputs get a new producer", async () => {
+    const answers: [number, string][] = [
+        [200, '{"status":"refused","reused":true,"next":4,"detail":"taken"}\n'],
+        [200, '{"status":"saved"}\n'],
+    ];
+    const requests = await against(answers, async (client) => {
+        await assert.rejects(client.send("tally/a", "Add", {}), { kind: "refused", message: "taken" });
+        await client.send("tally/a", "Add", {});
+    });
+    assert.deepEqual(requests.map(numbersIn), [[1], [1]]);
+    assert.equal(new Set(requests.map(([, line]) => (JSON.parse(line) as { producer: string }).producer)).size, 2);
 });
 
 test("inputs and streams leave a silent box for one that answers, with no deadline to help", async () => {

@@ -1,5 +1,5 @@
 // One request to one box. A dead box sends no reset, so each step of it has a deadline.
-import { TandemError } from "./error.js";
+import { errorOfStatus, type TandemError } from "./error.js";
 import type { Link } from "./link.js";
 import type { Pulse } from "./pulse.js";
 
@@ -7,15 +7,13 @@ async function failureOf(response: Response): Promise<TandemError> {
     const { status } = response;
     const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
     const detail = isProblem ? ((await response.json()) as { detail: string }).detail : `HTTP status ${status}`;
-    if (status === 401 || status === 403) return new TandemError("denied", detail, status);
-    const mayPass = status === 408 || status === 429 || status >= 500;
-    return new TandemError(mayPass ? "unavailable" : "refused", detail, status);
+    return errorOfStatus(status, detail);
 }
 
 export class Attempt {
     waiting = false;
-    /** It is a stream whose keepalives come often enough to save pinging its box. */
-    carriesHeartbeat = false;
+    /** By the client's own wish, so the box is not at fault. */
+    isEnded = false;
     private readonly aborter = new AbortController();
 
     /** `limitMs` says how long a step that sends so many characters may take. Its answer can grow meanwhile. */
@@ -48,9 +46,10 @@ export class Attempt {
         this.aborter.abort(new Error(cause));
     }
 
-    readonly end = (): void => {
+    end(): void {
+        this.isEnded = true;
         this.aborter.abort();
-    };
+    }
 
     private async start(path: string, body?: string): Promise<Response> {
         const began = performance.now();

@@ -5,7 +5,7 @@ import { Link } from "./link.js";
 import { Pulse } from "./pulse.js";
 
 export interface Timing {
-    /** A box that has been quiet for this long is pinged, and left after as long again if another box answers. */
+    /** A box that has been quiet for this long is pinged, and left soon after if only another box answers. */
     heartbeatMs: number;
     /** A request that gets no answer for this long is tried on another box. */
     silenceMs: number;
@@ -60,11 +60,12 @@ export class Boxes {
         if (endpoint === this.current) this.current = this.alternativesTo(endpoint)[0] ?? endpoint;
     }
 
-    /** How often a stream should speak when idle. One stream on each box is enough to show that the box lives. */
-    keepaliveFor(stream: Attempt): number {
-        const { heartbeatMs, silenceMs } = this.timing;
-        stream.carriesHeartbeat = !this.attemptsOn(stream.endpoint).some((other) => other.carriesHeartbeat);
-        return Math.ceil(Math.min(silenceMs / 4, stream.carriesHeartbeat ? (heartbeatMs * 2) / 3 : Infinity));
+    /** How often a stream should speak when idle, to save pinging its box. */
+    keepaliveMs(): number {
+        return Math.min(
+            Math.ceil(Math.min(this.timing.silenceMs / 4, (this.timing.heartbeatMs * 2) / 3)),
+            longestWaitMs,
+        );
     }
 
     /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */

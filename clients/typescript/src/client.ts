@@ -3,7 +3,8 @@
 import { Boxes, type Timing } from "./boxes.js";
 import { TandemError } from "./error.js";
 import { parseJson, stringifyJson } from "./json.js";
-import { positionOf, recordsOf } from "./output.js";
+import { Outputs } from "./output.js";
+import { Positions } from "./positions.js";
 import { randomName } from "./random.js";
 import { Sender } from "./sender.js";
 import type { AnyTypes, Listing, ListOptions, OutputRecord, Process, ProcessType, Status } from "./types.js";
@@ -19,9 +20,15 @@ export interface ClientOptions extends Partial<Timing> {
     window?: number;
 }
 
-function pathOf(process: string): string {
-    const [, type, key] = /^([^/]+)\/(.+)$/s.exec(process) ?? [];
+/** Returns its type and key. Half a surrogate pair is no character, and has no UTF-8. */
+function checkName(process: string): [string, string] {
+    const [, type, key] = /^([^/\p{Cs}]+)\/(\P{Cs}+)$/u.exec(process) ?? [];
     if (type === undefined || key === undefined) throw new TandemError("refused", `expected TYPE/KEY, got ${process}`);
+    return [type, key];
+}
+
+function pathOf(process: string): string {
+    const [type, key] = checkName(process);
     // fetch would take these for steps in the path, even if they were escaped.
     if ([type, key].some((part) => part === "." || part === "..")) {
         throw new TandemError("refused", `a URL cannot name ${process}`);
@@ -35,16 +42,20 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
     readonly producer = randomName();
     private readonly boxes: Boxes;
     private readonly sender: Sender;
+    private readonly outputs: Outputs;
+    private readonly positions: Positions;
     private readonly window: number;
     private pending = 0;
 
     constructor(access: Access, options: ClientOptions = {}) {
-        const { heartbeatMs = 75, silenceMs = 1000, patienceMs = 30_000, window = 100_000 } = options;
+        const { heartbeatMs = 30, silenceMs = 1000, patienceMs = 30_000, window = 100_000 } = options;
         for (const [name, value] of Object.entries({ heartbeatMs, silenceMs, patienceMs, window })) {
             if (!(value > 0)) throw new TandemError("refused", `${name}: expected a number above zero`);
         }
         this.boxes = new Boxes(access.endpoints, access.token, { heartbeatMs, silenceMs, patienceMs });
         this.sender = new Sender(this.boxes, this.producer);
+        this.outputs = new Outputs(this.boxes);
+        this.positions = new Positions(this.boxes);
         this.window = window;
     }
 
@@ -83,8 +94,12 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         process: `${Type}/${string}`,
         { after, signal }: { after?: number; signal?: AbortSignal } = {},
     ): Promise<AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>> {
-        const path = `${pathOf(process)}/output`;
-        const records = recordsOf(this.boxes, path, after ?? (await positionOf(this.boxes, path)), signal);
+        // The box would turn down the whole stream, and every other reader with it.
+        if (after !== undefined && !(Number.isSafeInteger(after) && after >= 0)) {
+            throw new TandemError("refused", `after: expected the number of a record, got ${after}`);
+        }
+        checkName(process);
+        const records = this.outputs.recordsOf(process, after ?? (await this.positions.of(process)), signal);
         return records as AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>;
     }
 

@@ -17,3 +17,9 @@ export class TandemError extends Error {
         super(message);
     }
 }
+
+export function errorOfStatus(status: number, detail: string): TandemError {
+    if (status === 401 || status === 403) return new TandemError("denied", detail, status);
+    const mayPass = status === 408 || status === 429 || status >= 500;
+    return new TandemError(mayPass ? "unavailable" : "refused", detail, status);
+}

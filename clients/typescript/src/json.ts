@@ -19,14 +19,27 @@ export function parseJson(text: string): unknown {
     );
 }
 
-function disguise(key: string, value: unknown): unknown {
-    // JSON.stringify would turn these into null or {} without a word.
-    if ((typeof value === "number" && !Number.isFinite(value)) || value instanceof Map || value instanceof Set) {
-        throw new TandemError("refused", `${key}: JSON cannot hold NaN, Infinity, a Map or a Set`);
-    }
+/** What JSON.stringify would leave out, or turn into null or {} without a word. `value` is `given` after its toJSON. */
+function describeLoss(given: unknown, value: unknown): string | undefined {
+    if (value === undefined) return "undefined";
+    if (typeof value === "function" || typeof value === "symbol") return `a ${typeof value}`;
+    if (typeof value === "number" && !Number.isFinite(value)) return String(value);
+    if (value === null) return given instanceof Date ? "an invalid Date" : undefined;
+    if (typeof value !== "object" || Array.isArray(value)) return undefined;
+    const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+    return kind === "Object" ? undefined : `a ${kind}`;
+}
+
+function disguise(this: Record<string, unknown>, key: string, value: unknown): unknown {
+    const loss = describeLoss(this[key], value);
+    if (loss !== undefined) throw new TandemError("refused", `${key || "body"}: JSON cannot hold ${loss}`);
     return typeof value === "bigint" ? `${mark}${value}` : value;
 }
 
 export function stringifyJson(value: unknown, indent = 0): string {
     return JSON.stringify(value ?? null, disguise, indent).replace(markedInteger, "$1");
+}
+
+export function utf8Bytes(text: string): number {
+    return /[^ -~]/.test(text) ? new TextEncoder().encode(text).length : text.length;
 }

@@ -4,11 +4,14 @@
 // behind it must move down. If a copy of one of them went unanswered it may still arrive, and would then be applied a
 // second time. In that case they move to a new producer instead, and the old copies meet the unfilled number for ever.
 import { TandemError } from "./error.js";
+import { utf8Bytes } from "./json.js";
 import { randomName } from "./random.js";
 
 export type Answer =
     | { status: "saved" | "duplicate"; reply?: unknown }
-    | { status: "refused"; detail: string }
+    | { status: "refused"; detail: string; reused?: boolean }
+    /** The request was turned down before any box looked at the line, so this says nothing of earlier copies. */
+    | { status: "unread"; detail: string }
     | { status: "gap"; expected: number }
     | { status: "unknown" };
 
@@ -46,32 +49,37 @@ export class Numbering {
         this.queue.push({ ...input, seq: ++this.numbered });
     }
 
-    /** The next lines of a batch, at least one. They must be settled before more are taken. */
-    take(mostLines: number, mostChars: number): string[] {
+    /** The next lines of a batch, at least one. Until they are settled, the same ones are taken again. */
+    take(mostLines: number, mostBytes: number): { lines: string[]; bytes: number } {
         const lines: string[] = [];
         const start = `{"to":${JSON.stringify(this.process)},"producer":"${this.producer}"`;
-        let chars = 0;
+        let bytes = 0;
         for (const input of this.queue) {
             const line = `${start},"seq":${input.seq},${input.json}}`;
-            chars += line.length;
-            if (lines.length > 0 && chars > mostChars) break;
+            const withLine = bytes + utf8Bytes(line) + "\n".length;
+            if (lines.length > 0 && withLine > mostBytes) break;
+            bytes = withLine;
             lines.push(line);
             if (input.wantsReply || lines.length === mostLines) break;
         }
         this.inFlight = lines.length;
-        return lines;
+        return { lines, bytes };
     }
 
     /** Takes the answers to the lines in flight, where a missing one is unknown. Returns whether there was progress. */
     settle(answers: readonly Answer[]): boolean {
         const sent = this.queue.splice(0, this.inFlight);
+        const isReused = answers.some((answer) => answer.status === "refused" && answer.reused);
         const open = sent.filter((input, line) => !this.conclude(input, answers[line] ?? { status: "unknown" }));
         this.queue = open.concat(this.queue);
         this.inFlight = 0;
 
         const line = open[0] ? sent.indexOf(open[0]) : -1;
         const answer = answers[line];
-        if (answer?.status === "gap" && answer.expected > this.applied) {
+        if (isReused) {
+            this.giveUpAdrift("another input has one of this client's numbers");
+            this.changeProducer();
+        } else if (answer?.status === "gap" && answer.expected > this.applied) {
             this.closeHole(answer.expected);
         } else if (answer?.status === "gap" && line === 0) {
             // Behind another line, the same answer would mean only that this one overtook it.
@@ -99,8 +107,12 @@ export class Numbering {
                 input.resolve(answer.reply);
                 return true;
             case "refused":
-                input.reject(new TandemError("refused", answer.detail));
+            case "unread": {
+                const isBlind = answer.status === "unread" || answer.reused;
+                const mayBeApplied = isBlind && input.seq <= this.adrift;
+                input.reject(mayBeApplied ? this.doubt(answer.detail) : new TandemError("refused", answer.detail));
                 return true;
+            }
             case "unknown":
                 this.adrift = Math.max(this.adrift, input.seq);
                 return false;
@@ -114,8 +126,12 @@ export class Numbering {
         else this.renumberAfter(expected - 1);
     }
 
+    private doubt(why: string): TandemError {
+        return new TandemError("unknown", `an input to ${this.process} may or may not be applied: ${why}`);
+    }
+
     private giveUpAdrift(why: string): void {
-        const error = new TandemError("unknown", `an input to ${this.process} may or may not be applied: ${why}`);
+        const error = this.doubt(why);
         for (const input of this.queue) if (input.seq <= this.adrift) input.reject(error);
         this.queue = this.queue.filter((input) => input.seq > this.adrift);
     }

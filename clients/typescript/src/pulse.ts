@@ -13,14 +13,23 @@ export interface Watched {
 // At most two boxes die at once, so one of these answers.
 const witnesses = 2;
 const longestGraceMs = 2000;
+// Node closes a connection that has been idle for 4 s.
+const standbyRefreshMs = 3000;
+// A timer that is later than this shows that the program itself was held up.
+const timerSlackMs = 5;
 
-function sleep(ms: number): Promise<void> {
-    return new Promise((resolve) => setTimeout(resolve, ms));
+const ignore = (): void => undefined;
+
+/** Resolves once the box has answered, whatever it says. */
+async function ping(endpoint: string, signal: AbortSignal): Promise<void> {
+    await (await fetch(`${endpoint}/v1/ping`, { signal })).arrayBuffer();
 }
 
 export class Pulse {
     private heardAt = 0;
     private watching = false;
+    private standbyDueAt = 0;
+    private stalledMs = 0;
 
     constructor(
         private readonly endpoint: string,
@@ -43,10 +52,25 @@ export class Pulse {
 
     private async run(): Promise<void> {
         do {
-            await sleep(this.heardAt + this.heartbeatMs - performance.now());
+            await this.sleep(this.heardAt + this.heartbeatMs - performance.now());
+            if (this.watched.isAwaited()) this.keepStandbyOpen();
             if (this.watched.isAwaited() && performance.now() - this.heardAt >= this.heartbeatMs) await this.examine();
         } while (this.watched.isAwaited());
         this.watching = false;
+    }
+
+    /** So that a move needs no handshake. */
+    private keepStandbyOpen(): void {
+        if (performance.now() < this.standbyDueAt) return;
+        this.standbyDueAt = performance.now() + standbyRefreshMs;
+        const [standby] = this.watched.alternatives();
+        if (standby !== undefined) ping(standby, AbortSignal.timeout(standbyRefreshMs)).catch(ignore);
+    }
+
+    private async sleep(ms: number): Promise<void> {
+        const dueAt = performance.now() + Math.max(ms, 0);
+        await new Promise((resolve) => setTimeout(resolve, ms));
+        this.stalledMs += Math.max(performance.now() - dueAt - timerSlackMs, 0);
     }
 
     private async examine(): Promise<void> {
@@ -58,41 +82,44 @@ export class Pulse {
         const pings = new AbortController();
         const quietSince = this.heardAt;
         const isQuiet = (): boolean => this.heardAt === quietSince && this.watched.isAwaited();
-        const ignore = (): void => undefined;
 
         const pingedAt = performance.now();
         // The grace can grow meanwhile, since a slow witness shows a slow link.
         const allowGrace = async (): Promise<void> => {
             while (isQuiet()) {
-                const graceMs = Math.max(this.heartbeatMs, Math.min(2 * this.link.slowestPingMs(), longestGraceMs));
-                const leftMs = pingedAt + graceMs - performance.now();
+                const leftMs = pingedAt + this.graceMs() - performance.now();
                 if (leftMs <= 0) return;
-                await sleep(Math.min(leftMs, this.heartbeatMs));
+                await this.sleep(Math.min(leftMs, this.heartbeatMs));
             }
         };
 
-        const answer = this.ping(this.endpoint, pings.signal).then(() => this.hear(), ignore);
+        const answer = this.timePing(this.endpoint, pings.signal).then(() => this.hear(), ignore);
         await allowGrace();
         if (isQuiet()) {
-            void Promise.any(others.map((other) => this.ping(other, pings.signal))).then(async (witness) => {
+            void Promise.any(others.map((other) => this.timePing(other, pings.signal))).then(async (witness) => {
                 await allowGrace();
                 if (isQuiet()) this.watched.onDead(witness);
             }, ignore);
         }
-        while (isQuiet()) await sleep(this.heartbeatMs);
+        while (isQuiet()) await this.sleep(this.heartbeatMs);
         // A box that lives will answer its ping. That measures the link, and saves the connection for the next one.
-        const timer = setTimeout(() => pings.abort(), this.heardAt === quietSince ? 0 : longestGraceMs);
+        // One that was left may still show that the move was needless.
+        const timer = setTimeout(() => pings.abort(), this.heardAt === quietSince ? this.graceMs() : longestGraceMs);
         void answer.then(() => {
             clearTimeout(timer);
             pings.abort();
         });
     }
 
-    /** Resolves with the endpoint once it has answered, whatever it says. */
-    private async ping(endpoint: string, signal: AbortSignal): Promise<string> {
-        const began = performance.now();
-        await (await fetch(`${endpoint}/v1/ping`, { signal })).arrayBuffer();
-        this.link.notePing(performance.now() - began);
+    private graceMs(): number {
+        return Math.max((this.heartbeatMs * 2) / 3, Math.min(2 * this.link.slowestPingMs(), longestGraceMs));
+    }
+
+    /** Resolves with the endpoint. The program's own stalls do not count against the link. */
+    private async timePing(endpoint: string, signal: AbortSignal): Promise<string> {
+        const began = performance.now() - this.stalledMs;
+        await ping(endpoint, signal);
+        this.link.notePing(performance.now() - this.stalledMs - began);
         return endpoint;
     }
 }

@@ -5,10 +5,11 @@ import { TandemError } from "./error.js";
 import { parseJson } from "./json.js";
 import { type Answer, type Input, Numbering } from "./numbering.js";
 
-// A browser opens six connections to a box, and streams need some.
+// A browser opens six connections to a box, and readers need two.
 const mostBatches = 3;
 const batchLines = 2000;
-const batchChars = 500_000;
+const batchBytes = 500_000;
+const tooLarge = 413;
 
 interface Destination {
     numbering: Numbering;
@@ -21,12 +22,15 @@ interface Destination {
 interface Batch {
     parts: { to: Destination; lines: number }[];
     lines: string[];
+    bytes: number;
 }
 
 export class Sender {
     private readonly destinations = new Map<string, Destination>();
     private readonly ready = new Set<Destination>();
     private batches = 0;
+    /** Lowered when something on the way, such as a proxy, finds a batch too large. */
+    private mostBytes = batchBytes;
 
     constructor(
         private readonly boxes: Boxes,
@@ -65,28 +69,32 @@ export class Sender {
     }
 
     private gather(): Batch {
-        const batch: Batch = { parts: [], lines: [] };
-        let room = batchChars;
+        const batch: Batch = { parts: [], lines: [], bytes: 0 };
         let retrying: boolean | undefined;
         for (const to of this.ready) {
             // A batch is answered with its slowest line, so those that have stalled travel apart.
             retrying ??= to.failures > 0;
             if (retrying !== to.failures > 0) continue;
-            const lines = to.numbering.take(batchLines - batch.lines.length, room);
-            const chars = lines.reduce((sum, line) => sum + line.length, 0);
+            const room = this.mostBytes - batch.bytes;
+            const { lines, bytes } = to.numbering.take(batchLines - batch.lines.length, room);
             // A huge input goes alone, so that no other is refused with it.
-            if (chars > room && batch.parts.length > 0) break;
+            if (bytes > room && batch.parts.length > 0) break;
             this.ready.delete(to);
             batch.parts.push({ to, lines: lines.length });
             batch.lines.push(...lines);
-            room -= chars;
-            if (room <= 0 || batch.lines.length === batchLines) break;
+            batch.bytes += bytes;
+            if (batch.bytes >= this.mostBytes || batch.lines.length === batchLines) break;
         }
         return batch;
     }
 
-    private async deliver({ parts, lines }: Batch): Promise<void> {
+    private async deliver({ parts, lines, bytes }: Batch): Promise<void> {
         const { answers, trouble } = await this.post(lines, Math.max(...parts.map(({ to }) => to.failures)));
+        if (trouble.status === tooLarge && lines.length > 1) {
+            this.mostBytes = Math.min(this.mostBytes, bytes / 2);
+            for (const { to } of parts) this.makeReady(to);
+            return;
+        }
         let first = 0;
         for (const { to, lines: count } of parts) {
             const progressed = answers !== undefined && to.numbering.settle(answers.slice(first, first + count));
@@ -123,7 +131,7 @@ export class Sender {
             const trouble = error as TandemError;
             if (trouble.kind === "denied") return { trouble };
             if (trouble.kind !== "refused") return { answers: [], trouble };
-            return { answers: lines.map(() => ({ status: "refused", detail: trouble.message })), trouble };
+            return { answers: lines.map(() => ({ status: "unread", detail: trouble.message })), trouble };
         }
     }
 }

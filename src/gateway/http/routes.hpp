@@ -31,6 +31,7 @@ void post_input(Exchange& exchange);
 void post_inputs(Exchange& exchange);
 void get_process(Exchange& exchange);
 void get_output(Exchange& exchange);
+void post_outputs(Exchange& exchange);
 void list_processes(Exchange& exchange);
 void kill_process(Exchange& exchange);
 void resume_process(Exchange& exchange);
