@@ -1,2 +1,3 @@
-tandem_test(cli tandem_cli tandem_support)
-add_dependencies(cli_test tandem)
+tandem_test(cli tandem_cli tandem_test_cluster)
+add_dependencies(cli_test tandem grid)
+target_compile_definitions(cli_test PRIVATE GRID_MODULE="$<TARGET_FILE:grid>")

@@ -12,7 +12,7 @@
 namespace tandem::rest {
 
 struct Event {
-    std::string name;  // Empty for a record; otherwise "alive" or "gap".
+    std::string name;  // Empty for a record; otherwise "alive", "gap" or "reset".
     std::optional<std::uint64_t> id;
     std::string data;
 };
@@ -25,8 +25,8 @@ public:
     // Without `after`, the output is read from when a box first answers.
     OutputReader(ClusterFile cluster, std::string_view process, std::optional<std::uint64_t> after);
 
-    // The next record or gap, or nothing if none has come by about then. Throws std::runtime_error if the cluster
-    // refuses the stream.
+    // The next record, gap or reset, or nothing if none has come by about then. Throws std::runtime_error if the
+    // cluster refuses the stream.
     std::optional<Event> next(Duration timeout);
 
     // The number of the last record that has been passed, once it is known.

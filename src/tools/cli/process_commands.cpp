@@ -41,6 +41,10 @@ void print_record(const rest::Event& event, bool as_json) {
         if (as_json) return say(R"({{"gap":{}}})", event.data);
         return say("(records {} to {} are no longer kept)", count_at(data, "first"), count_at(data, "last"));
     }
+    if (event.name == "reset") {
+        if (as_json) return say(R"({{"reset":{}}})", event.data);
+        return say("(the cluster's history has changed: the output goes on after record {})", count_at(data, "after"));
+    }
     // Spliced as text, so that every number keeps its digits.
     if (as_json) return say(R"({{"id":{},{})", event.id.value_or(0), event.data.substr(1));
     say("{}  {} {}", event.id.value_or(0), text_at(data, "type"), brief(field(data, "body"), widest_payload));

@@ -11,8 +11,8 @@ namespace tandem::cli {
 struct SendOptions {
     std::string process;
     std::string message;
-    std::string body = "{}";  // "-" reads standard input.
-    std::string key;          // Without a key or a producer, a fresh key makes the command's own retries harmless.
+    std::string body;  // "-" reads standard input. Only a message with no fields may have none.
+    std::string key;   // Without a key or a producer, a fresh key makes the command's own retries harmless.
     std::string producer;
     std::uint64_t seq = 0;
 };

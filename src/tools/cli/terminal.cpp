@@ -8,6 +8,8 @@
 #include <cstdio>
 #include <sstream>
 
+#include "base/os/standard_output.hpp"
+
 namespace tandem::cli {
 namespace {
 
@@ -71,8 +73,9 @@ std::string printable(std::string_view text) {
 }
 
 void say_line(std::string_view line) {
-    fmt::print("{}\n", printable(line));
-    std::fflush(stdout);
+    const std::string text = printable(line) + '\n';
+    std::ignore = std::fwrite(text.data(), 1, text.size(), stdout);
+    os::flush_standard_output();
 }
 
 void say_json(std::string_view text) {

@@ -13,7 +13,7 @@ namespace tandem::cli {
 // Control characters, marks that reorder text, and bytes that are not UTF-8 become \uXXXX. JSON stays JSON.
 std::string printable(std::string_view text);
 
-// One line on standard output, flushed.
+// One line on standard output, flushed. Throws std::system_error if it cannot be written.
 void say_line(std::string_view line);
 
 template <typename... Args>
