@@ -5,6 +5,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/os/standard_output.hpp"
 #include "bench/conductor.hpp"
 #include "bench/figure_format.hpp"
 #include "bench/interfaces.hpp"
@@ -62,28 +63,37 @@ void print_verdict(const json::object& figures) {
         figure("repair_ms"));
 }
 
+int run_and_report(const Options& options) {
+    catch_interrupts();
+    json::object figures;
+    bool has_figures = false;
+    try {
+        figures = measure(options);
+        has_figures = true;
+    } catch (const std::exception& error) {
+        figures = {{"ok", false}, {"error", error.what()}, {"seed", options.seed}};
+    }
+    if (options.json) {
+        fmt::print("{}\n", to_text(figures));
+    } else if (has_figures) {
+        (options.demo ? print_verdict : print_figures)(figures);
+    }
+    if (figures.at("ok").as_bool()) return 0;
+    fmt::print(stderr, "tandem bench: {} (seed {})\n", std::string_view(figures.at("error").as_string()), options.seed);
+    return 1;
+}
+
 }  // namespace
 
-int run(int argc, char** argv) {
+int run(int argc, char** argv) try {
     const auto parsed = parse_options(argc, argv);
-    if (const int* const status = std::get_if<int>(&parsed)) return *status;
-    const auto& options = std::get<Options>(parsed);
-    catch_interrupts();
-    try {
-        const json::object figures = measure(options);
-        if (options.json) {
-            fmt::print("{}\n", to_text(figures));
-        } else if (options.demo) {
-            print_verdict(figures);
-        } else {
-            print_figures(figures);
-        }
-        return 0;
-    } catch (const std::exception& error) {
-        fmt::print(stderr, "tandem bench: {} (seed {})\n", error.what(), options.seed);
-        if (options.json) fmt::print("{}\n", to_text({{"ok", false}, {"error", error.what()}, {"seed", options.seed}}));
-        return 1;
-    }
+    const int* const early = std::get_if<int>(&parsed);
+    const int status = early != nullptr ? *early : run_and_report(std::get<Options>(parsed));
+    os::flush_standard_output();
+    return status;
+} catch (const std::exception& error) {
+    fmt::print(stderr, "tandem bench: {}\n", error.what());
+    return 1;
 }
 
 }  // namespace tandem::bench

@@ -20,15 +20,25 @@ Driver::Driver(const Options& options, const Access& access, Signals& signals, s
       access_(access),
       signals_(signals),
       index_(index),
-      random_(options.seed + index + 1),
+      random_(options.seed + std::uint64_t{options.part} * most_threads + index + 1),
       offset_(std::chrono::floor<Duration>(std::chrono::system_clock::now()).time_since_epoch() -
               steady_now().time_since_epoch()) {
     constexpr std::size_t unbounded = std::numeric_limits<std::size_t>::max();  // `drive` keeps its own bound.
-    const Range mine = share(static_cast<std::uint32_t>(signals.client_boxes.size()));
+    const Range mine = own_clients();
     for (std::uint32_t place = mine.first; place < mine.first + mine.count; ++place) {
         clients_.emplace_back(access,
                               ClientOptions{.window = unbounded, .window_bytes = unbounded, .first_endpoint = place});
     }
+}
+
+Range Driver::share(std::uint32_t total) const {
+    const Range part = share_of(total, options_.part, options_.parts);
+    const Range mine = share_of(part.count, index_, options_.threads);
+    return {part.first + mine.first, mine.count};
+}
+
+Range Driver::own_clients() const {
+    return share_of(static_cast<std::uint32_t>(signals_.client_boxes.size()), index_, options_.threads);
 }
 
 Consoles& Driver::open_consoles(Consoles::OnEvent on_event) {
@@ -66,7 +76,7 @@ void Driver::publish() {
     signals_.records += std::exchange(records_, 0);
     const std::lock_guard lock(signals_.mutex);
     signals_.longest_lately = std::max(signals_.longest_lately.load(), std::exchange(longest_, {}));
-    std::size_t place = share(static_cast<std::uint32_t>(signals_.client_boxes.size())).first;
+    std::size_t place = own_clients().first;
     for (const Client& client : clients_) signals_.client_boxes[place++] = client.endpoint();
     signals_.timeline.merge(recent_);
     recent_.clear();
@@ -127,7 +137,7 @@ void Driver::audit(std::size_t count, const std::function<void(std::size_t, Audi
     std::iota(open.begin(), open.end(), 0);
     std::string example;
     for (Instant deadline = steady_now() + options_.patience; !open.empty();) {
-        if (steady_now() > deadline) throw WrongAnswer("{} processes lack messages: {}", open.size(), example);
+        if (steady_now() > deadline) throw WrongAnswer("{} processes are behind: {}", open.size(), example);
         if (!example.empty()) std::this_thread::sleep_for(100ms);
         const std::vector<std::size_t> asked = std::exchange(open, {});
         send_each("audit the state", asked.size(), [&](std::size_t place) {
@@ -191,6 +201,7 @@ void Driver::acknowledge(const Outcome& outcome, Instant due) {
     if (!outcome.saved()) throw WrongAnswer("an input was not saved: {}", outcome.detail);
     Duration& longest = recent_.at(due).longest_acknowledgement;
     longest = std::max(longest, now_ - due);
+    longest_ = std::max(longest_, now_ - due);
     ++saved_;
 }
 

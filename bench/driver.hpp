@@ -52,6 +52,7 @@ struct Measurements {
     Instant drained;  // When the last acknowledgement and the last record had arrived.
     std::uint64_t client_moves = 0;
     std::uint64_t console_moves = 0;
+    std::uint64_t timers_fired = 0;
 };
 
 class Driver {
@@ -59,7 +60,8 @@ public:
     Driver(const Options& options, const Access& access, Signals& signals, std::uint32_t index);
 
     [[nodiscard]] const Options& options() const { return options_; }
-    [[nodiscard]] Range share(std::uint32_t total) const { return share_of(total, index_, options_.threads); }
+    // This thread's, among all the threads of all the parts.
+    [[nodiscard]] Range share(std::uint32_t total) const;
     std::mt19937_64& random() { return random_; }
     // Inputs to one process must always use the same key.
     Client& client(std::size_t key) { return clients_[key % clients_.size()]; }
@@ -90,6 +92,7 @@ public:
         --budget_;
     }
     void note_record(Instant due, bool is_bystander);
+    void note_timers(std::uint64_t fired) { measured_.timers_fired += fired; }
     [[nodiscard]] const Footprint* footprint() const { return signals_.footprint; }
 
     // Messages carry due times as times of day. The offset is fixed, so a stepped clock changes nothing.
@@ -106,6 +109,7 @@ private:
     void publish();
     void await(const std::function<std::uint64_t()>& missing, const std::function<std::string()>& describe);
     [[nodiscard]] std::uint64_t pending() const;
+    [[nodiscard]] Range own_clients() const;  // Places in Signals::client_boxes.
 
     const Options& options_;
     const Access& access_;

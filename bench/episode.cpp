@@ -50,7 +50,8 @@ boost::json::object figures_of(const Episode& episode, const Aftermath& aftermat
     boost::json::object figures{{"boxes", boost::json::value_from(episode.boxes)},
                                 {"role", episode.role},
                                 {"at_s", rounded(in_seconds(episode.began - start))},
-                                {"longest_wait_ms", quantile(aftermath.during.waits, 1)},
+                                {"longest_wait_ms", milliseconds(aftermath.during.longest_wait())},
+                                {"longest_record_ms", quantile(aftermath.during.waits, 1)},
                                 {"clients_moved_ms", since_fault(episode.clients_moved)},
                                 {"consoles_moved_ms", since_fault(episode.consoles_moved)},
                                 {"failover_ms", milliseconds(aftermath.new_map)},
@@ -59,7 +60,7 @@ boost::json::object figures_of(const Episode& episode, const Aftermath& aftermat
                                 {"repair_ms", milliseconds(aftermath.repair)},
                                 {"longest_ack_ms", milliseconds(aftermath.during.longest_acknowledgement)},
                                 {"bystander_p99_ms", quantile(aftermath.bystanders, 0.99)},
-                                {"rejoin_longest_wait_ms", quantile(aftermath.rejoin.waits, 1)},
+                                {"rejoin_longest_wait_ms", milliseconds(aftermath.rejoin.longest_wait())},
                                 {"settled_s", rounded(in_seconds(episode.settled - episode.began))}};
     if (episode.usage) {
         figures["memory_mib"] = mebibytes(episode.usage->memory_bytes);

@@ -38,7 +38,9 @@ std::string key_prefix(std::string_view district, bool grouped, std::uint32_t su
 }
 
 GridAccounts::GridAccounts(Range substations, std::string_view district, bool grouped)
-    : substations_(substations), outputs_(substations.count) {
+    : substations_(substations),
+      outputs_(substations.count),
+      cycles_at_first_audit_(std::size_t{substations.count} * grid::feeders_per_substation) {
     const auto open_accounts = [&](std::string_view type, std::uint32_t in_each) {
         for (std::uint32_t place = 0; place < substations.count * in_each; ++place) {
             const std::uint32_t number = substations.first * in_each + place;
@@ -174,6 +176,22 @@ std::string GridAccounts::find_shortfall(std::uint32_t process, const grid::Ledg
         throw WrongAnswer("the state of {} does not confirm the records that its readers saw", account.name);
     }
     if (ledger.history < history) throw WrongAnswer("{} lost its history", account.name);
+    return {};
+}
+
+std::string GridAccounts::await_timer(std::uint32_t process, const grid::Ledger& ledger, Duration age) {
+    if (process < meters() || process >= process_of_substation(0)) return {};
+    // The first firing can come at once, and the cluster's clock need not quite agree with this one.
+    constexpr double slack = 2;
+    const double seconds = std::chrono::duration<double>(age).count();
+    if (static_cast<double>(ledger.cycles) > seconds + slack) {
+        throw WrongAnswer("the timer of {} fired {} times in {:.1f} s", name(process), ledger.cycles, seconds);
+    }
+    std::optional<std::uint64_t>& first = cycles_at_first_audit_[process - meters()];
+    if (!first) first = ledger.cycles;
+    if (ledger.cycles <= *first)
+        return fmt::format("the timer of {} stopped after {} firings", name(process), ledger.cycles);
+    timers_fired_ += ledger.cycles;
     return {};
 }
 

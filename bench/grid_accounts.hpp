@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,10 @@ public:
     // Call once nothing is awaited. Empty if the ledger is right. Otherwise what it lacks, which may yet arrive.
     [[nodiscard]] std::string find_shortfall(std::uint32_t process, const grid::Ledger& ledger,
                                              std::uint64_t history) const;
+    // The same for a feeder's timer, which sets itself again each second. One that was ever lost has stopped for good,
+    // so it must fire between two audits. One that was doubled has fired too often for the `age` of the process.
+    [[nodiscard]] std::string await_timer(std::uint32_t process, const grid::Ledger& ledger, Duration age);
+    [[nodiscard]] std::uint64_t timers_fired() const { return timers_fired_; }
 
 private:
     // One cache line, because every reading touches three.
@@ -98,6 +103,8 @@ private:
     std::vector<Console> consoles_;
     std::vector<Device> devices_;
     std::uint64_t awaited_ = 0;
+    std::vector<std::optional<std::uint64_t>> cycles_at_first_audit_;  // By feeder.
+    std::uint64_t timers_fired_ = 0;
 };
 
 // The start of the keys in one substation's tree.

@@ -24,6 +24,7 @@ public:
     }
 
     void run() {
+        began_ = steady_now();
         connect_devices();
         driver_.send_each("fill the state", accounts_.processes(), [this](std::size_t place) {
             const auto process = static_cast<std::uint32_t>(place);
@@ -35,6 +36,7 @@ public:
         driver_.audit(accounts_.processes(), [this](std::size_t process, Driver::Audited done) {
             audit(static_cast<std::uint32_t>(process), std::move(done));
         });
+        driver_.note_timers(accounts_.timers_fired());
     }
 
 private:
@@ -87,7 +89,7 @@ private:
 
     void send_load(Instant start) {
         Schedule readings(start, options_.rate / messages_per_reading * popularity_.share());
-        Schedule commands(start, accounts_.devices() == 0 ? 0 : options_.commands / options_.threads);
+        Schedule commands(start, accounts_.devices() == 0 ? 0 : options_.commands / options_.parts / options_.threads);
         driver_.drive([&](Instant limit) {
             for (; commands.next() < limit && driver_.has_room(); commands.advance()) send_command(commands.next());
             for (; readings.next() < limit && driver_.has_room(); readings.advance()) send_reading(readings.next());
@@ -125,7 +127,8 @@ private:
         driver_.client(process).send(name, grid::Audit{}, [&, process, done = std::move(done)](const Outcome& outcome) {
             const auto ledger = outcome.reply.as<grid::Ledger>();
             if (!ledger) throw WrongAnswer("{} did not answer its audit. {}", name, outcome.detail);
-            done(accounts_.find_shortfall(process, *ledger, history_of(process)));
+            const std::string shortfall = accounts_.find_shortfall(process, *ledger, history_of(process));
+            done(shortfall.empty() ? accounts_.await_timer(process, *ledger, steady_now() - began_) : shortfall);
         });
     }
 
@@ -136,6 +139,7 @@ private:
     Range meters_;
     GridAccounts accounts_;
     Popularity popularity_;
+    Instant began_;
 };
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <random>
 
+#include "base/hash.hpp"
+#include "bench/popularity.hpp"
 #include "bench/relay/messages.hpp"
 #include "examples/grid/layout.hpp"
 
@@ -86,8 +88,14 @@ void add_load_flags(CLI::App& app, Options& options) {
         ->default_str("");
     app.add_option("--devices", options.devices, "Meters whose output a device reads");
     app.add_flag("--grouped", options.grouped, "Keep each substation's tree in one shard");
-    app.add_option("--seed", options.seed, "New in each run by default")->default_str("");
-    app.add_option("--threads", options.threads, "Generator threads; 0 chooses by the load")->check(CLI::Range(0, 256));
+    auto* const seed = app.add_option("--seed", options.seed, "New in each run by default")->default_str("");
+    auto* const parts =
+        app.add_option("--parts", options.parts, "Runs that share one population; sizes and rates are of the whole")
+            ->check(CLI::Range(1, 100'000))
+            ->needs(seed, "--cluster");
+    parts->needs(app.add_option("--part", options.part, "Which of them this is, from 0")->needs(parts));
+    app.add_option("--threads", options.threads, "Generator threads; 0 chooses by the load")
+        ->check(CLI::Range(0U, most_threads));
     app.add_option("--clients", options.clients, "Connections for inputs; 0 is one for each box");
     add_time(app, "--tick-ms", options.tick, 1ms, "How often a busy generator sends and reads");
 }
@@ -96,6 +104,7 @@ void add_run_flags(CLI::App& app, Options& options) {
     app.option_defaults()->group("Run");
     add_time(app, "--seconds", options.length, 1s, "How long to measure; longer if the faults need it")
         ->check(CLI::PositiveNumber);
+    app.add_option("--start-at", options.start_at, "Start the load at this Unix time, so that parts run together");
     add_time(app, "--warm-up", options.warm_up, 1s, "Seconds of load before measuring");
     add_choice(app, "--fault", options.fault, fault_names(), "cut, one-way, loss and disk need root");
     app.add_option("--kills", options.kills, "So many kills, each with a rejoin, spread over --seconds")
@@ -105,6 +114,7 @@ void add_run_flags(CLI::App& app, Options& options) {
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
                  "Warm up until every journal has been trimmed; the default with several kills");
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
+    add_time(app, "--max-wait", options.max_wait, 1s, "Exit with 1 if a client waits longer than so many seconds");
     app.add_flag("--json", options.json, "Print the figures as one JSON object");
     app.add_option("--timeline", options.timeline, "Write the waits of each 100 ms to this CSV file");
     app.add_flag("--quiet", options.quiet, "Print no progress");
@@ -144,17 +154,21 @@ void choose_size(const CLI::App& app, Options& options) {
     if (options.demo) by_default("--seconds", options.length, 12s);
     std::random_device entropy;
     by_default("--seed", options.seed, entropy());
-    if (!options.cluster.empty()) options.district = fmt::format("{:05x}-", entropy() % 0x100000);
+    // Parts find each other by their seed.
+    const std::uint64_t district = app.count("--parts") != 0 ? hash64(std::to_string(options.seed)) : entropy();
+    if (!options.cluster.empty()) options.district = fmt::format("{:05x}-", district % 0x100000);
 }
 
 void choose_threads(Options& options) {
     constexpr double inputs_for_one_thread = 250'000;
     constexpr std::uint32_t threads_for_closed_loop = 6;
-    const double for_inputs = std::ceil(options.rate / messages_per_input(options) / inputs_for_one_thread);
-    const std::uint32_t for_processes = std::min(1 + options.processes / 100'000, 4U);
+    const double for_inputs =
+        std::ceil(options.rate / options.parts / messages_per_input(options) / inputs_for_one_thread);
+    const std::uint32_t for_processes = std::min(1 + options.processes / options.parts / 100'000, 4U);
     if (options.threads == 0 && is_closed_loop(options)) options.threads = threads_for_closed_loop;
     if (options.threads == 0) options.threads = std::max(static_cast<std::uint32_t>(for_inputs), for_processes);
-    options.threads = options.load == Load::fan_out ? 1 : std::min(options.threads, substations_of(options));
+    const Range substations = share_of(substations_of(options), options.part, options.parts);
+    options.threads = options.load == Load::fan_out ? 1 : std::min(options.threads, substations.count);
 }
 
 void check(const Options& options) {
@@ -168,6 +182,10 @@ void check(const Options& options) {
     require(!options.demo || options.load == Load::grid, "--demo", "shows the grid");
     require(options.fault == Fault::none || options.load != Load::interfaces, "--fault",
             "interfaces are timed without");
+    require(options.part < options.parts, "--part", "counts from 0, and must be below --parts");
+    require(options.parts <= substations_of(options), "--parts", "each part needs a substation of its own");
+    require(options.parts == 1 || (options.load != Load::fan_out && options.load != Load::interfaces), "--parts",
+            "this load cannot be shared out");
     if (!options.cluster.empty()) return;
     const bool needs_spare = options.fault != Fault::none && options.fault != Fault::blackout;
     require(!needs_spare || options.boxes >= 4, "--boxes", "it takes four boxes to outlive one");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -11,6 +12,8 @@ namespace tandem::bench {
 
 enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces };
 enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout };
+
+constexpr std::uint32_t most_threads = 256;
 
 struct Options {
     // The cluster.
@@ -41,11 +44,14 @@ struct Options {
     std::string district;  // Keeps this run's processes apart from others in the same cluster.
 
     // The generator.
+    std::uint32_t part = 0;  // Of so many runs, which share out the substations of one population.
+    std::uint32_t parts = 1;
     std::uint32_t threads = 0;
     std::uint32_t clients = 0;  // Connections that carry inputs; zero is one for each box.
     Duration tick{2000};
 
     // The schedule.
+    std::optional<std::int64_t> start_at;  // In seconds since 1970.
     Duration warm_up{2'000'000};
     Duration length{10'000'000};
     Fault fault = Fault::none;
@@ -53,6 +59,7 @@ struct Options {
     Duration fault_length{15'000'000};
     bool after_trim = false;
     Duration patience{30'000'000};
+    Duration max_wait{5'000'000};
 
     // The report.
     bool json = false;

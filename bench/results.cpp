@@ -45,16 +45,16 @@ std::vector<Stretch> steady_stretches(const Results& results, const std::vector<
 }
 
 void add_steady_waits(const Results& results, const std::vector<Stretch>& stretches, json::object& figures) {
-    Histogram waits;
+    Slot steady;
     Duration length{};
     for (const Stretch& stretch : stretches) {
-        waits.merge(results.timeline.between(stretch.from, stretch.to).waits);
+        steady.merge(results.timeline.between(stretch.from, stretch.to));
         length += stretch.to - stretch.from;
     }
     figures["steady_seconds"] = rounded(in_seconds(length));
-    figures["p50_ms"] = quantile(waits, 0.5);
-    figures["p99_ms"] = quantile(waits, 0.99);
-    figures["steady_longest_wait_ms"] = quantile(waits, 1);
+    figures["p50_ms"] = quantile(steady.waits, 0.5);
+    figures["p99_ms"] = quantile(steady.waits, 0.99);
+    figures["steady_longest_wait_ms"] = milliseconds(steady.longest_wait());
 }
 
 void add_faults(const Results& results, const std::vector<Episode>& episodes, json::object& figures) {
@@ -132,16 +132,27 @@ json::object figures_of(const Options& options, const Results& results) {
                          {"inputs", all.inputs},
                          {"records", all.waits.count()},
                          {"messages_per_second", std::llround(rate)},
-                         {"longest_wait_ms", quantile(all.waits, 1)},
+                         {"whole_run_p99_ms", quantile(all.waits, 0.99)},
+                         {"whole_run_p999_ms", quantile(all.waits, 0.999)},
+                         {"longest_wait_ms", milliseconds(all.longest_wait())},
+                         {"longest_record_ms", quantile(all.waits, 1)},
                          {"longest_ack_ms", milliseconds(all.longest_acknowledgement)}};
     if (options.cluster.empty()) figures.insert({{"boxes", options.boxes}, {"nodes", options.nodes}});
-    if (options.load == Load::grid) figures["near_consoles"] = options.near_consoles;
+    if (options.parts > 1) figures.insert({{"part", options.part}, {"parts", options.parts}});
+    if (options.load == Load::grid) {
+        figures.insert({{"near_consoles", options.near_consoles}, {"timers_fired", results.measured.timers_fired}});
+    }
     const std::vector<Episode> episodes = episodes_of(options, results);
     add_steady_waits(results, steady_stretches(results, episodes), figures);
     add_faults(results, episodes, figures);
     figures["client_moves"] = results.measured.client_moves;
     figures["console_moves"] = results.measured.console_moves;
     add_usage(options, results, rate, figures);
+    if (const Duration longest = all.longest_wait().value_or(Duration{}); longest > options.max_wait) {
+        figures["ok"] = false;
+        figures["error"] = fmt::format("a client waited {:.2f} s, and the limit is {} s", in_seconds(longest),
+                                       in_seconds(options.max_wait));
+    }
     return figures;
 }
 
@@ -179,7 +190,7 @@ void write_timeline(const Results& results, const std::filesystem::path& file) {
         const Slot slot = results.timeline.between(from, to);
         out.print("{:.1f},{},{},{:.2f},{:.2f},{:.2f},{:.2f},{:.2f},{:.2f},{},{},{}\n", in_seconds(from - results.from),
                   slot.inputs, slot.waits.count(), in_milliseconds(slot.waits.quantile(0.5)),
-                  in_milliseconds(slot.waits.quantile(0.99)), in_milliseconds(slot.waits.longest()),
+                  in_milliseconds(slot.waits.quantile(0.99)), in_milliseconds(slot.longest_wait().value_or(Duration{})),
                   in_milliseconds(slot.bystanders.quantile(0.99)), in_milliseconds(slot.longest_acknowledgement),
                   cores_between(*(usage - 1), *usage).cluster(), usage->memory_bytes >> 20U, usage->disk_bytes >> 20U,
                   fmt::join(events, " "));

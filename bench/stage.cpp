@@ -103,9 +103,17 @@ bool Stage::pass_until(const std::function<bool()>& is_done, Duration interval, 
     return true;
 }
 
+void Stage::await_common_start(std::int64_t unix_seconds) {
+    const auto left = std::chrono::sys_seconds(std::chrono::seconds(unix_seconds)) - std::chrono::system_clock::now();
+    if (left < Duration{})
+        throw std::runtime_error("--start-at had passed when the state was filled: give a later time");
+    pass(std::chrono::floor<Duration>(left));
+}
+
 // These waits need no limit, because each generator has its own.
 void Stage::start_load() {
     pass_until([this] { return signals_.ready == options_.threads; }, 20ms, Duration::max());
+    if (options_.start_at) await_common_start(*options_.start_at);
     latest_ = meter_.sample(cluster_);
     const std::lock_guard lock(signals_.mutex);
     signals_.start = steady_now() + 20ms;
@@ -135,6 +143,7 @@ void Stage::finish(Results& results) {
         sum.drained = std::max(sum.drained, part.drained);
         sum.client_moves += part.client_moves;
         sum.console_moves += part.console_moves;
+        sum.timers_fired += part.timers_fired;
     }
 }
 

@@ -41,6 +41,7 @@ public:
 
 private:
     void check();
+    void await_common_start(std::int64_t unix_seconds);
     void print_progress(const Usage& usage);
     [[nodiscard]] Instant next_slot() const { return Timeline(signals_.start).align(steady_now()); }
 

@@ -54,6 +54,7 @@ Testbed::~Testbed() {
 
 LocalCluster::Options Testbed::plan(const Options& options) {
     LocalCluster::Options plan{.folder = folder_.path()};
+    plan.program = main_program();
     plan.spec = {.boxes = loopback_boxes(options.boxes, ports_.first()),
                  .nodes = options.nodes,
                  .shards = options.shards,

@@ -68,6 +68,11 @@ void Slot::merge(const Slot& other) {
     longest_acknowledgement = std::max(longest_acknowledgement, other.longest_acknowledgement);
 }
 
+std::optional<Duration> Slot::longest_wait() const {
+    if (waits.count() == 0 && longest_acknowledgement == Duration{}) return std::nullopt;
+    return std::max(waits.longest(), longest_acknowledgement);
+}
+
 std::size_t Timeline::place_of(Instant moment) const {
     return static_cast<std::size_t>(std::max(moment - start_, Duration{}) / slot_length);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -30,12 +31,14 @@ private:
 
 struct Slot {
     std::uint64_t inputs = 0;
-    std::uint64_t messages = 0;  // That those inputs cause.
-    Histogram waits;             // From the time due until a reader had the record.
-    Histogram bystanders;        // Those of `waits` whose path a faulty box did not touch.
-    Duration longest_acknowledgement{};
+    std::uint64_t messages = 0;          // That those inputs cause.
+    Histogram waits;                     // From the time due until a reader had the record.
+    Histogram bystanders;                // Those of `waits` whose path a faulty box did not touch.
+    Duration longest_acknowledgement{};  // A reply comes with it.
 
     void merge(const Slot& other);
+    // For a record, a reply or an acknowledgement. Empty if nothing was awaited.
+    [[nodiscard]] std::optional<Duration> longest_wait() const;
 };
 
 class Timeline {

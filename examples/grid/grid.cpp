@@ -83,6 +83,7 @@ struct Feeder {
     std::int64_t total = 0;
     double heat = 0;  // Settles at 1 under the rated load.
     Bay first_to_shed = 0;
+    std::uint64_t cycles = 0;
     Line substation;
     Busbar meters;
     Books books;
@@ -116,6 +117,7 @@ struct Feeder {
 
     // A cable heats with the square of its current. Drawing lots for who is shed first shares the pain out fairly.
     void on(tandem::Context& ctx, const RelayCycle& cycle) {
+        ++cycles;
         const double loading = meters.kilowatts / rated_kilowatts;
         heat += (loading * loading - heat) / heating_seconds;
         first_to_shed = static_cast<Bay>(ctx.random() % std::max<std::size_t>(meters.lines.size(), 1));
@@ -128,7 +130,11 @@ struct Feeder {
         history.backfill(backfill.samples, ctx.random());
     }
 
-    void on(tandem::Context& ctx, const Audit& /*audit*/) const { ctx.reply(ledger_of(books, total, history)); }
+    void on(tandem::Context& ctx, const Audit& /*audit*/) const {
+        Ledger ledger = ledger_of(books, total, history);
+        ledger.cycles = cycles;
+        ctx.reply(ledger);
+    }
 
     // Relays start at random moments, so that thousands of them do not all wake together.
     void energise(tandem::Context& ctx) {
@@ -137,7 +143,7 @@ struct Feeder {
         ctx.after(std::chrono::milliseconds(ctx.random() % 1000), RelayCycle{});
     }
 };
-TANDEM_FIELDS(Feeder, total, heat, first_to_shed, substation, meters, books, history)
+TANDEM_FIELDS(Feeder, total, heat, first_to_shed, cycles, substation, meters, books, history)
 
 // A transformer that serves five feeders. Its output is what the operators' consoles show.
 struct Substation {

@@ -113,8 +113,9 @@ struct Ledger {
     std::uint64_t set_points = 0;
     std::uint64_t out_of_order = 0;
     std::uint64_t history = 0;  // Samples held.
+    std::uint64_t cycles = 0;   // Feeders only: how often the relay's timer has fired.
 };
-TANDEM_FIELDS(Ledger, readings, total, reading_chain, record_chain, set_points, out_of_order, history)
+TANDEM_FIELDS(Ledger, readings, total, reading_chain, record_chain, set_points, out_of_order, history, cycles)
 
 // A hash chain. An auditor who has every record can work out the last link, and so knows that none was changed.
 constexpr std::uint64_t extend(std::uint64_t chain, auto... values) {

@@ -10,7 +10,8 @@ using support::Outcome;
 using testing::HasSubstr;
 
 Outcome bench(std::vector<std::string> flags) {
-    flags.insert(flags.begin(), {"bench", "--json", "--seconds=2", "--warm-up=0.5", "--state-bytes=1000", "--seed=1"});
+    flags.insert(flags.begin(), {"bench", "--json", "--seconds=2", "--warm-up=0.5", "--state-bytes=1000", "--seed=1",
+                                 "--max-wait=60"});
     return support::run_tandem(flags);
 }
 
@@ -21,6 +22,7 @@ TEST(Bench, GridIsRightThroughASilentKill) {
     EXPECT_EQ(figures.at("ok"), true);
     EXPECT_GT(figures.at("records").to_number<int>(), 200);
     EXPECT_GT(figures.at("repair_ms").to_number<double>(), 0);
+    EXPECT_GT(figures.at("timers_fired").to_number<int>(), 30);
     EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
 }
 
@@ -85,6 +87,36 @@ TEST(Bench, HasNoFiguresWhenAProcessLosesItsState) {
     EXPECT_EQ(outcome.json().at("ok"), false);
     EXPECT_THAT(outcome.out, HasSubstr("wrong answer"));
     EXPECT_THAT(outcome.out, testing::Not(HasSubstr("messages_per_second")));
+}
+
+TEST(Bench, SeveralRunsShareOnePopulationAndEachChecksItsPart) {
+    support::TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    const auto start = [&](const char* part, const char* max_wait) {
+        return support::Program({support::tandem_program(), "bench", "--json", "--cluster",
+                                 cluster.folder().cluster_file(), "--processes=500", "--rate=4000", "--state-bytes=100",
+                                 "--warm-up=0", "--seconds=2", "--skew=0", "--seed=7", "--parts=2", part, max_wait});
+    };
+    support::Program first = start("--part=0", "--max-wait=60");
+    support::Program impatient = start("--part=1", "--max-wait=0");
+    const Outcome passed = first.finish();
+    const Outcome failed = impatient.finish();
+    ASSERT_EQ(passed.status, 0) << passed;
+    EXPECT_EQ(failed.status, 1);
+    ASSERT_THAT(failed.err, HasSubstr("a client waited"));
+
+    const auto inputs = [](const Outcome& run) {
+        return run.json().at("inputs").to_number<double>() / run.json().at("seconds").to_number<double>();
+    };
+    EXPECT_NEAR(inputs(passed) + inputs(failed), 4000.0 / 4 + 20, 10);
+    const boost::json::array substations =
+        cluster.client().get("/v1/processes?prefix=substation/").at("processes").as_array();
+    ASSERT_EQ(substations.size(), 5);
+    const auto district = [](const boost::json::value& process) {
+        const std::string name(process.at("name").as_string());
+        return name.substr(0, name.find('-'));
+    };
+    for (const boost::json::value& substation : substations)
+        EXPECT_EQ(district(substation), district(substations.front()));
 }
 
 TEST(Bench, RefusesAFaultThatTheClusterCannotOutlive) {

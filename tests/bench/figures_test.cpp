@@ -76,6 +76,19 @@ TEST(Figures, TellTheSteadyWaitFromTheFault) {
     EXPECT_EQ(figures.at("cores"), 3.0);
 }
 
+TEST(Figures, CountAnAcknowledgementAsAWaitAndFailPastFiveSeconds) {
+    Results results = run_with_a_kill();
+    Duration& acknowledgement = results.timeline.at(results.from + 5s).longest_acknowledgement;
+    acknowledgement = 5s;
+    const boost::json::object figures = figures_of({.fault = Fault::kill}, results);
+    EXPECT_EQ(figures.at("ok"), true);
+    EXPECT_EQ(figures.at("longest_wait_ms"), 5000.0);
+    EXPECT_EQ(figures.at("faults").at(0).at("longest_wait_ms"), 5000.0);
+    EXPECT_EQ(figures.at("longest_record_ms"), 400.0);
+    acknowledgement += 1ms;
+    EXPECT_EQ(figures_of({.fault = Fault::kill}, results).at("ok"), false);
+}
+
 TEST(Figures, TakeTheSteadyStateFromBetweenTheFaultsToo) {
     Results results = run_with_a_kill();
     const Instant start = results.from;

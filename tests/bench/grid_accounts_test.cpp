@@ -141,6 +141,17 @@ TEST_F(Checker, CatchesEachWrongFigureInALedger) {
     EXPECT_THAT([&] { return audit_meter(); }, is_caught("history"));
 }
 
+TEST_F(Checker, AwaitsATimerThatHasStoppedAndCatchesOneThatWasDoubled) {
+    const auto audit = [&](std::uint64_t cycles) {
+        return accounts.await_timer(accounts.feeder_of(0), {.cycles = cycles}, std::chrono::seconds(10));
+    };
+    EXPECT_THAT(audit(9), HasSubstr("stopped"));
+    EXPECT_THAT(audit(9), HasSubstr("stopped"));
+    EXPECT_THAT([&] { return audit(15); }, is_caught("fired 15 times"));
+    EXPECT_EQ(audit(10), "");
+    EXPECT_EQ(accounts.timers_fired(), 10);
+}
+
 TEST(Layout, CheckerAndGridAgreeOnWhoFeedsWhom) {
     for (const bool grouped : {false, true}) {
         const GridAccounts accounts({7, 3}, "north-", grouped);

@@ -4,5 +4,6 @@ target_link_libraries(tandem_cli PRIVATE CLI11::CLI11)
 target_compile_definitions(tandem_cli PRIVATE TANDEM_VERSION="${PROJECT_VERSION}")
 
 add_executable(tandem main.cpp)
-target_link_libraries(tandem PRIVATE tandem_bench tandem_cli tandem_node)
+target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
+add_dependencies(tandem tandem-bench)
 install(TARGETS tandem)

@@ -13,6 +13,14 @@ inline std::filesystem::path installation_prefix() {
     return this_program().parent_path().parent_path();
 }
 
+inline std::filesystem::path main_program() {
+    return installation_prefix() / "bin/tandem";
+}
+
+inline std::filesystem::path bench_program() {
+    return installation_prefix() / "bin/tandem-bench";
+}
+
 inline std::filesystem::path grid_module() {
     return installation_prefix() / "lib/tandem/grid.so";
 }
