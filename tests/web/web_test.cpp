@@ -41,6 +41,10 @@ TEST(Client, KeepsItsPromisesOnARealCluster) {
     run_script_on_cluster("client");
 }
 
+TEST(Client, FollowsHundredsOfProcessesInChromium) {
+    run_script_on_cluster("page");
+}
+
 TEST(Dashboard, WorksOutRatesAndVerdicts) {
     run_script("figures");
 }

@@ -16,9 +16,12 @@ export type AnyTypes = Record<
     { state: unknown; inputs: Record<string, object>; outputs: Record<string, unknown> }
 >;
 
-/** A record of a process's output. `missed` counts those just before it that were no longer kept. */
+/**
+ * A record of a process's output. `missed` counts those just before it that were no longer kept. `reset` says that the
+ * cluster went back to an earlier history, which lacks the records that this reader saw with this number and higher.
+ */
 export type OutputRecord<Outputs = Record<string, unknown>> = {
-    [Type in keyof Outputs]: { number: number; missed: number; type: Type; body: Outputs[Type] };
+    [Type in keyof Outputs]: { number: number; missed: number; reset?: true; type: Type; body: Outputs[Type] };
 }[keyof Outputs];
 
 export interface Parked {

@@ -20,8 +20,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
     {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state"},
     even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after keepalive"}),
-    even_out_of_touch(
-        {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes}),
+    {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},
     {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
     {verb::get, "/v1/schema", get_schema, read},
     even_out_of_touch({verb::post, "/v1/session", post_session, read}),
