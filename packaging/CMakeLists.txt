@@ -1,20 +1,33 @@
 install(FILES tandem@.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION share/tandem)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tandem)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tandem RENAME changelog)
+install(FILES copyright DESTINATION share/doc/tandem)
+install(FILES lintian-overrides DESTINATION share/lintian/overrides RENAME tandem)
+
+# The notices of the very versions that were compiled in. Only Debian is sure to have them there.
+set(boost ${Boost_VERSION_MAJOR}.${Boost_VERSION_MINOR})
+foreach(library musl libboost${boost} libcli11 libfmt libspdlog libtomlplusplus libxxhash)
+    file(REAL_PATH /usr/share/doc/${library}-dev/copyright notice)
+    install(FILES ${notice} DESTINATION share/doc/tandem/third-party RENAME ${library} OPTIONAL)
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME tandem)
-set(CPACK_PACKAGE_CONTACT "The Tandem developers")
+# Debian requires an address, and the project has none.
+set(TANDEM_MAINTAINER "The Tandem developers <nobody@tandem.invalid>" CACHE STRING "The package's Maintainer field")
+set(CPACK_PACKAGE_CONTACT ${TANDEM_MAINTAINER})
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Runs millions of small replicated processes on a cluster")
-set(CPACK_PACKAGE_DESCRIPTION "The program, the headers and libraries to write processes with, and the grid example.")
+set(CPACK_PACKAGE_DESCRIPTION "The program, the headers and libraries to write processes with,\nand the grid example.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd")
 # To build and test a project. A box that only runs modules needs none of them.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, cmake, make, libgtest-dev, libfmt-dev, libxxhash-dev, libspdlog-dev, \
-libssl-dev, libtomlplusplus-dev, libboost1.81-dev, libboost-json1.81-dev, libboost-url1.81-dev, liblz4-dev, libzstd-dev, \
-libdw-dev, libelf-dev, libzydis-dev")
+libssl-dev, libtomlplusplus-dev, libboost${boost}-dev, libboost-json${boost}-dev, libboost-url${boost}-dev, \
+liblz4-dev, libzstd-dev, libdw-dev, libelf-dev, libzydis-dev")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/finish_package.cmake)
 include(CPack)

@@ -57,7 +57,8 @@ void Channels::on(const peer::Confirm& confirm) {
     if (channel.waiting) take_waiting(channel, confirm.number);
     if (channel.unconfirmed.empty()) {
         lane_.spare_buffers.give(std::move(channel.unconfirmed));
-        return channels_.erase(found);
+        channels_.erase(found);
+        return;
     }
 
     // After a promotion the receiver may confirm more than this primary has sent.

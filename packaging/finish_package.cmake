@@ -1,0 +1,7 @@
+# CPack runs this on the installed files, before it packs them.
+set(root ${CPACK_TEMPORARY_DIRECTORY}/usr)
+
+# CPack's own option would strip the modules too.
+execute_process(COMMAND strip --remove-section=.comment ${root}/bin/tandem ${root}/lib/tandem/tandem-check-module
+                COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND gzip -9 --no-name ${root}/share/doc/tandem/changelog COMMAND_ERROR_IS_FATAL ANY)
