@@ -131,25 +131,34 @@ using tandem::heaps;
 using tandem::ModuleHeap;
 using tandem::next_definition;
 
+void* system_malloc(std::size_t size) noexcept {
+    return next_definition<malloc>("malloc")(size);
+}
+
+void system_free(void* block) noexcept {
+    next_definition<free>("free")(block);
+}
+
 bool is_for_module(const void* caller) {
     return heaps.filling != nullptr && !tandem::holds(heaps.system_code, caller);
 }
 
 ModuleHeap* heap_of(const void* block) {
-    if (std::bit_cast<std::uintptr_t>(block) < heaps.lowest) [[likely]] {
-        return nullptr;
-    }
+    if (std::bit_cast<std::uintptr_t>(block) < heaps.lowest) return nullptr;
     for (ModuleHeap* const heap : *heaps.all) {
         if (tandem::holds(heap->chunks(), block)) return heap;
     }
     return nullptr;
 }
 
-void* allocate_for(const void* caller, std::size_t size) {
-    if (is_for_module(caller)) [[unlikely]] {
-        return heaps.filling->allocate(size, 1);
-    }
-    return next_definition<malloc>("malloc")(size);
+// These two stay out of line, so that the usual way through malloc and free is a few tests and a jump.
+[[gnu::noinline]] void* allocate_for(const void* caller, std::size_t size) noexcept {
+    return is_for_module(caller) ? heaps.filling->allocate(size, 1) : system_malloc(size);
+}
+
+[[gnu::noinline]] void release(void* block) noexcept {
+    if (ModuleHeap* const heap = heap_of(block)) return heap->release(block);
+    system_free(block);
 }
 
 char* copy_text(const void* caller, const char* text, std::size_t length) {
@@ -165,12 +174,13 @@ char* copy_text(const void* caller, const char* text, std::size_t length) {
 extern "C" {
 
 void* malloc(std::size_t size) noexcept {
-    return allocate_for(__builtin_return_address(0), size);
+    if (heaps.filling != nullptr) return allocate_for(__builtin_return_address(0), size);
+    return system_malloc(size);
 }
 
 void free(void* block) noexcept {
-    if (ModuleHeap* const heap = heap_of(block)) return heap->release(block);
-    next_definition<free>("free")(block);
+    if (std::bit_cast<std::uintptr_t>(block) >= heaps.lowest) return release(block);
+    system_free(block);
 }
 
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {

@@ -10,11 +10,12 @@ namespace tandem {
 // The definition that `Override` hides. It needs neither the heap nor a static's guard, which are among those hidden.
 template <auto& Override>
 auto* next_definition(const char* name) {
-    static constinit std::atomic<void*> next = nullptr;
-    if (next.load(std::memory_order_relaxed) == nullptr) [[unlikely]] {
-        next.store(::dlsym(RTLD_NEXT, name), std::memory_order_relaxed);
+    static constinit std::atomic<void*> cached = nullptr;
+    void* next = cached.load(std::memory_order_relaxed);
+    if (next == nullptr) [[unlikely]] {
+        cached = next = ::dlsym(RTLD_NEXT, name);
     }
-    return reinterpret_cast<decltype(&Override)>(next.load(std::memory_order_relaxed));
+    return reinterpret_cast<decltype(&Override)>(next);
 }
 
 }  // namespace tandem
