@@ -61,6 +61,6 @@ changes. Every box runs the same file, so the test now runs one file under both 
 
 ## What slips through
 
-An address used as a value, uninitialised memory, a `mutable` member of a const global, and whatever a const pointer
-points to. A module built without debug information is refused if it has any constant with a constructor. Digests of
+An address used as a value, and uninitialised memory. A `mutable` member of a const global, and whatever a const pointer
+points to, did too until nodes [sealed them](sealed-modules.md). A module built without debug information is refused if it has any constant with a constructor. Digests of
 outputs and state are the net under all of this.
