@@ -62,8 +62,10 @@ MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& confi
     os::sync_folder(data);
     if (const auto record = newest_record(data)) {
         if (record->cluster_id != cluster_id_ || record->box != self_) {
-            throw std::runtime_error(fmt::format("{} belongs to another {}: give this box its own --data folder",
-                                                 data.string(), record->cluster_id == cluster_id_ ? "box" : "cluster"));
+            const bool is_kin = record->cluster_id == cluster_id_;
+            throw std::runtime_error(
+                fmt::format("{} belongs to another {}: give this box its own --data folder, or put back its '{}'",
+                            data.string(), is_kin ? "box" : "cluster", is_kin ? "name" : "id"));
         }
         writes_ = record->number + 1;
         found_ = record->map;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/os/file.hpp"
 #include "base/os/retransmission.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/socket_connection.hpp"
@@ -25,12 +26,18 @@ std::size_t connection_limit(LaneId lanes) {
     return std::min<std::size_t>(limits::connections, files.rlim_max / 2 / lanes);
 }
 
-asio::ssl::context server_tls_context(const Keys& keys) {
+asio::ssl::context server_tls_context(const BoxConfig& config) try {
     asio::ssl::context tls(asio::ssl::context::tls_server);
     SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
-    tls.use_certificate_chain(asio::buffer(keys.certificate));
-    tls.use_private_key(asio::buffer(keys.private_key), asio::ssl::context::pem);
+    const bool has_own = !config.client_certificate.empty();
+    const std::string certificate = has_own ? os::read_file(config.client_certificate) : config.keys.certificate;
+    const std::string key = has_own ? os::read_file(config.client_key) : config.keys.private_key;
+    tls.use_private_key(asio::buffer(key), asio::ssl::context::pem);
+    tls.use_certificate_chain(asio::buffer(certificate));
+    if (SSL_CTX_check_private_key(tls.native_handle()) != 1) throw std::runtime_error("they do not belong together");
     return tls;
+} catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("'client_certificate' and 'client_key' cannot be used: {}", error.what()));
 }
 
 tcp::acceptor listen_on(asio::io_context& io, const BoxAddress& box) try {
@@ -57,10 +64,10 @@ tcp::acceptor listen_on(asio::io_context& io, const BoxAddress& box) try {
 ClientPort::ClientPort(asio::io_context& io, Services& services)
     : services_(services),
       most_connections_(connection_limit(services.config.lanes)),
-      acceptor_(listen_on(io, services.config.boxes.at(services.config.self))),
+      acceptor_(listen_on(io, listening_address(services.config))),
       pause_(io) {
     const BoxConfig& config = services.config;
-    if (!is_loopback(config.boxes.at(config.self).address)) tls_.emplace(server_tls_context(config.keys));
+    if (!is_loopback(config.boxes.at(config.self).address)) tls_.emplace(server_tls_context(config));
     accept();
 }
 

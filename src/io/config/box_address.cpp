@@ -30,6 +30,10 @@ void check_box(const BoxAddress& box) {
         throw std::runtime_error(
             fmt::format("'{}' cannot name a box: use up to {} letters, digits, '-' and '_'", box.name, longest_name));
     }
+    if (!box.zone.empty() && !is_plain(box.zone, "-_.", longest_name)) {
+        throw std::runtime_error(fmt::format("'{}' cannot name a zone: use up to {} letters, digits, '-', '_' and '.'",
+                                             box.zone, longest_name));
+    }
     if (!is_ip_address(box.address) && !is_plain(box.address, "-.", longest_host_name)) {
         throw std::runtime_error(fmt::format("box {}: '{}' is no IP address or host name", box.name, box.address));
     }
@@ -80,6 +84,18 @@ BoxAddress parse_box_address(std::string_view text) {
     if (error != std::errc{} || stop != end) throw malformed();
     check_box(box);
     return box;
+}
+
+void assign_zone(std::vector<BoxAddress>& boxes, std::string_view text) {
+    const auto equals = text.find('=');
+    if (equals == std::string_view::npos || equals + 1 == text.size()) {
+        throw std::runtime_error(fmt::format("'{}' is not BOX=ZONE, such as b0=east", text));
+    }
+    const auto box = std::ranges::find(boxes, text.substr(0, equals), &BoxAddress::name);
+    if (box == boxes.end()) throw std::runtime_error(fmt::format("'{}' names none of the boxes", text));
+    if (!box->zone.empty()) throw std::runtime_error(fmt::format("box {} is given two zones", box->name));
+    box->zone = text.substr(equals + 1);
+    check_box(*box);
 }
 
 void check_boxes(const std::vector<BoxAddress>& boxes) {

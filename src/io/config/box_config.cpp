@@ -88,14 +88,16 @@ void read_cluster(const Section& cluster, BoxConfig& config) {
         refuse(cluster.at("id").source(), "'id' must be the cluster's 16 hexadecimal digits");
     }
     for (const toml::node& node : cluster.list("boxes")) {
-        const Section box(node, {"name", "address", "port"});
-        config.boxes.push_back({box.text("name"), box.text("address"), box.number<std::uint16_t>("port", 1)});
+        const Section box(node, {"name", "address", "port", "zone"});
+        config.boxes.push_back({box.text("name"), box.text("address"), box.number<std::uint16_t>("port", 1),
+                                box.has("zone") ? box.text("zone") : ""});
     }
     // One by one, because a later box may reuse the name or the ports of one that was removed.
     for (const BoxAddress& box : config.boxes) cluster.check("boxes", [&] { check_boxes({box}); });
     config.founders = cluster.number<std::uint16_t>("founders", 1, std::ssize(config.boxes));
     config.lanes = cluster.number<LaneId>("lanes", 1, most_lanes);
     config.shards = cluster.number<std::uint32_t>("shards", config.lanes, most_shards);
+    if (cluster.has("spares")) config.spares = cluster.number<std::uint8_t>("spares", 0, 1);
 }
 
 void read_secrets(const Section& secrets, BoxConfig& config) {
@@ -106,6 +108,21 @@ void read_secrets(const Section& secrets, BoxConfig& config) {
     }
     config.keys = {secrets.text("ca"), secrets.text("certificate"), secrets.text("private_key")};
     secrets.check("certificate", [&] { check_keys(config.keys, config.boxes[config.self]); });
+}
+
+void read_ports(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
+    if (top.has("listen")) {
+        config.listen = top.text("listen");
+        if (!is_ip_address(config.listen))
+            refuse(top.at("listen").source(), "'listen' must be an IP address, such as 0.0.0.0");
+        if (is_loopback(config.boxes[config.self].address) && !is_loopback(config.listen)) {
+            refuse(top.at("listen").source(),
+                   "a box at a loopback address serves clients without TLS, so 'listen' must be loopback too");
+        }
+    }
+    if (!top.has("client_certificate") && !top.has("client_key")) return;
+    config.client_certificate = (folder / top.text("client_certificate")).lexically_normal();
+    config.client_key = (folder / top.text("client_key")).lexically_normal();
 }
 
 void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
@@ -137,12 +154,19 @@ std::string in_quotes(const std::string& text) {
     return std::move(out).str();
 }
 
+std::string file_setting(std::string_view key, const std::filesystem::path& file, const std::filesystem::path& folder) {
+    if (file.empty()) return {};
+    const auto whole = std::filesystem::absolute(file).lexically_normal();
+    return fmt::format("{} = {}\n", key, in_quotes(whole.parent_path() == folder ? whole.filename() : whole));
+}
+
 std::string optional_settings(const BoxConfig& config, const std::filesystem::path& folder) {
     std::string text = fmt::format("journal_bytes = {}\n", config.journal_bytes);
     if (!config.cpus.empty()) text += fmt::format("cpus = [{}]\n", fmt::join(config.cpus, ", "));
-    if (config.module.empty()) return text;
-    const auto module = std::filesystem::absolute(config.module).lexically_normal();
-    return text + fmt::format("module = {}\n", in_quotes(module.parent_path() == folder ? module.filename() : module));
+    if (!config.listen.empty()) text += fmt::format("listen = {}\n", in_quotes(config.listen));
+    return text + file_setting("module", config.module, folder) +
+           file_setting("client_certificate", config.client_certificate, folder) +
+           file_setting("client_key", config.client_key, folder);
 }
 
 std::filesystem::path folder_of(const std::filesystem::path& file) {
@@ -160,6 +184,7 @@ nodes = {nodes}
 id = "{id:016x}"
 shards = {shards}
 lanes = {lanes}
+spares = {spares}
 founders = {founders}
 boxes = [
 {boxes}]
@@ -184,10 +209,12 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
         refuse(format->source(), fmt::format("this version of Tandem reads only format = {}{}", config_format,
                                              format->is_string() ? ", without quotes" : ""));
     }
-    const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "cluster", "secrets"});
+    const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "listen",
+                              "client_certificate", "client_key", "cluster", "secrets"});
     BoxConfig config;
-    read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "founders", "boxes"}), config);
+    read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);
+    read_ports(top, folder_of(file), config);
     read_secrets(Section(top.at("secrets"), {"admin_token", "ca", "certificate", "private_key"}), config);
     return config;
 }
@@ -195,17 +222,19 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
 void save_box_config(const BoxConfig& config, const std::filesystem::path& file) {
     std::string boxes;
     for (const BoxAddress& box : config.boxes) {
-        boxes += fmt::format("    {{ name = {}, address = {}, port = {} }},\n", in_quotes(box.name),
-                             in_quotes(box.address), box.port);
+        boxes +=
+            fmt::format("    {{ name = {}, address = {}, port = {}{} }},\n", in_quotes(box.name),
+                        in_quotes(box.address), box.port, box.zone.empty() ? "" : ", zone = " + in_quotes(box.zone));
     }
     using fmt::arg;
     os::replace_file(
-        file, fmt::format(layout, arg("format", config_format),
-                          arg("name", in_quotes(config.boxes.at(config.self).name)), arg("nodes", config.nodes),
-                          arg("optional", optional_settings(config, folder_of(file))), arg("id", config.cluster_id),
-                          arg("shards", config.shards), arg("lanes", config.lanes), arg("founders", config.founders),
-                          arg("boxes", boxes), arg("token", in_quotes(config.admin_token)), arg("ca", config.keys.ca),
-                          arg("certificate", config.keys.certificate), arg("key", config.keys.private_key)));
+        file,
+        fmt::format(layout, arg("format", config_format), arg("name", in_quotes(config.boxes.at(config.self).name)),
+                    arg("nodes", config.nodes), arg("optional", optional_settings(config, folder_of(file))),
+                    arg("id", config.cluster_id), arg("shards", config.shards), arg("lanes", config.lanes),
+                    arg("spares", config.spares), arg("founders", config.founders), arg("boxes", boxes),
+                    arg("token", in_quotes(config.admin_token)), arg("ca", config.keys.ca),
+                    arg("certificate", config.keys.certificate), arg("key", config.keys.private_key)));
 }
 
 }  // namespace tandem

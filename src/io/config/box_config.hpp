@@ -21,8 +21,9 @@ constexpr std::uint32_t most_shards = 65536;
 
 struct BoxAddress {
     std::string name;
-    std::string address;  // An IP address or a host name. The box listens on this address only.
+    std::string address;  // An IP address or a host name.
     std::uint16_t port = 0;
+    std::string zone;  // Boxes that may fail together share one. May be empty.
     friend bool operator==(const BoxAddress&, const BoxAddress&) = default;
 };
 
@@ -41,16 +42,28 @@ struct BoxConfig {
     std::uint16_t founders = 0;     // The first so many boxes make up the first map. Later ones were added.
     std::uint32_t shards = 0;       // The same on every box, for the cluster's whole life.
     LaneId lanes = 1;               // Likewise.
+    std::uint8_t spares = 1;        // Likewise.
     std::uint16_t nodes = 0;        // At least one for each lane.
     std::filesystem::path module;   // The code that a new cluster starts with. Absolute once loaded; may be empty.
     std::string admin_token;
     Keys keys;
     // The journal of each lane is trimmed once it is larger than this and larger than that lane's snapshots.
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;
-    std::vector<int> cpus;         // If not empty, the box runs on these processors only.
+    std::vector<int> cpus;  // If not empty, the box runs on these processors only.
+    std::string listen;     // The IP address to bind, if not the one at which others reach this box.
+    std::filesystem::path
+        client_certificate;  // With its key, the client port's own. Absolute once loaded; may be empty.
+    std::filesystem::path client_key;
     std::filesystem::path folder;  // Where a running host's file lies. Not itself a setting.
     friend bool operator==(const BoxConfig&, const BoxConfig&) = default;
 };
+
+// Where this box listens.
+inline BoxAddress listening_address(const BoxConfig& config) {
+    BoxAddress own = config.boxes.at(config.self);
+    if (!config.listen.empty()) own.address = config.listen;
+    return own;
+}
 
 // Throws std::runtime_error with the file, the line and what to change.
 BoxConfig load_box_config(const std::filesystem::path& file);
@@ -61,7 +74,10 @@ void save_box_config(const BoxConfig& config, const std::filesystem::path& file)
 // Reads "b0=10.0.0.1:7400" or "b0=[fd00::1]:7400". Throws std::runtime_error.
 BoxAddress parse_box_address(std::string_view text);
 
-// Throws std::runtime_error if a name or an address is unusable, or if two boxes share a name or a port.
+// Reads "b0=east", and puts that box in that zone. Throws std::runtime_error.
+void assign_zone(std::vector<BoxAddress>& boxes, std::string_view text);
+
+// Throws std::runtime_error if a name, a zone or an address is unusable, or if two boxes share a name or a port.
 void check_boxes(const std::vector<BoxAddress>& boxes);
 
 // "localhost", 127.0.0.0/8 or ::1. A box there serves clients over http, and anywhere else over https.

@@ -33,6 +33,7 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
                      .founders = static_cast<std::uint16_t>(spec.boxes.size()),
                      .shards = spec.shards != 0 ? spec.shards : choose_shards(spec.nodes * spec.boxes.size()),
                      .lanes = spec.lanes != 0 ? spec.lanes : choose_lanes(spec),
+                     .spares = spec.spares,
                      .nodes = spec.nodes,
                      .module = spec.module,
                      .admin_token = make_token(),

@@ -17,6 +17,7 @@ struct ClusterSpec {
     LaneId lanes = 0;          // Zero chooses by the nodes and this machine's cores.
     std::filesystem::path module;
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
+    std::uint8_t spares = BoxConfig{}.spares;
 };
 
 // The default, which depends on how many of the boxes share a machine.
