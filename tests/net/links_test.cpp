@@ -137,7 +137,7 @@ TEST_F(LinksTest, APeerThatStopsReadingCostsBoundedMemoryAndThenItsConnection) {
         sender.send({1, 0}, "again");
         return !receiver.packets.empty() && receiver.packets.back() == "again";
     }));
-    EXPECT_THAT(receiver.faults, testing::Contains(LinkFault::broke));
+    EXPECT_THAT(receiver.faults, testing::Contains(testing::AnyOf(LinkFault::broke, LinkFault::replaced)));
 }
 
 TEST_F(LinksTest, ABoxAddedLaterIsReachedOnceItsAddressIsKnown) {

@@ -9,7 +9,8 @@
 
 namespace tandem::os {
 
-// Sockets accepted from a listening one inherit this. Kernels before Linux 6.15 ignore `soonest`.
+// Sockets accepted from a listening one inherit this. Kernels before Linux 6.15 ignore `soonest`, so nothing may rely
+// on it.
 inline void retransmit_promptly(int socket, std::chrono::microseconds soonest) {
     constexpr int tcp_rto_min_us = 45;
     const auto set = [socket](int name, int value) { ::setsockopt(socket, IPPROTO_TCP, name, &value, sizeof value); };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <sys/epoll.h>
 
 #include <array>
 #include <boost/asio/as_tuple.hpp>
@@ -16,6 +17,8 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr Duration handshake_timeout = 5s;
+constexpr Duration attempt_gap = 100ms;
+constexpr std::size_t attempts_per_call = 15;
 
 void set_option(int socket, int level, int name, int value) {
     ::setsockopt(socket, level, name, &value, sizeof value);
@@ -26,14 +29,32 @@ void tune(int socket) {
     // mark for a moment grows it, where SO_RCVBUF would be capped at 208 KiB and end the kernel's own tuning.
     set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1 << 20);
     set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
-    // From Linux 6.15 on. Older kernels refuse this and recover more slowly.
-    constexpr int tcp_rto_max_ms = 44;
-    set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 1000);
     os::retransmit_promptly(socket, 20ms);
-    // Dialling afresh is quicker than waiting out TCP's doubling pauses.
+    // Frees what waits for a peer that is gone, or has stopped reading.
     set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
+    // Keeps an idle link in the memory of firewalls.
+    set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+    set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
     set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
     ::fcntl(socket, F_SETFD, FD_CLOEXEC);
+}
+
+void require_no_error(int error) {
+    if (error == 0) return;
+    throw CallFailed(std::generic_category().message(error),
+                     error == ECONNREFUSED ? LinkFault::refused : LinkFault::unreachable);
+}
+
+os::Fd begin_to_connect(const asio::ip::address& from, const tcp::endpoint& to) {
+    os::Fd socket(::socket(to.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (!socket) require_no_error(errno);
+    // Otherwise each link would take a port of its own, and many boxes on one machine would run out.
+    set_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    const tcp::endpoint source(from, 0);
+    if (::bind(socket.get(), source.data(), source.size()) != 0) require_no_error(errno);
+    if (::connect(socket.get(), to.data(), to.size()) != 0 && errno != EINPROGRESS) require_no_error(errno);
+    return socket;
 }
 
 }  // namespace
@@ -42,39 +63,46 @@ Call::Call(const asio::any_io_executor& executor, SSL_CTX* tls)
     : tls_(tls), watched_(executor), deadline_(executor), pause_(executor) {}
 
 Call::~Call() {
-    watched_.release();
+    if (connection_) watched_.release();
 }
 
-asio::awaitable<void> Call::dial(asio::ip::address from, tcp::endpoint to, Duration connect_timeout) {
-    tcp::socket socket(watched_.get_executor(), to.protocol());
-    socket.non_blocking(true);
-    // Otherwise each link would take a port of its own, and many boxes on one machine would run out.
-    set_option(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-    socket.bind({from, 0});
-    adopt(std::move(socket), Connection::Side::dialling);
-
-    int error = ::connect(connection_->fd(), to.data(), to.size()) == 0 ? 0 : errno;
-    if (error == EINPROGRESS) {
-        expire_after(connect_timeout);
-        co_await wait(asio::posix::stream_descriptor::wait_write);
-        socklen_t size = sizeof error;
-        ::getsockopt(connection_->fd(), SOL_SOCKET, SO_ERROR, &error, &size);
-    }
-    if (error != 0) {
-        throw CallFailed(std::generic_category().message(error),
-                         error == ECONNREFUSED ? LinkFault::refused : LinkFault::unreachable);
-    }
+asio::awaitable<void> Call::dial(asio::ip::address from, tcp::endpoint to) {
+    adopt(co_await connect(from, to), Connection::Side::dialling);
     expire_after(handshake_timeout);
     while (!connection_->secured()) co_await exchange();
 }
 
+// TCP repeats a lost SYN only after a second. A new attempt at short intervals finds a healed network soon, while the
+// earlier ones stay open for a peer that is far away.
+asio::awaitable<os::Fd> Call::connect(asio::ip::address from, tcp::endpoint to) {
+    watched_.assign(::epoll_create1(EPOLL_CLOEXEC));
+    std::vector<os::Fd> attempts;
+    epoll_event ended{};
+    do {
+        if (abandoned_ || attempts.size() == attempts_per_call) throw CallFailed("timed out");
+        epoll_event wanted{.events = EPOLLOUT, .data = {.u64 = attempts.size()}};
+        ::epoll_ctl(watched_.native_handle(), EPOLL_CTL_ADD, attempts.emplace_back(begin_to_connect(from, to)).get(),
+                    &wanted);
+        expire_after(attempt_gap);
+        co_await watched_.async_wait(asio::posix::stream_descriptor::wait_read, asio::as_tuple(asio::use_awaitable));
+    } while (::epoll_wait(watched_.native_handle(), &ended, 1, 0) != 1);
+    watched_.close();
+
+    os::Fd socket = std::move(attempts[ended.data.u64]);
+    int error = 0;
+    socklen_t size = sizeof error;
+    ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    require_no_error(error);
+    co_return socket;
+}
+
 void Call::answer(tcp::socket socket) {
-    adopt(std::move(socket), Connection::Side::answering);
+    adopt(os::Fd(socket.release()), Connection::Side::answering);
     expire_after(handshake_timeout);
 }
 
-void Call::adopt(tcp::socket socket, Connection::Side side) {
-    connection_ = std::make_unique<Connection>(os::Fd(socket.release()), tls_, side);
+void Call::adopt(os::Fd socket, Connection::Side side) {
+    connection_ = std::make_unique<Connection>(std::move(socket), tls_, side);
     tune(connection_->fd());
     watched_.assign(connection_->fd());
 }
@@ -114,13 +142,15 @@ asio::awaitable<void> Call::pause(Duration time) {
 }
 
 void Call::expire_after(Duration time) {
+    expired_ = false;
     deadline_.expires_after(time);
-    deadline_.async_wait([weak = weak_from_this()](const boost::system::error_code& cancelled) {
-        const auto call = weak.lock();
-        if (cancelled || !call) return;
-        call->expired_ = true;
-        if (call->watched_.is_open()) call->watched_.cancel();
-    });
+    deadline_.async_wait(
+        [weak = weak_from_this(), expiry = deadline_.expiry()](const boost::system::error_code& cancelled) {
+            const auto call = weak.lock();
+            if (cancelled || !call || call->deadline_.expiry() != expiry) return;
+            call->expired_ = true;
+            if (call->watched_.is_open()) call->watched_.cancel();
+        });
 }
 
 void Call::abandon() {

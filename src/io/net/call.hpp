@@ -37,7 +37,7 @@ public:
     ~Call();
 
     // Returns with TLS established.
-    asio::awaitable<void> dial(asio::ip::address from, asio::ip::tcp::endpoint to, Duration connect_timeout);
+    asio::awaitable<void> dial(asio::ip::address from, asio::ip::tcp::endpoint to);
     void answer(asio::ip::tcp::socket socket);
 
     [[nodiscard]] bool peer_is(BoxId box) const { return connection_->peer_is(box); }
@@ -51,14 +51,15 @@ public:
     std::unique_ptr<Connection> take_connection();
 
 private:
-    void adopt(asio::ip::tcp::socket socket, Connection::Side side);
+    asio::awaitable<os::Fd> connect(asio::ip::address from, asio::ip::tcp::endpoint to);
+    void adopt(os::Fd socket, Connection::Side side);
     void expire_after(Duration time);
     asio::awaitable<void> wait(asio::posix::stream_descriptor::wait_type readiness);
     asio::awaitable<void> exchange();
 
     SSL_CTX* tls_;
     std::unique_ptr<Connection> connection_;
-    asio::posix::stream_descriptor watched_;  // Borrows the connection's socket.
+    asio::posix::stream_descriptor watched_;  // Owns the attempts' epoll set, then borrows the connection's socket.
     asio::steady_timer deadline_;
     asio::steady_timer pause_;
     bool abandoned_ = false;

@@ -10,7 +10,7 @@
 namespace tandem::net {
 
 // Covers the frames of every service too, so it rises with any change that an older host would misread.
-constexpr std::uint32_t link_format = 4;
+constexpr std::uint32_t link_format = 5;
 
 struct Hello {
     std::uint32_t format = link_format;  // First in every format, so that a mismatch can be named.

@@ -1,15 +1,27 @@
 #include "io/net/links.hpp"
 
 #include <sys/epoll.h>
+#include <sys/timerfd.h>
 
 #include <array>
 
 #include "base/os/packet_loss.hpp"
+#include "base/os/send_progress.hpp"
 #include "base/wire.hpp"
 #include "io/net/switchboard.hpp"
 
 namespace tandem::net {
 namespace {
+
+constexpr std::chrono::nanoseconds check_gap = std::chrono::milliseconds(100);
+constexpr unsigned checks_until_stuck = 2;
+
+// Of the bytes sent on one connection.
+struct Delivery {
+    std::uint64_t acknowledged = 0;
+    unsigned checks_without_progress = 0;
+    bool redialling = false;
+};
 
 struct Peer {
     Endpoint endpoint;
@@ -20,6 +32,8 @@ struct Peer {
     bool awaiting_room = false;        // The socket is full, and is polled for writing.
     std::vector<std::string> waiting;  // Flushed while there is no connection. Not empty means that we have dialled.
     std::size_t waiting_bytes = 0;
+    bool sending = false;  // It is among those whose delivery is checked.
+    Delivery delivery;
 };
 
 std::size_t backlog_of(const Peer& peer) {
@@ -38,6 +52,7 @@ public:
     Peers(Switchboard& switchboard, Line line, std::size_t backlog_limit)
         : switchboard_(switchboard), line_(line), self_{switchboard.self(), line.lane}, backlog_limit_(backlog_limit) {
         watch(EPOLL_CTL_ADD, inbox_->fd(), EPOLLIN, nullptr);
+        watch(EPOLL_CTL_ADD, check_timer_.get(), EPOLLIN, &check_timer_);
         switchboard_.attach(line_, inbox_);
     }
 
@@ -79,9 +94,11 @@ public:
     void poll(LinkHandler& handler) {
         const int count = ::epoll_wait(fd(), ready_.data(), static_cast<int>(ready_.size()), 0);
         for (const epoll_event& event : std::span(ready_).first(static_cast<std::size_t>(std::max(count, 0)))) {
-            if (auto* const peer = static_cast<Peer*>(event.data.ptr); peer == nullptr) {
+            if (event.data.ptr == nullptr) {
                 take_notices(handler);
-            } else if (peer->connection) {
+            } else if (event.data.ptr == &check_timer_) {
+                check_deliveries();
+            } else if (auto* const peer = static_cast<Peer*>(event.data.ptr); peer->connection) {
                 serve(*peer, event.events, handler);
             }
         }
@@ -102,8 +119,8 @@ private:
         return *peers_[place];
     }
 
-    void watch(int operation, int descriptor, std::uint32_t events, Peer* peer) const {
-        epoll_event event{.events = events, .data = {.ptr = peer}};
+    void watch(int operation, int descriptor, std::uint32_t events, void* owner) const {
+        epoll_event event{.events = events, .data = {.ptr = owner}};
         os::checked(::epoll_ctl(fd(), operation, descriptor, &event), "cannot poll a link");
     }
 
@@ -131,7 +148,39 @@ private:
         }
     }
 
-    void transmit(Peer& peer) const {
+    // Setting the timer also clears its readiness.
+    void set_check_timer(std::chrono::nanoseconds delay) const {
+        const itimerspec once{.it_value = {.tv_nsec = delay.count()}};
+        ::timerfd_settime(check_timer_.get(), 0, &once, nullptr);
+    }
+
+    void check_deliveries() {
+        std::erase_if(sending_, [&](Peer* peer) {
+            peer->sending = peer->connection && check_delivery(*peer);
+            return !peer->sending;
+        });
+        set_check_timer(sending_.empty() ? std::chrono::nanoseconds() : check_gap);
+    }
+
+    // False once all is delivered.
+    bool check_delivery(Peer& peer) {
+        const os::SendProgress progress = os::send_progress(peer.connection->fd());
+        Delivery& delivery = peer.delivery;
+        if (progress.acknowledged != delivery.acknowledged || !progress.outstanding) {
+            if (delivery.redialling) switchboard_.hang_up(line_, peer.endpoint);
+            delivery = {.acknowledged = progress.acknowledged};
+        } else if (++delivery.checks_without_progress >= checks_until_stuck && progress.timed_out) {
+            if (!std::exchange(delivery.redialling, true))
+                switchboard_.dial(line_, peer.endpoint, peer.connections_seen);
+        }
+        return progress.outstanding;
+    }
+
+    void transmit(Peer& peer) {
+        if (!std::exchange(peer.sending, true)) {
+            if (sending_.empty()) set_check_timer(check_gap);
+            sending_.push_back(&peer);
+        }
         peer.connection->transmit();
         const bool full = peer.connection->unsent() != 0;
         if (std::exchange(peer.awaiting_room, full) == full) return;
@@ -165,6 +214,7 @@ private:
         watch(EPOLL_CTL_DEL, peer.connection->fd(), 0, nullptr);
         peer.connection.reset();
         peer.awaiting_room = false;
+        peer.delivery = {};
     }
 
     void take_notices(LinkHandler& handler) {
@@ -174,17 +224,23 @@ private:
             std::visit(wire::Overloaded{
                            [&](std::unique_ptr<Connection>& fresh) { connect(peer, std::move(fresh), handler); },
                            [&](const std::string& packet) { deliver(peer, packet, handler); },
-                           [&](LinkFault fault) {
-                               if (fault != LinkFault::overflowed) take_waiting(peer);
-                               handler.on_link_fault(peer.endpoint, fault);
-                           },
+                           [&](LinkFault fault) { report(peer, fault, handler); },
                        },
                        notice.what);
         }
         notices_.clear();
     }
 
-    // The peer dials only when it has no connection, so one that we still have is dead.
+    static void report(Peer& peer, LinkFault fault, LinkHandler& handler) {
+        if (fault != LinkFault::overflowed) {
+            peer.delivery.redialling = false;
+            if (peer.connection) return;  // It may yet move, and then nothing is lost.
+            take_waiting(peer);
+        }
+        handler.on_link_fault(peer.endpoint, fault);
+    }
+
+    // Either end dials only when it has no connection or a stuck one.
     void connect(Peer& peer, std::unique_ptr<Connection> fresh, LinkHandler& handler) {
         const bool replaced = peer.connection != nullptr;
         if (replaced) disconnect(peer);
@@ -193,7 +249,7 @@ private:
         watch(EPOLL_CTL_ADD, peer.connection->fd(), EPOLLIN, &peer);
         for (const std::string& packet : take_waiting(peer)) peer.connection->enqueue(packet);
         transmit(peer);
-        if (replaced) handler.on_link_fault(peer.endpoint, LinkFault::broke);
+        if (replaced) handler.on_link_fault(peer.endpoint, LinkFault::replaced);
         deliver(peer, handler);  // Whatever came in with the handshake.
     }
 
@@ -203,10 +259,12 @@ private:
     const LaneId lanes_ = switchboard_.lanes();
     const std::size_t backlog_limit_;
     os::Fd epoll_{os::checked(::epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll set")};
+    os::Fd check_timer_{os::checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "cannot create a timer")};
     std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
     std::vector<Notice> notices_;
     std::vector<std::unique_ptr<Peer>> peers_;
     std::vector<Peer*> opened_;
+    std::vector<Peer*> sending_;
     std::array<epoll_event, 128> ready_{};
     std::unique_ptr<Scratch> scratch_ = std::make_unique_for_overwrite<Scratch>();
     LinkCounters counters_;

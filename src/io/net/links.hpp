@@ -1,5 +1,6 @@
 // One thread's links for one service. Packets arrive whole and in order, or `on_link_fault` says that some may be lost.
 // No call blocks. A link opens when either end first has something to send, and again after each break.
+// TCP doubles its pause with each loss, so a link that is stuck is dialled afresh, and whichever moves first is kept.
 #pragma once
 
 #include <cstddef>
@@ -18,7 +19,8 @@ namespace tandem::net {
 constexpr std::size_t max_packet_bytes = std::size_t{64} << 20U;
 
 enum class LinkFault : std::uint8_t {
-    broke,        // An open connection was closed, reset or replaced, or made no progress for seconds.
+    broke,        // An open connection was closed or reset, or made no progress for seconds.
+    replaced,     // A new connection has taken the place of one that was stuck.
     refused,      // Nothing listens at the peer's address, so its host is not running.
     unreachable,  // Dialling timed out, the address is unknown, or the peer turned us away.
     overflowed,   // A packet was dropped because too much was waiting for this peer. The link stays.

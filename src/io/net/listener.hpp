@@ -11,7 +11,7 @@
 namespace tandem::net {
 
 // Each has connections of its own, so none queues behind another.
-enum class Service : std::uint8_t { control, log, bulk, transfer };
+enum class Service : std::uint8_t { control, log, bulk, transfer, etcd };
 
 class Switchboard;
 

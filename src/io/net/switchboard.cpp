@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "io/net/address_book.hpp"
 #include "io/net/call.hpp"
 #include "io/net/hello.hpp"
 #include "io/net/tls.hpp"
@@ -40,12 +41,7 @@ struct Attachment {
 };
 
 Duration pause_after(unsigned failures) {
-    return std::min<Duration>(5ms * (1U << std::min(failures, 6U)), 250ms);
-}
-
-// Short, so that a healed partition is noticed soon; now and then long, so that a distant peer is reached too.
-Duration connect_timeout_after(unsigned failures) {
-    return failures % 4 == 3 ? 2500ms : 500ms;
+    return std::min<Duration>(5ms * (1U << std::min(failures, 6U)), 100ms);
 }
 
 tcp::acceptor listen_at(asio::io_context& io, const BoxAddress& box) {
@@ -78,9 +74,12 @@ public:
           self_(config.self),
           lanes_(config.lanes),
           tls_(link_tls_context(config.keys)),
-          acceptor_(listen_at(io_, config.boxes.at(config.self))) {
+          acceptor_(listen_at(io_, listening_address(config))),
+          is_misplaced_(acceptor_.local_endpoint().address().is_loopback() &&
+                        !is_loopback(config.boxes[self_].address)),
+          addresses_(io_, acceptor_.local_endpoint().protocol()) {
         for (std::size_t box = 0; box < config.boxes.size(); ++box) {
-            addresses_[static_cast<BoxId>(box)] = config.boxes[box];
+            addresses_.set(static_cast<BoxId>(box), config.boxes[box]);
         }
         asio::co_spawn(io_, accept_calls(), asio::detached);
         thread_ = std::jthread([this] { io_.run(); });
@@ -94,7 +93,7 @@ public:
     [[nodiscard]] LaneId lanes() const { return lanes_; }
 
     void set_address(BoxId box, const BoxAddress& address) {
-        asio::post(io_, [this, box, address] { addresses_[box] = address; });
+        asio::post(io_, [this, box, address] { addresses_.set(box, address); });
     }
 
     void attach(Line line, const std::weak_ptr<Inbox>& inbox) {
@@ -116,6 +115,13 @@ public:
         });
     }
 
+    void hang_up(Line line, Endpoint peer) {
+        asio::post(io_, [this, line, peer] {
+            Route& route = attachments_.at(line)->routes[peer];
+            if (route.outgoing && !route.awaiting_reply) std::exchange(route.outgoing, nullptr)->abandon();
+        });
+    }
+
 private:
     asio::awaitable<void> place_call(std::shared_ptr<Attachment> attachment, std::shared_ptr<Call> call, Hello hello) {
         Route& route = attachment->routes[hello.to];
@@ -131,10 +137,12 @@ private:
             why = error.code().message();
         }
         if (call->abandoned()) co_return;
+        addresses_.on_failed_call(hello.to.box);
         if (why != route.last_failure) {
             // A box that is down or not up yet is reported by the failure detector.
             const auto level = fault == LinkFault::refused ? spdlog::level::debug : spdlog::level::warn;
-            spdlog::log(level, "no link to box {} (number {}): {}", addresses_[hello.to.box].name, hello.to.box, why);
+            spdlog::log(level, "no link to box {} (number {}): {}", addresses_.name_of(hello.to.box), hello.to.box,
+                        why);
         }
         route = Route{.connections = route.connections,
                       .failures = route.failures + 1,
@@ -145,8 +153,9 @@ private:
 
     asio::awaitable<void> greet(Route& route, Call& call, Hello hello) {
         co_await call.pause(std::max(route.next_dial, steady_now()) - steady_now());
-        const tcp::endpoint target = co_await locate(hello.to.box);
-        co_await call.dial(acceptor_.local_endpoint().address(), target, connect_timeout_after(route.failures));
+        const tcp::endpoint target = co_await locate(call, hello.to.box);
+        co_await call.dial(acceptor_.local_endpoint().address(), target);
+        if (call.abandoned()) throw CallFailed("abandoned");
         if (!call.peer_is(hello.to.box)) throw CallFailed("another box's certificate answers at its address");
         call.send(wire::encode(hello));
         route.awaiting_reply = true;
@@ -158,17 +167,16 @@ private:
         if (reply->verdict != Verdict::welcome) throw CallFailed(reply->reason);
     }
 
-    asio::awaitable<tcp::endpoint> locate(BoxId box) {
-        const BoxAddress peer = addresses_[box];
-        if (peer.address.empty()) throw CallFailed("its address is not known");
-        const auto port = static_cast<std::uint16_t>(peer.port + link_port);
-        boost::system::error_code not_numeric;
-        const auto address = asio::ip::make_address(peer.address, not_numeric);
-        if (!not_numeric) co_return tcp::endpoint(address, port);
-        tcp::resolver resolver(io_);
-        const auto found = co_await resolver.async_resolve(acceptor_.local_endpoint().protocol(), peer.address, "",
-                                                           asio::use_awaitable);
-        co_return tcp::endpoint(found->endpoint().address(), port);
+    asio::awaitable<tcp::endpoint> locate(Call& call, BoxId box) {
+        for (const Instant end = steady_now() + 1s; steady_now() < end; co_await call.pause(5ms)) {
+            const std::optional<tcp::endpoint> found = addresses_.find(box);
+            if (!found) continue;
+            if (is_misplaced_ && !found->address().is_loopback()) {
+                throw CallFailed("this box's own name leads to a loopback address; see /etc/hosts, or set `listen`");
+            }
+            co_return *found;
+        }
+        throw CallFailed("the name server does not answer");
     }
 
     asio::awaitable<void> accept_calls() {
@@ -189,12 +197,14 @@ private:
 
     asio::awaitable<void> take_call(tcp::socket socket) {
         const auto call = std::make_shared<Call>(io_.get_executor(), tls_.native_handle());
+        const asio::ip::address source = socket.remote_endpoint().address();
         call->answer(std::move(socket));
         const std::string packet = co_await call->receive();
         if (const std::string reason = objection_to(*call, packet); !reason.empty()) {
             co_return call->send(wire::encode(Reply{Verdict::rejected, reason}));
         }
         const auto hello = wire::Reader(packet).get<Hello>();
+        addresses_.on_call_from(hello.from.box, source);
         const auto attachment = attachments_.at({hello.service, hello.to.lane});
         const Route& route = attachment->routes[hello.from];
 
@@ -233,7 +243,8 @@ private:
     asio::ssl::context tls_;
     asio::io_context io_{1};
     tcp::acceptor acceptor_;
-    std::map<BoxId, BoxAddress> addresses_;
+    const bool is_misplaced_;  // Debian maps a machine's own name to 127.0.1.1.
+    AddressBook addresses_;
     std::map<Line, std::shared_ptr<Attachment>> attachments_;
     std::jthread thread_;
 };
@@ -260,6 +271,10 @@ void Switchboard::attach(Line line, const std::shared_ptr<Inbox>& inbox) {
 
 void Switchboard::dial(Line line, Endpoint peer, std::uint64_t connections_seen) {
     operator_->dial(line, peer, connections_seen);
+}
+
+void Switchboard::hang_up(Line line, Endpoint peer) {
+    operator_->hang_up(line, peer);
 }
 
 }  // namespace tandem::net

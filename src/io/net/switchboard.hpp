@@ -46,6 +46,8 @@ public:
     // Answered by one notice: a connection or a fault. `connections_seen` is how many the line has had to that peer;
     // if another is on its way already, that one is the answer.
     void dial(Line line, Endpoint peer, std::uint64_t connections_seen);
+    // Gives up that call, unless the peer may have taken it already. There is then no notice.
+    void hang_up(Line line, Endpoint peer);
 
 private:
     class Operator;

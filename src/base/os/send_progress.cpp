@@ -1,0 +1,19 @@
+#include "base/os/send_progress.hpp"
+
+// The C library's tcp_info lacks the later fields, and clashes with the kernel's, so this file includes little else.
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace tandem::os {
+
+SendProgress send_progress(int socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return {.acknowledged = info.tcpi_bytes_acked,
+            .outstanding = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+            .timed_out = info.tcpi_retransmits > 0};
+}
+
+}  // namespace tandem::os

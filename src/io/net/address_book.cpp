@@ -1,0 +1,58 @@
+#include "io/net/address_book.hpp"
+
+#include <fmt/core.h>
+
+#include "io/net/call.hpp"
+
+namespace tandem::net {
+
+using asio::ip::tcp;
+
+constexpr std::chrono::seconds lookup_gap{1};
+
+void AddressBook::set(BoxId box, const BoxAddress& address) {
+    Entry& entry = entries_[box];
+    const bool is_known = entry.given.address == address.address;
+    entry.given = address;
+    if (is_known) return;
+    if (is_ip_address(address.address)) entry.found = {asio::ip::make_address(address.address)};
+    look_up(entry);
+}
+
+void AddressBook::on_call_from(BoxId box, const Address& source) {
+    if (Entry& entry = entries_[box]; entry.found.empty()) entry.found = {source};
+}
+
+void AddressBook::on_failed_call(BoxId box) {
+    Entry& entry = entries_[box];
+    ++entry.failed_calls;
+    look_up(entry);
+}
+
+std::optional<tcp::endpoint> AddressBook::find(BoxId box) {
+    const Entry& entry = entries_[box];
+    if (entry.given.address.empty()) throw CallFailed("its address is not known");
+    if (!entry.found.empty()) {
+        return tcp::endpoint(entry.found[entry.failed_calls % entry.found.size()], entry.given.port + link_port);
+    }
+    if (entry.looking) return std::nullopt;
+    throw CallFailed(fmt::format("cannot look up {}: {}", entry.given.address, entry.lookup_error));
+}
+
+void AddressBook::look_up(Entry& entry) {
+    const std::string& name = entry.given.address;
+    if (name.empty() || is_ip_address(name) || entry.looking || steady_now() < entry.next_lookup) return;
+    entry.looking = true;
+    const auto take = [&entry](boost::system::error_code error, const tcp::resolver::results_type& results) {
+        entry.looking = false;
+        entry.next_lookup = steady_now() + lookup_gap;
+        entry.lookup_error = error.message();
+        if (error) return;
+        entry.found.clear();
+        for (const auto& result : results) entry.found.push_back(result.endpoint().address());
+        std::ranges::sort(entry.found, std::less());  // Name servers shuffle them.
+    };
+    resolver_.async_resolve(protocol_, name, "", take);
+}
+
+}  // namespace tandem::net
