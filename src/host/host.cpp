@@ -13,6 +13,7 @@
 #include "base/os/fd.hpp"
 #include "control/control.hpp"
 #include "host/heap.hpp"
+#include "host/host_log.hpp"
 #include "host/lane_thread.hpp"
 #include "host/scheduling.hpp"
 #include "io/net/listener.hpp"
@@ -48,6 +49,7 @@ sigset_t prepare_process(const BoxConfig& config) {
         ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(files.rlim_max, usual_descriptors) - 1)));
 
     std::signal(SIGPIPE, SIG_IGN);
+    std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a rotation of logs is no reason to stop.
     sigset_t stop_signals{};
     ::sigaddset(&stop_signals, SIGINT);
     ::sigaddset(&stop_signals, SIGTERM);
@@ -59,6 +61,7 @@ sigset_t prepare_process(const BoxConfig& config) {
 
 int run_host(const BoxConfig& config, const std::filesystem::path& data) {
     const sigset_t stop_signals = prepare_process(config);
+    const HostLog log;
     net::Listener listener(config);
     Control control(config, data, listener);
     std::list<LaneThread> lanes;

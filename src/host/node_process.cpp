@@ -10,6 +10,7 @@ namespace {
 
 os::Command with_pipe(os::Command command, const HostPipe& pipe) {
     command.descriptors.push_back({pipe.memory_fd(), pipe_memory_fd});
+    command.descriptors.push_back({STDOUT_FILENO, STDERR_FILENO});  // The host's log, which never makes it wait.
     return command;
 }
 
