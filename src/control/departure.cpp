@@ -11,7 +11,7 @@ constexpr std::size_t neighbours = 4;
 constexpr std::size_t mass_departure = 3;  // Of those neighbours.
 constexpr Duration notice = 100ms;         // For hearing whether they were told to stop at the same moment.
 
-constexpr Duration seat_patience = 1s;
+constexpr Duration seat_patience = 5s;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ Departure::Next Departure::next(const Facts& facts, Instant now) {
     const Box& self = facts.map->boxes[self_];
     if (self.state == BoxState::drained) {
         deadline_ = std::min(deadline_, now + seat_patience);
-        return facts.seated ? Next::wait : Next::leave;
+        return facts.can_pass_seat_on ? Next::wait : Next::leave;
     }
     if (!self.serves()) return Next::leave;
     if (self.state == BoxState::draining || now < ask_at_ || asked_) return Next::wait;

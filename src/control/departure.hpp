@@ -16,7 +16,7 @@ public:
         MapPtr map;
         std::uint64_t incarnation = 0;
         bool map_can_change = false;
-        bool seated = false;  // It still has a seat in etcd.
+        bool can_pass_seat_on = false;  // As in etcd::Seats.
     };
 
     explicit Departure(BoxId self) : self_(self) {}

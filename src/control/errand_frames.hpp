@@ -4,8 +4,8 @@
 #include <string>
 #include <variant>
 
-#include "control/pumped_links.hpp"
 #include "control/status.hpp"
+#include "io/etcd/pumped_links.hpp"
 
 namespace tandem {
 

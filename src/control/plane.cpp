@@ -5,6 +5,9 @@
 #include <random>
 
 #include "base/box_ids.hpp"
+#include "base/os/log_relay.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "control/config_check.hpp"
 #include "io/config/keys.hpp"
 #include "module/module_file.hpp"
 
@@ -26,6 +29,7 @@ std::uint64_t draw_incarnation() {
 
 // A cluster that has run gets its modules by the map, so the configuration's file may be long gone.
 MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, bool marked, ModuleStore& modules) {
+    if (const MapPtr stored = decode_map(journal.found())) require_agreement(config, *stored);
     std::string module;
     const bool is_wanted = marked ? std::filesystem::exists(config.module) : !config.module.empty();
     if (journal.found().empty() && is_wanted && config.self < config.founders) {
@@ -35,9 +39,12 @@ MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, boo
     std::vector<Box> founders;
     for (BoxId box = 0; box < config.founders; ++box) {
         const BoxAddress& founder = config.boxes.at(box);
-        founders.push_back({.name = founder.name, .address = founder.address, .port = founder.port});
+        founders.push_back(
+            {.name = founder.name, .address = founder.address, .port = founder.port, .zone = founder.zone});
     }
-    return std::make_shared<const Map>(first_map(std::move(founders), config.shards, config.lanes, module));
+    Map map = first_map(std::move(founders), config.shards, config.lanes, module);
+    map.spares = config.spares;
+    return std::make_shared<const Map>(std::move(map));
 }
 
 }  // namespace
@@ -60,7 +67,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
               .first_map = *first_map_,
               .had_map = found_mark_ || journal_.damaged() || !journal_.found().empty() ||
                          config.boxes.size() > config.founders},
-             agent_,
+             listener, agent_,
              {.send =
                   [this](BoxId to, ByteView frame) {
                       links_.send(to, control_frame::ForSeats{origin(), frame});
@@ -258,6 +265,7 @@ void Control::Plane::take_lane_reports(Instant now) {
 void Control::Plane::notice_newest_map() {
     const MapPtr& map = agent_.newest();
     if (map == noticed_) return;
+    if (!noticed_) require_agreement(config_, *map);
     for (const BoxId box : box_ids(map->boxes.size())) {
         if (!noticed_ || box >= noticed_->boxes.size()) listener_.set_address(box, etcd::address_of(map->boxes[box]));
         // A box that was named as gone may have run on, and opened epochs above ours.
@@ -280,7 +288,7 @@ void Control::Plane::depart(Instant now) {
     const Departure::Next next = departure_.next({.map = agent_.newest(),
                                                   .incarnation = incarnation_,
                                                   .map_can_change = agent_.in_touch(now) && seats.has_quorum(now),
-                                                  .seated = seats.is_seated()},
+                                                  .can_pass_seat_on = seats.can_pass_seat_on()},
                                                  now);
     if (next == Departure::Next::ask_for_drain) {
         const auto on_answer = [this](const ChangeResult& result) {
@@ -290,6 +298,15 @@ void Control::Plane::depart(Instant now) {
     } else if (next == Departure::Next::leave) {
         for (const auto& done : std::exchange(on_drained_, {})) done();
     }
+}
+
+Surroundings Control::Plane::surroundings(Instant moment) {
+    WallTime latest;
+    for (const Box& box : store_.seats().boxes()) latest = std::max(latest, box.since);
+    return {.clock_error = own_clock() - now(),
+            .cluster_clock_behind = std::max(latest - now(), Duration()),
+            .log_lines_dropped = os::log_lines_dropped(),
+            .seat_trouble = store_.seats().trouble(moment)};
 }
 
 ClusterView Control::Plane::view() {

@@ -10,6 +10,7 @@
 #include "control/departure.hpp"
 #include "control/errands.hpp"
 #include "control/map_journal.hpp"
+#include "control/surroundings.hpp"
 #include "control/thread_probe.hpp"
 #include "io/config/founding_mark.hpp"
 #include "io/etcd/map_store.hpp"
@@ -61,6 +62,7 @@ private:
     void notice_newest_map();
     void hand_over_map();
     void depart(Instant now);
+    [[nodiscard]] Surroundings surroundings(Instant moment);
     [[nodiscard]] ClusterView view();
 
     Loop loop_{"control", Loop::Priority::urgent};

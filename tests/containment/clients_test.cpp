@@ -61,16 +61,12 @@ TEST_F(Clients, NoInnerPortTalksToAPeerWithoutTheClustersCertificate) {
     Buffer packet;
     net::put_packet_header(packet, hello);
     packet.append(hello);
-    const std::string_view request = "GET /version HTTP/1.0\r\n\r\n";
     const Keys foreign = issue_keys(make_authority(), cluster.config(1).boxes[1], 1);
 
-    for (const PortOffset offset : {link_port, etcd_client_port, etcd_peer_port}) {
-        const auto port = static_cast<std::uint16_t>(cluster.port_for(0) + offset);
-        const std::string_view greeting = offset == link_port ? packet.view() : request;
-        EXPECT_FALSE(answers(port, std::nullopt, greeting)) << offset;
-        EXPECT_FALSE(answers(port, foreign, greeting)) << offset;
-        EXPECT_TRUE(answers(port, cluster.config(1).keys, greeting)) << offset;
-    }
+    const auto port = static_cast<std::uint16_t>(cluster.port_for(0) + link_port);
+    EXPECT_FALSE(answers(port, std::nullopt, packet.view()));
+    EXPECT_FALSE(answers(port, foreign, packet.view()));
+    EXPECT_TRUE(answers(port, cluster.config(1).keys, packet.view()));
     EXPECT_EQ(failovers(), 0);
 }
 

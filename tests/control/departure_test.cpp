@@ -15,7 +15,7 @@ protected:
 
     std::shared_ptr<Map> map =
         std::make_shared<Map>(Map{.boxes = std::vector<Box>(7, {.incarnation = 1, .state = BoxState::up})});
-    Departure::Facts facts{.map = map, .incarnation = 1, .map_can_change = true, .seated = true};
+    Departure::Facts facts{.map = map, .incarnation = 1, .map_can_change = true, .can_pass_seat_on = true};
     Departure departure{3};
     Instant now{1h};
 };
@@ -26,7 +26,7 @@ TEST_F(DepartureTest, AsksOnceAndLeavesWhenItHoldsNoShardAndNoSeat) {
     EXPECT_EQ(after(1s), Next::wait);
     map->boxes[3].state = BoxState::drained;
     EXPECT_EQ(after(1s), Next::wait);
-    facts.seated = false;
+    facts.can_pass_seat_on = false;
     EXPECT_EQ(after(0s), Next::leave);
 }
 

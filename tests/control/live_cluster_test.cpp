@@ -243,11 +243,10 @@ TEST_F(FiveBoxes, ABoxFetchesAModuleThatItMissedOrThatIsDamaged) {
         std::ranges::is_permutation(files, std::array{os::read_file(TALLY_MODULE), os::read_file(DOUBLING_MODULE)}));
 }
 
-TEST_F(FiveBoxes, OnlyTheOwnerCanReadASeatsKeys) {
-    for (const char* name : {"etcd", "etcd/key.pem"}) {
-        const fs::perms others = fs::perms::group_all | fs::perms::others_all;
-        EXPECT_EQ(fs::status(cluster.data(0) / name).permissions() & others, fs::perms::none) << name;
-    }
+TEST_F(FiveBoxes, OnlyTheOwnerCanReachASeat) {
+    const fs::path sockets = fmt::format("/proc/{}/cwd", etcd_of(0));
+    EXPECT_TRUE(fs::is_socket(sockets / "clients:0"));
+    EXPECT_EQ(fs::status(sockets).permissions(), fs::perms::owner_all);
 }
 
 }  // namespace

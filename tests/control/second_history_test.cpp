@@ -141,9 +141,9 @@ TEST_F(LostFounders, ThatBeganAgainStopServingAndSpareTheAddedBoxsDisk) {
 
 TEST(NamedAsGone, ABoxThatAnswersTheOperatorIsRefusedThoughNoOtherBoxHearsIt) {
     TestCluster cluster({.module = TALLY_MODULE});
-    cluster.kill(4);
+    cluster.wipe(4);
     cluster.wait_healthy();
-    // With a lane too many, it runs but gets no link.
+    // With no map and a lane too many, it runs but gets no link.
     BoxConfig apart = cluster.config(4);
     apart.nodes = ++apart.lanes;
     save_box_config(apart, cluster.folder().config("b4"));

@@ -1,6 +1,7 @@
 // The guards that matter only in races too narrow for random faults to find, stepped by hand.
 #include <gmock/gmock.h>
 
+#include "base/box_ids.hpp"
 #include "io/etcd/seats.hpp"
 
 namespace tandem::etcd {
@@ -50,12 +51,13 @@ protected:
     }
     std::optional<Founding> round() {
         (void)founder.tick(survey, now += 100ms);
-        for (const BoxId box : survey.boxes) founder.on_vote(box, {.round = poll.round, .standing = standings.at(box)});
+        for (const BoxId box : survey.electorate.boxes())
+            founder.on_vote(box, {.round = poll.round, .standing = standings.at(box)});
         return founder.tick(survey, now);
     }
 
     Founder founder{0, *this};
-    Founder::Survey survey{.boxes = {0, 1, 2}, .map = {1, 7}};
+    Founder::Survey survey{.electorate = {map->boxes, {3, 4}}, .map = {1, 7}};
     std::array<Standing, 3> standings{};
 };
 
@@ -131,7 +133,7 @@ TEST_F(Decisions, ASeatThatHasMissedAnElectionIsNotCountedAsLive) {
 TEST_F(Decisions, ALearnerIsPromotedBeforeItServesClients) {
     Steward steward({}, *this);
     steward.on_present(1, {.member = 7, .seat = SeatState::starting});
-    steward.on_members({{{7, url_of(address_of(map->boxes[1]), etcd_peer_port), true}}}, now);
+    steward.on_members({{{7, peer_url(1), true}}}, now);
     steward.tick(now);
     ASSERT_EQ(steps.size(), 1);
     EXPECT_EQ(steps[0].kind, Step::Kind::promote);
@@ -142,8 +144,7 @@ protected:
     // Only the first `answering` boxes answer, and the last of those has `last_seat`.
     bool removes_within(Duration length, BoxId answering, SeatState last_seat = SeatState::serving) {
         std::vector<ListedMember> members;
-        for (const Box& box : map->boxes)
-            members.push_back({members.size() + 1, url_of(address_of(box), etcd_peer_port)});
+        for (const BoxId box : box_ids(map->boxes.size())) members.push_back({box + 1U, peer_url(box)});
         steps.clear();
         for (const Instant end = now + length; now < end;) {
             steward.on_members(members, now);
@@ -165,9 +166,9 @@ protected:
 };
 
 TEST_F(FiveSeats, NoSeatIsRemovedWhileTheRestMightLackAQuorum) {
-    EXPECT_FALSE(removes_within(20s, 2));
+    EXPECT_FALSE(removes_within(90s, 2));
     for (const BoxId box : {2, 3, 4}) set_state(box, BoxState::down);
-    EXPECT_FALSE(removes_within(20s, 2));
+    EXPECT_FALSE(removes_within(90s, 2));
     EXPECT_TRUE(removes_within(1s, 3));
 }
 
@@ -180,23 +181,36 @@ TEST_F(FiveSeats, ASeatThatHangsIsGivenTimeToRecoverAndOneThatEndedIsNot) {
     EXPECT_TRUE(removes_within(1s, 5, SeatState::none));
 }
 
-TEST_F(FiveSeats, BoxesThatOnlyTheStewardCannotHearAreNamedBeforeTheyLoseTheirSeats) {
+TEST_F(FiveSeats, BoxesThatOnlyTheStewardCannotHearAreNamedAndKeepTheirSeatsForAMinute) {
     EXPECT_FALSE(removes_within(1250ms, 3));
     EXPECT_THAT(roster.unheard, testing::ElementsAre(3, 4));
     EXPECT_FALSE(removes_within(500ms, 5));
     EXPECT_THAT(roster.unheard, testing::IsEmpty());
-    EXPECT_TRUE(removes_within(2s, 3));
+    EXPECT_FALSE(removes_within(55s, 3));
+    EXPECT_TRUE(removes_within(10s, 3));
 }
 
-TEST_F(FiveSeats, OneSilentSeatStaysBrieflyUnlessItHoldsUpADrain) {
+TEST_F(FiveSeats, ASeatWithNoSuccessorStaysUntilItsBoxIsDrainedAndStoppedOrIsRemoved) {
     set_state(4, BoxState::down);
-    EXPECT_FALSE(removes_within(1250ms, 4));
-    EXPECT_TRUE(removes_within(750ms, 4));
-    EXPECT_FALSE(removes_within(500ms, 5));
-    EXPECT_FALSE(removes_within(750ms, 4));
-    set_state(1, BoxState::draining);
-    ASSERT_TRUE(removes_within(500ms, 4));
-    EXPECT_EQ(std::ranges::find(steps, Step::Kind::remove, &Step::kind)->seat.box, 4);
+    EXPECT_FALSE(removes_within(300s, 4));
+    set_state(4, BoxState::drained);
+    EXPECT_FALSE(removes_within(300s, 5));
+    EXPECT_TRUE(removes_within(2s, 4));
+    set_state(4, BoxState::removed);
+    EXPECT_TRUE(removes_within(1s, 5));
+}
+
+TEST(Electorate, DoesWithoutBoxesThatAreDownOnlyWhileEveryMajorityHasAThirdDiskAmongTheRest) {
+    const auto of = [](std::size_t up, std::size_t down) {
+        std::vector<Box> boxes(up + down, {.state = BoxState::up, .enlisted = true});
+        for (std::size_t box = 0; box < down; ++box) boxes[box].state = BoxState::down;
+        return boxes;
+    };
+    EXPECT_FALSE(Electorate(of(4, 1), {}).can_do_without({0}));
+    EXPECT_TRUE(Electorate(of(5, 1), {}).can_do_without({0}));
+    EXPECT_FALSE(Electorate(of(5, 2), {}).can_do_without({0, 1}));
+    EXPECT_TRUE(Electorate(of(6, 2), {}).can_do_without({0, 1}));
+    EXPECT_FALSE(Electorate(of(24, 1), {}).can_do_without({1}));
 }
 
 }  // namespace

@@ -37,6 +37,10 @@ public:
 
         void send_frame(BoxId to, ByteView frame) override { world_.carry(self_, to, std::string(frame)); }
         void start_seat(const SeatStart& start) override {
+            if (world_.full_disks.contains(self_)) {
+                status_ = {.state = SeatState::starting};
+                return;
+            }
             founding = start.founding;
             member = start.first_map ? world_.found(start) : std::ranges::find(start.seats, self_, &Seat::box)->member;
             EXPECT_TRUE(world_.started_.insert(member).second) << "a seat started twice";
@@ -57,7 +61,9 @@ public:
         }
         [[nodiscard]] MemberId last_leader() const { return status_.leader; }
         void turn() {
-            const SeatStatus status = world_.status_of(self_);
+            SeatStatus status = world_.status_of(self_);
+            if (status_.state == SeatState::starting && member == 0 && world_.full_disks.contains(self_))
+                status.trouble = "full";
             if (status != status_) seats.on_seat_status(status_ = status, world_.now_);
             if (const auto step = std::exchange(step_, std::nullopt)) {
                 seats.on_members(world_.apply(self_, *step), world_.now_);
@@ -129,6 +135,9 @@ public:
     std::set<BoxId> cut_off;  // These reach each other, and no other box.
     std::set<BoxId> draining;
     std::set<BoxId> on_probation;  // These stay down, though they answer.
+    std::set<BoxId> set_aside;
+    std::set<BoxId> full_disks;  // Their seats fail to start.
+    std::map<BoxId, std::string> zones;
     bool promotes = true;
     std::size_t loss_percent = 0;
 
@@ -201,7 +210,7 @@ private:
         if (hosts_[box]->member == 0 || !reaches_leader(box, etcd)) return std::nullopt;
         const auto target = std::ranges::find(etcd.members, step.seat.member, &ListedMember::member);
         if (step.kind == Step::Kind::add_learner) {
-            etcd.members.push_back({++next_id_, url_of(step.seat.address, etcd_peer_port), true});
+            etcd.members.push_back({++next_id_, peer_url(step.seat.box), true});
         } else if (target != etcd.members.end() && step.kind == Step::Kind::remove) {
             etcd.members.erase(target);
         } else if (target != etcd.members.end() && step.kind == Step::Kind::promote) {
@@ -221,7 +230,7 @@ private:
             EXPECT_GE(map->proposal, disks_[box]->proposal) << "the founding forgets a map that b" << box << " has";
         }
         latest_ = start.founding;
-        etcds_[latest_] = {.members = {{++next_id_, url_of(start.seats[0].address, etcd_peer_port)}}, .stored = map};
+        etcds_[latest_] = {.members = {{++next_id_, peer_url(start.seats[0].box)}}, .stored = map};
         etcds_[latest_].leader = next_id_;
         return next_id_;
     }
@@ -240,6 +249,8 @@ private:
             if (state == BoxState::removed) continue;
             const BoxState serving = draining.contains(id) ? BoxState::draining : BoxState::up;
             state = hosts_[id] && linked(box, id) && !on_probation.contains(id) ? serving : BoxState::down;
+            map.boxes[id].set_aside = set_aside.contains(id);
+            map.boxes[id].zone = zones[id];
             if (state == serving) map.boxes[id].incarnation = hosts_[id]->incarnation;
         }
         etcd.stored = std::make_shared<const Map>(std::move(map));

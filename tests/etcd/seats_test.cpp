@@ -52,7 +52,7 @@ TEST(Seats, ABoxThatWaitsToBeReadmittedHoldsASeatUntilOneThatIsUpCanTakeIt) {
     world.kill(3);
     world.kill(5);
     world.run_for(3s);
-    ASSERT_THAT(world.voters(), ElementsAre(0, 1, 2, 4));
+    ASSERT_THAT(world.voters(), ElementsAre(0, 1, 2, 4, SeatWorld::dead_seat));
     world.start(3);
     world.run_for(1s);
     EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 3, 4));
@@ -62,16 +62,79 @@ TEST(Seats, ABoxThatWaitsToBeReadmittedHoldsASeatUntilOneThatIsUpCanTakeIt) {
     EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2, 4, 5));
 }
 
-TEST(Seats, TwoBoxesCanDieTheMomentThatAThirdIsBackFromAShortCut) {
+// Some two of the first three boxes die, the leader among them or not.
+void expect_a_quorum_without_two(SeatWorld& world, std::uint64_t seed) {
+    for (const BoxId box : box_ids(3)) {
+        if (box != seed % 3) world.kill(box);
+    }
+    world.run_for(4s);
+    EXPECT_THAT(world.voters(), Not(IsEmpty()));
+    EXPECT_EQ(world.latest_founding(), 1);
+}
+
+TEST(Seats, TwoBoxesCanDieTheMomentThatOthersAreBackFromACutOfAnyLength) {
+    for (std::uint64_t seed = 1; seed <= 120; ++seed) {
+        SCOPED_TRACE(seed);
+        SeatWorld world(5 + seed % 4, seed);
+        world.run_for(3s);
+        world.cut_off = seed % 5 == 0 ? std::set<BoxId>{3, 4} : std::set<BoxId>{4};
+        world.run_for(seed < 110 ? 30ms * seed : 400ms * seed);
+        world.cut_off.clear();
+        expect_a_quorum_without_two(world, seed);
+    }
+}
+
+TEST(Seats, TwoBoxesCanDieAtAnyMomentOfADrainOrOfSettingABoxAside) {
+    for (std::uint64_t seed = 1; seed <= 120; ++seed) {
+        SCOPED_TRACE(seed);
+        SeatWorld world(5 + seed % 4, seed);
+        world.run_for(3s);
+        (seed % 5 == 0 ? world.set_aside : world.draining) = {4};
+        world.run_for(10ms * seed);
+        expect_a_quorum_without_two(world, seed);
+    }
+}
+
+TEST(Seats, NoZoneKeepsMoreThanTwoSeatsAndNoBoxThatIsSetAsideKeepsOne) {
+    SeatWorld world(9);
+    world.run_for(3s);
+    for (const BoxId box : box_ids(9)) world.zones[box] = box < 5 ? "east" : box < 8 ? "west" : "north";
+    world.set_aside = {0, 5};
+    world.run_for(5s);
+    using testing::AnyOfArray;
+    const auto east = AnyOfArray<BoxId>({1, 2, 3, 4});
+    EXPECT_THAT(world.voters(), ElementsAre(east, east, 6, 7, 8));
+
+    // Five seats come before spreading them.
+    world.kill(8);
+    world.set_aside.clear();
+    world.run_for(5s);
+    EXPECT_THAT(world.voters(), testing::AllOf(SizeIs(5), Not(Contains(SeatWorld::dead_seat))));
+    world.start(8);
+    world.run_for(5s);
+    EXPECT_THAT(world.voters(), Contains(8));
+}
+
+TEST(Seats, AFounderThatCannotRunEtcdLeavesTheFoundingToTheNext) {
     SeatWorld world(5);
     world.run_for(3s);
-    world.cut_off = {4};
-    world.run_for(1200ms);
-    world.cut_off.clear();
-    world.kill(0);
-    world.kill(1);
-    world.run_for(3s);
+    for (const BoxId box : box_ids(5)) world.kill(box);
+    world.full_disks = {0, 1};
+    for (const BoxId box : box_ids(5)) world.start(box);
+    world.run_for(5s);
     EXPECT_THAT(world.voters(), ElementsAre(2, 3, 4));
+}
+
+TEST(Seats, AFoundingGoesOnWithoutAFirstBoxThatDiedLongBefore) {
+    SeatWorld world(7);
+    world.run_for(3s);
+    world.kill(0);
+    world.run_for(5s);
+    for (const BoxId box : {1, 2, 3}) world.kill(box);
+    for (const BoxId box : {1, 2, 3}) world.start(box);
+    world.run_for(10s);
+    EXPECT_THAT(world.voters(), testing::AllOf(SizeIs(5), Not(Contains(SeatWorld::dead_seat))));
+    EXPECT_EQ(world.latest_founding(), 2);
 }
 
 TEST(Seats, ALearnerThatEndsIsReplacedAtOnce) {
@@ -114,7 +177,7 @@ TEST(Seats, AMinorityFoundsNothingHoweverLongItIsCutOff) {
     SeatWorld world(5);
     world.run_for(3s);
     world.cut_off = {0, 1};
-    world.run_for(60s);
+    world.run_for(70s);
     EXPECT_THAT(world.voters(), ElementsAre(2, 3, 4));
 
     world.cut_off = {};

@@ -20,6 +20,7 @@ struct Launch {
     std::vector<char*> environment;
     std::vector<Command::Descriptor> descriptors;
     bool own_process_group = false;
+    const char* working_folder = nullptr;
     int first_unused_fd = STDERR_FILENO + 1;
     pid_t parent = ::getpid();
     int error = 0;
@@ -37,6 +38,7 @@ Launch prepare(const Command& command) {
     Launch launch{.arguments = pointers_to(command.arguments), .descriptors = command.descriptors};
     launch.arguments.insert(launch.arguments.begin(), const_cast<char*>(command.program.c_str()));
     launch.own_process_group = command.own_process_group;
+    if (!command.working_folder.empty()) launch.working_folder = command.working_folder.c_str();
     if (command.environment) launch.environment = pointers_to(*command.environment);
     for (const auto& passed : command.descriptors) {
         launch.first_unused_fd = std::max(launch.first_unused_fd, passed.in_child + 1);
@@ -60,8 +62,10 @@ int become_program(void* argument) {
     ::sigemptyset(&none);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
     if (launch.own_process_group) ::setpgid(0, 0);
+    const bool is_in_place = launch.working_folder == nullptr || ::chdir(launch.working_folder) == 0;
     // The parent may have died before the request took effect.
-    if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == launch.parent && pass_descriptors(launch)) {
+    if (is_in_place && ::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == launch.parent &&
+        pass_descriptors(launch)) {
         ::execvpe(launch.arguments[0], launch.arguments.data(),
                   launch.environment.empty() ? environ : launch.environment.data());
     }

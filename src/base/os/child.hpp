@@ -22,6 +22,7 @@ struct Command {
     std::vector<Descriptor> descriptors;                  // The child has these and the standard three, and no others.
     std::optional<std::vector<std::string>> environment;  // "NAME=value"; by default the parent's.
     bool own_process_group = false;
+    std::filesystem::path working_folder;  // By default the parent's.
 };
 
 class Child {

@@ -102,8 +102,7 @@ Request step_request(const Step& step) {
     switch (step.kind) {
         case Step::Kind::add_learner:
             return request("/v3/cluster/member/add",
-                           {{"peerURLs", json::array(1, json::value(url_of(step.seat.address, etcd_peer_port)))},
-                            {"isLearner", true}});
+                           {{"peerURLs", json::array(1, json::value(peer_url(step.seat.box)))}, {"isLearner", true}});
         case Step::Kind::promote:
             return request("/v3/cluster/member/promote", {{"ID", member}});
         case Step::Kind::remove:

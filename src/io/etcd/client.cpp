@@ -2,9 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/json/parse.hpp>
@@ -16,24 +14,19 @@ namespace tandem::etcd {
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
-using asio::ip::tcp;
 using boost::system::error_code;
-using Connection = asio::ssl::stream<tcp::socket>;
+using Connection = asio::local::stream_protocol::socket;
 
 struct Client::Pool {
     asio::io_context& context;
-    asio::ssl::context tls{asio::ssl::context::tls_client};
-    std::multimap<std::pair<std::string, std::uint16_t>, std::unique_ptr<Connection>> idle;
+    Dial dial;
+    std::multimap<BoxId, std::unique_ptr<Connection>> idle;
 };
 
 class Client::Call : public std::enable_shared_from_this<Call> {
 public:
-    Call(Pool& pool, const BoxAddress& seat, std::function<void(Reply)> done)
-        : pool_(pool),
-          seat_(seat.address, seat.port + etcd_client_port),
-          done_(std::move(done)),
-          resolver_(pool.context),
-          deadline_(pool.context) {}
+    Call(Pool& pool, BoxId seat, std::function<void(Reply)> done)
+        : pool_(pool), seat_(seat), done_(std::move(done)), deadline_(pool.context) {}
 
     void start(const Request& request, Duration limit) {
         body_ = request.body;
@@ -62,20 +55,10 @@ private:
     }
 
     void dial() {
-        connection_ = std::make_unique<Connection>(pool_.context, pool_.tls);
-        connection_->set_verify_callback(asio::ssl::host_name_verification(seat_.first));
-        resolver_.async_resolve(seat_.first, std::to_string(seat_.second),
-                                then([this](const auto& found) { connect(found); }));
-    }
-
-    void connect(const tcp::resolver::results_type& endpoints) {
-        asio::async_connect(connection_->next_layer(), endpoints, then([this](const auto&) { shake_hands(); }));
-    }
-
-    void shake_hands() {
-        error_code ignored;
-        connection_->next_layer().set_option(tcp::no_delay(true), ignored);
-        connection_->async_handshake(Connection::client, then([this] { write(); }));
+        os::Fd socket = pool_.dial(seat_);
+        if (!socket) return asio::post(pool_.context, [self = shared_from_this()] { self->finish(std::nullopt); });
+        connection_ = std::make_unique<Connection>(pool_.context, asio::local::stream_protocol(), socket.release());
+        write();
     }
 
     void write() {
@@ -104,14 +87,13 @@ private:
         if (!done_) return;
         deadline_.cancel();
         error_code ignored;
-        if (connection_) connection_->next_layer().close(ignored);
+        if (connection_) connection_->close(ignored);
         std::exchange(done_, nullptr)(std::move(reply));
     }
 
     Pool& pool_;
-    std::pair<std::string, std::uint16_t> seat_;
+    BoxId seat_;
     std::function<void(Reply)> done_;
-    tcp::resolver resolver_;
     asio::steady_timer deadline_;
     std::unique_ptr<Connection> connection_;
     bool reused_ = false;
@@ -121,16 +103,11 @@ private:
     http::response<http::string_body> response_;
 };
 
-Client::Client(asio::io_context& context, const Keys& keys) : pool_(std::make_unique<Pool>(context)) {
-    pool_->tls.add_certificate_authority(asio::buffer(keys.ca));
-    pool_->tls.use_certificate_chain(asio::buffer(keys.certificate));
-    pool_->tls.use_private_key(asio::buffer(keys.private_key), asio::ssl::context::pem);
-    pool_->tls.set_verify_mode(asio::ssl::verify_peer);
-}
+Client::Client(asio::io_context& context, Dial dial) : pool_(std::make_unique<Pool>(context, std::move(dial))) {}
 
 Client::~Client() = default;
 
-void Client::call(const BoxAddress& seat, const Request& request, Duration limit, std::function<void(Reply)> done) {
+void Client::call(BoxId seat, const Request& request, Duration limit, std::function<void(Reply)> done) {
     std::make_shared<Call>(*pool_, seat, std::move(done))->start(request, limit);
 }
 

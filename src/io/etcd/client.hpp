@@ -1,4 +1,4 @@
-// Calls etcd's JSON gateway over mutual TLS, and keeps its connections open for the next call.
+// Calls etcd's JSON gateway, and keeps its connections open for the next call.
 // Every call ends by its time limit. A call without a reply may still have taken effect.
 #pragma once
 
@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "io/config/box_config.hpp"
+#include "base/os/fd.hpp"
 #include "io/etcd/api.hpp"
 
 namespace tandem::etcd {
@@ -14,12 +14,15 @@ namespace tandem::etcd {
 // For use on the context's thread. Stop that thread before destroying this.
 class Client {
 public:
-    Client(boost::asio::io_context& context, const Keys& keys);
+    // Gives a Unix socket that leads to that box's seat, or none.
+    using Dial = std::function<os::Fd(BoxId)>;
+
+    Client(boost::asio::io_context& context, Dial dial);
     Client(const Client&) = delete;
     Client& operator=(const Client&) = delete;
     ~Client();
 
-    void call(const BoxAddress& seat, const Request& request, Duration limit, std::function<void(Reply)> done);
+    void call(BoxId seat, const Request& request, Duration limit, std::function<void(Reply)> done);
     void close_idle_connections();
 
 private:

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration poll_gap = 100ms;
 constexpr Duration fence_gap = 10ms;
 constexpr Duration longest_round = 2s;  // Older answers are too stale to stop seats by.
+constexpr Duration wait_for_stragglers = 1s;
 
 }  // namespace
 
@@ -21,10 +22,13 @@ void Founder::on_vote(BoxId from, const frame::Vote& vote) {
 
 std::optional<Founding> Founder::tick(const Survey& survey, Instant now) {
     if (now >= round_end_) begin_round(now);
+    excuse_absent(survey, now);
     if (missing(survey).empty()) {
-        std::erase_if(votes_, [&](const auto& vote) { return !std::ranges::binary_search(survey.boxes, vote.first); });
+        std::erase_if(votes_,
+                      [&](const auto& vote) { return std::ranges::count(survey.electorate.boxes(), vote.first) == 0; });
         if (!is_fencing()) {
             ballot_ = choose_ballot(survey);
+            if (!is_fencing()) excused_.clear();
         } else if (check_fence(survey)) {
             const Founding founding = ballot_;
             give_up();
@@ -46,6 +50,7 @@ void Founder::give_up() {
     ballot_ = 0;
     votes_.clear();
     fenced_.clear();
+    excused_.clear();
     round_end_ = {};
 }
 
@@ -56,9 +61,17 @@ void Founder::begin_round(Instant now) {
     votes_.clear();
 }
 
+void Founder::excuse_absent(const Survey& survey, Instant now) {
+    if (!survey.electorate.can_do_without(excused_)) excused_.clear();
+    if (now < round_end_ - longest_round + wait_for_stragglers) return;
+    std::set<BoxId> absent = excused_;
+    for (const BoxId box : missing(survey)) absent.insert(box);
+    if (survey.electorate.can_do_without(absent)) excused_ = std::move(absent);
+}
+
 std::vector<BoxId> Founder::missing(const Survey& survey) const {
-    std::vector<BoxId> boxes = survey.boxes;
-    std::erase_if(boxes, [&](BoxId box) { return votes_.contains(box); });
+    std::vector<BoxId> boxes = survey.electorate.boxes();
+    std::erase_if(boxes, [&](BoxId box) { return votes_.contains(box) || excused_.contains(box); });
     return boxes;
 }
 

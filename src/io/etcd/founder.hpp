@@ -3,13 +3,15 @@
 // same incarnation. So there was a moment between the rounds with no seat anywhere. As seats never restart, the old
 // etcd is gone for good, and no box can have acted on a map newer than the newest in the second round.
 //
-// A founder needs the promise of every other founder, so two cannot both succeed.
+// Only boxes that the `Electorate` can do without may stay silent. A founder needs the promise of every other founder,
+// so two cannot both succeed.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "io/etcd/electorate.hpp"
 #include "io/etcd/seat_shell.hpp"
 
 namespace tandem::etcd {
@@ -17,10 +19,10 @@ namespace tandem::etcd {
 class Founder {
 public:
     struct Survey {
-        std::vector<BoxId> boxes;  // All that must answer, in order, this one included.
-        MapAge map;                // The newest that this box holds.
-        Founding latest = 0;       // The latest etcd that this box has heard of.
-        bool ordered = false;      // An operator wants boxes removed, so go on even if etcd has a leader.
+        Electorate electorate;
+        MapAge map;            // The newest that this box holds.
+        Founding latest = 0;   // The latest etcd that this box has heard of.
+        bool ordered = false;  // An operator wants boxes removed, so go on even if etcd has a leader.
     };
 
     Founder(BoxId self, SeatShell& shell) : self_(self), shell_(shell) {}
@@ -37,6 +39,7 @@ private:
     using Votes = std::map<BoxId, Standing>;
 
     void begin_round(Instant now);
+    void excuse_absent(const Survey& survey, Instant now);
     [[nodiscard]] std::vector<BoxId> missing(const Survey& survey) const;
     [[nodiscard]] Founding choose_ballot(const Survey& survey) const;
     // True once the fence has held for two rounds.
@@ -47,7 +50,8 @@ private:
     Founding ballot_ = 0;
     std::uint64_t round_ = 0;
     Votes votes_;
-    Votes fenced_;  // The round before, if it showed every box fenced.
+    Votes fenced_;             // The round before, if it showed every box fenced.
+    std::set<BoxId> excused_;  // From this ballot.
     Instant round_end_;
     Instant next_poll_;
 };

@@ -20,15 +20,19 @@ constexpr Duration step_limit = 1s;
 constexpr Duration rest_after_failure = 1s;
 constexpr unsigned misses_until_hung = 3;
 constexpr unsigned failed_starts_until_rest = 4;
+constexpr std::uintmax_t megabytes_needed = 200;  // etcd sets two files of 64 MB aside as it starts.
 
 }  // namespace
 
-LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, Callbacks callbacks)
+LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, const SeatSockets& sockets,
+                     Tunnel& tunnel, Callbacks callbacks)
     : config_(config),
       folder_(data / "etcd"),
       log_(data / "etcd.log"),
+      sockets_(sockets),
+      tunnel_(tunnel),
       callbacks_(std::move(callbacks)),
-      client_(loop_.context(), config.keys) {
+      client_(loop_.context(), [this](BoxId) { return sockets_.connect(client_socket); }) {
     loop_.post([this] { end(); });
 }
 
@@ -43,7 +47,7 @@ void LocalSeat::start(SeatStart start) {
         try {
             launch(start);
         } catch (const std::exception& error) {
-            give_up(fmt::format("{}; is Debian's etcd-server installed?", error.what()));
+            give_up(error.what());
         }
     });
 }
@@ -56,15 +60,43 @@ void LocalSeat::stop() {
 }
 
 void LocalSeat::take_step(Step step) {
-    loop_.post([this, step = std::move(step)] {
+    loop_.post([this, step] {
         if (step.kind == Step::Kind::list) return list_members();
-        client_.call(config_.boxes[config_.self], step_request(step), step_limit,
-                     [this](const Reply&) { list_members(); });
+        client_.call(config_.self, step_request(step), step_limit, [this](const Reply&) { list_members(); });
     });
 }
 
+void LocalSeat::meet(std::vector<Seat> seats) {
+    loop_.post([this, seats = std::move(seats)] {
+        try {
+            lead_to(seats);
+        } catch (const std::system_error& error) {
+            give_up(error.what());
+        }
+    });
+}
+
+void LocalSeat::lead_to(const std::vector<Seat>& seats) {
+    for (const Seat& seat : seats) {
+        if (reachable_.contains(seat.box)) continue;
+        tunnel_.lead_to(seat.box);
+        reachable_.insert(seat.box);
+    }
+}
+
 void LocalSeat::launch(const SeatStart& start) {
-    os::Command command = prepare_seat(config_, start, folder_);
+    std::filesystem::remove_all(folder_);
+    const std::filesystem::path data = folder_.parent_path();
+    if (const std::uintmax_t free = std::filesystem::space(data).available / 1'000'000; free < megabytes_needed) {
+        throw std::runtime_error(
+            fmt::format("the disk of {} has {} MB free, and etcd needs {}", data.string(), free, megabytes_needed));
+    }
+    // A killed etcd leaves its sockets, and the next would refuse to listen.
+    std::filesystem::remove(sockets_.folder() / client_socket);
+    std::filesystem::remove(sockets_.folder() / peer_socket(config_.self));
+    lead_to(start.seats);
+    tunnel_.admit_peers(true);
+    os::Command command = seat_command(config_, start, folder_, sockets_.folder());
     const os::File log(log_, O_WRONLY | O_CREAT | O_TRUNC);
     command.descriptors = {{log.fd(), STDOUT_FILENO}, {log.fd(), STDERR_FILENO}};
     process_.emplace(command);
@@ -83,17 +115,18 @@ void LocalSeat::end() {
 }
 
 // Seats that keep ending before they serve count as hung for a while, so that the next is not started at once.
-void LocalSeat::give_up(std::string_view why) {
-    spdlog::warn("etcd: {}", why);
+void LocalSeat::give_up(const std::string& why) {
+    spdlog::warn("this box has lost its seat: {}", why);
     end();
-    if (status_.state != SeatState::starting || ++failed_starts_ < failed_starts_until_rest) return publish({});
-    publish({.state = SeatState::hung});
+    if (status_.state != SeatState::starting) return publish({});
+    if (++failed_starts_ < failed_starts_until_rest) return publish({.trouble = why});
+    publish({.state = SeatState::hung, .trouble = why});
     run_after(timer_, rest_after_failure, [this] { publish({}); });
 }
 
 void LocalSeat::watch() {
     if (const auto exit = process_ ? process_->try_wait() : std::nullopt) {
-        return give_up(fmt::format("this box's seat ended with {}; see {}", os::describe_exit(*exit), log_.string()));
+        return give_up(fmt::format("etcd ended with {}; see {}", os::describe_exit(*exit), log_.string()));
     }
     ask(status_request(), [this](const Reply& reply) { on_watched(reply); });
 }
@@ -106,8 +139,11 @@ void LocalSeat::on_watched(const Reply& reply) {
         publish(read_status(*reply));
     } else if (status_.state == SeatState::starting ? steady_now() > launched_ + starting_limit
                                                     : ++misses_ >= misses_until_hung) {
-        publish({.state = SeatState::hung});
+        const bool never_served = status_.state == SeatState::starting;
+        publish({.state = SeatState::hung,
+                 .trouble = never_served ? fmt::format("etcd does not start; see {}", log_.string()) : ""});
     }
+    tunnel_.admit_peers(status_.state != SeatState::hung);
     run_after(timer_, status_.state == SeatState::starting ? starting_gap : watch_gap, [this] { watch(); });
 }
 
@@ -124,17 +160,16 @@ void LocalSeat::publish(const SeatStatus& status) {
 }
 
 void LocalSeat::list_members() {
-    client_.call(config_.boxes[config_.self], step_request({}), step_limit, [this](const Reply& reply) {
+    client_.call(config_.self, step_request({}), step_limit, [this](const Reply& reply) {
         std::vector<ListedMember> members = reply ? read_members(*reply) : std::vector<ListedMember>();
         callbacks_.on_members(members.empty() ? std::nullopt : std::optional(std::move(members)));
     });
 }
 
 void LocalSeat::ask(const Request& request, std::function<void(const Reply&)> done) {
-    client_.call(config_.boxes[config_.self], request, watch_limit,
-                 [this, run = run_, done = std::move(done)](const Reply& reply) {
-                     if (run == run_) done(reply);
-                 });
+    client_.call(config_.self, request, watch_limit, [this, run = run_, done = std::move(done)](const Reply& reply) {
+        if (run == run_) done(reply);
+    });
 }
 
 }  // namespace tandem::etcd

@@ -3,10 +3,11 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "base/os/child.hpp"
 #include "io/etcd/client.hpp"
-#include "io/etcd/loop.hpp"
+#include "io/etcd/tunnel.hpp"
 
 namespace tandem::etcd {
 
@@ -14,12 +15,13 @@ class LocalSeat {
 public:
     // All are called on the seat's thread.
     struct Callbacks {
-        std::function<void(SeatStatus)> on_status;
+        std::function<void(const SeatStatus&)> on_status;
         std::function<void(Blob)> on_stored;
         std::function<void(std::optional<std::vector<ListedMember>>)> on_members;
     };
 
-    LocalSeat(const BoxConfig& config, const std::filesystem::path& data, Callbacks callbacks);
+    LocalSeat(const BoxConfig& config, const std::filesystem::path& data, const SeatSockets& sockets, Tunnel& tunnel,
+              Callbacks callbacks);
     LocalSeat(const LocalSeat&) = delete;
     LocalSeat& operator=(const LocalSeat&) = delete;
     ~LocalSeat() { shut_down(); }
@@ -29,11 +31,14 @@ public:
     void start(SeatStart start);
     void stop();
     void take_step(Step step);
+    // Lets the seat reach these others.
+    void meet(std::vector<Seat> seats);
 
 private:
     void launch(const SeatStart& start);
+    void lead_to(const std::vector<Seat>& seats);
     void end();
-    void give_up(std::string_view why);
+    void give_up(const std::string& why);
     void watch();
     void on_watched(const Reply& reply);
     void store_first_map();
@@ -46,6 +51,9 @@ private:
     const BoxConfig& config_;
     std::filesystem::path folder_;
     std::filesystem::path log_;
+    const SeatSockets& sockets_;
+    Tunnel& tunnel_;
+    std::set<BoxId> reachable_;
     Callbacks callbacks_;
     Client client_;
     boost::asio::steady_timer timer_{loop_.context()};

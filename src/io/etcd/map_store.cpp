@@ -4,30 +4,28 @@
 
 namespace tandem::etcd {
 
-MapStore::MapStore(const BoxConfig& config, const std::filesystem::path& data, SeatsConfig seats, Agent& agent,
-                   Wiring wiring)
-    : self_(config.self),
-      agent_(agent),
+MapStore::MapStore(const BoxConfig& config, const std::filesystem::path& data, SeatsConfig seats,
+                   net::Listener& listener, Agent& agent, Wiring wiring)
+    : agent_(agent),
       wiring_(std::move(wiring)),
       seats_(std::move(seats), *this),
-      seat_(config, data, seat_callbacks()),
-      swapper_(config.keys, [this](const Blob& map) { on_stored(map); }) {}
+      tunnel_(config.self, listener, sockets_),
+      seat_(config, data, sockets_, tunnel_, seat_callbacks()),
+      swapper_([this](BoxId box) { return tunnel_.call(box); }, [this](const Blob& map) { on_stored(map); }) {}
 
 void MapStore::stop() {
     swapper_.stop();
     seat_.shut_down();
+    tunnel_.stop();
 }
 
 void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map) {
     swapper_.try_swap(expected, version, std::move(map));
 }
 
-Instant MapStore::tick(Instant now) {
-    if (warm_ != may_coordinate()) {
-        warm_ = !warm_;
-        use_roster(seats_.roster());
-    }
-    return seats_.tick(now);
+void MapStore::use_roster(const Roster& roster) {
+    swapper_.use_roster(roster);
+    if (seats_.is_seated()) seat_.meet(roster.seats);
 }
 
 void MapStore::note(std::string_view line) {
@@ -36,7 +34,7 @@ void MapStore::note(std::string_view line) {
 
 LocalSeat::Callbacks MapStore::seat_callbacks() {
     return {.on_status =
-                [this](SeatStatus status) {
+                [this](const SeatStatus& status) {
                     wiring_.post([this, status] { seats_.on_seat_status(status, steady_now()); });
                 },
             .on_stored = [this](const Blob& map) { on_stored(map); },
@@ -48,13 +46,6 @@ LocalSeat::Callbacks MapStore::seat_callbacks() {
 
 void MapStore::on_stored(const Blob& map) {
     wiring_.post([this, map] { on_map(*map); });
-}
-
-// The coordinator is the first box that works, so it is one of the first three even if two die at once.
-bool MapStore::may_coordinate() const {
-    const std::vector<Box>& boxes = seats_.boxes();
-    if (self_ >= boxes.size()) return false;
-    return std::count_if(boxes.begin(), boxes.begin() + self_, std::mem_fn(&Box::serves)) < 3;
 }
 
 }  // namespace tandem::etcd

@@ -16,12 +16,15 @@ public:
         std::function<void(std::function<void()>)> post;  // From any thread, to the control thread, which then ticks.
     };
 
-    MapStore(const BoxConfig& config, const std::filesystem::path& data, SeatsConfig seats, Agent& agent,
-             Wiring wiring);
+    MapStore(const BoxConfig& config, const std::filesystem::path& data, SeatsConfig seats, net::Listener& listener,
+             Agent& agent, Wiring wiring);
+    MapStore(const MapStore&) = delete;
+    MapStore& operator=(const MapStore&) = delete;
+    ~MapStore() override { stop(); }
     void stop();
 
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
-    Instant tick(Instant now);
+    Instant tick(Instant now) { return seats_.tick(now); }
     Seats& seats() { return seats_; }
 
 private:
@@ -29,7 +32,7 @@ private:
     void start_seat(const SeatStart& start) override { seat_.start(start); }
     void stop_seat() override { seat_.stop(); }
     void take_step(const Step& step) override { seat_.take_step(step); }
-    void use_roster(const Roster& roster) override { swapper_.use_roster(roster, warm_); }
+    void use_roster(const Roster& roster) override;
     [[nodiscard]] const MapPtr& newest() const override { return agent_.newest(); }
     void on_map(ByteView bytes) override { agent_.on_map(bytes, steady_now()); }
     void fence(Founding founding) override { agent_.fence(founding); }
@@ -37,15 +40,14 @@ private:
 
     LocalSeat::Callbacks seat_callbacks();
     void on_stored(const Blob& map);
-    [[nodiscard]] bool may_coordinate() const;
 
-    BoxId self_;
     Agent& agent_;
     Wiring wiring_;
     Seats seats_;
+    SeatSockets sockets_;
+    Tunnel tunnel_;
     LocalSeat seat_;
     Swapper swapper_;
-    bool warm_ = false;
 };
 
 }  // namespace tandem::etcd

@@ -1,4 +1,4 @@
-// How a seat's etcd is run: on an empty folder, behind mutual TLS, and tuned to elect a leader in about 150 ms.
+// How a seat's etcd is run: on an empty folder, and with Unix sockets as its only way in or out.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +8,7 @@
 
 namespace tandem::etcd {
 
-// Empties `folder` and writes the box's keys into it. Throws if that fails or the box's address is unknown.
-os::Command prepare_seat(const BoxConfig& config, const SeatStart& start, const std::filesystem::path& folder);
+os::Command seat_command(const BoxConfig& config, const SeatStart& start, const std::filesystem::path& folder,
+                         const std::filesystem::path& sockets);
 
 }  // namespace tandem::etcd

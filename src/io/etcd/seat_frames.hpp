@@ -18,7 +18,6 @@ constexpr std::size_t most_seats = 5;
 
 struct Seat {
     BoxId box = 0;
-    BoxAddress address;
     MemberId member = 0;
     bool learner = false;
     std::uint64_t invited = 0;  // The incarnation that may start this learner. No other may, nor that one twice.
@@ -106,7 +105,12 @@ struct Gone {
     std::vector<BoxId> boxes;
 };
 
-using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone>;
+// From a founder that cannot run etcd to the next in line, which founds in its place for as long as this is repeated.
+struct Deputize {
+    Gone gone;
+};
+
+using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize>;
 
 }  // namespace frame
 }  // namespace tandem::etcd

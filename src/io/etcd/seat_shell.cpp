@@ -4,10 +4,12 @@
 
 namespace tandem::etcd {
 
-std::string url_of(const BoxAddress& box, PortOffset offset) {
-    const int port = box.port + offset;
-    if (box.address.find(':') != std::string::npos) return fmt::format("https://[{}]:{}", box.address, port);
-    return fmt::format("https://{}:{}", box.address, port);
+std::string peer_socket(BoxId box) {
+    return fmt::format("box{}:0", box);
+}
+
+std::string peer_url(BoxId box) {
+    return "unix://" + peer_socket(box);
 }
 
 }  // namespace tandem::etcd

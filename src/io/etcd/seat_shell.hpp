@@ -22,6 +22,7 @@ struct SeatStatus {
     MemberId member = 0;
     MemberId leader = 0;  // Zero if it knows none.
     std::uint64_t term = 0;
+    std::string trouble;  // Why it could not start, if that is why it is gone or hangs.
     friend bool operator==(const SeatStatus&, const SeatStatus&) = default;
 };
 
@@ -64,10 +65,13 @@ public:
     virtual void note(std::string_view line) = 0;
 };
 
-std::string url_of(const BoxAddress& box, PortOffset offset);
+// etcd's sockets, by their names in its working folder. It demands that each look like a host and a port.
+constexpr const char* client_socket = "clients:0";
+std::string peer_socket(BoxId box);
+std::string peer_url(BoxId box);
 
 inline BoxAddress address_of(const Box& box) {
-    return {.name = box.name, .address = box.address, .port = box.port};
+    return {.name = box.name, .address = box.address, .port = box.port, .zone = box.zone};
 }
 
 inline MapAge age_of(const MapPtr& map) {

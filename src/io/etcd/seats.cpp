@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/map/map_codec.hpp"
@@ -15,13 +14,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration steward_patience = 2500ms;
-constexpr Duration leader_patience = 1s;  // Several elections.
+constexpr Duration leader_patience = 1500ms;  // Several elections.
 constexpr Duration founding_patience = 20s;
 constexpr Duration listening_time = 750ms;  // Long enough for a running box to dial again.
 constexpr Duration hello_gap = 200ms;
 constexpr Duration alarm_length = 1s;
 constexpr Duration hearsay_length = 3s;  // Longer than a round of hellos.
 constexpr Duration idle_gap = 250ms;
+constexpr Duration rest_when_unfit = 10s;
 
 }  // namespace
 
@@ -29,17 +29,15 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
     const auto on_present = [&](const frame::Present& present) {
         if (steward_) steward_->on_present(from, present.standing);
     };
-    const auto on_gone = [&](const frame::Gone& gone) {
-        gone_ = {gone.boxes.begin(), gone.boxes.end()};
-        gone_until_ = now + alarm_length;
-    };
     wire::for_each_frame<frame::Any>(
         frame, wire::Overloaded{[&](const frame::Announce& announce) { on_announce(from, announce.roster, now); },
                                 [&](const frame::Hello& hello) { on_hello(from, hello.standing, now); },
                                 [&](const frame::News& news) { on_roster(news.roster, now); },
                                 [&](const frame::MapCopy& copy) { on_map_copy(copy.bytes); },
                                 [&](const frame::Poll& poll) { on_poll(from, poll, now); },
-                                [&](const frame::Vote& vote) { founder_.on_vote(from, vote); }, on_present, on_gone});
+                                [&](const frame::Vote& vote) { founder_.on_vote(from, vote); },
+                                [&](const frame::Gone& gone) { on_gone(gone, now); },
+                                [&](const frame::Deputize& deputize) { on_deputize(deputize, now); }, on_present});
 }
 
 void Seats::on_seat_status(const SeatStatus& status, Instant now) {
@@ -47,6 +45,11 @@ void Seats::on_seat_status(const SeatStatus& status, Instant now) {
     const MemberId started = seat_.member;
     seat_ = status;
     if (seat_.member == 0) seat_.member = started;
+    if (!status.trouble.empty()) {
+        trouble_ = status.trouble;
+        unfit_until_ = now + rest_when_unfit;
+    }
+    if (status.state == SeatState::serving) unfit_until_ = {};
     if (!is_seated()) stopping_ = false;
     if (!roster_.seats.empty()) shell_.send(roster_.steward, frame::Present{standing(now)});
 }
@@ -58,9 +61,9 @@ void Seats::on_members(const std::optional<std::vector<ListedMember>>& members, 
 }
 
 void Seats::name_gone(const std::vector<BoxId>& boxes, Instant now) {
-    gone_ = {boxes.begin(), boxes.end()};
-    gone_until_ = now + alarm_length;
-    if (const auto rest = electorate(); !rest.empty()) shell_.send(rest.front(), frame::Gone{boxes});
+    const frame::Gone gone{boxes};
+    on_gone(gone, now);
+    if (const Electorate rest = electorate(); !rest.boxes().empty()) shell_.send(rest.boxes().front(), gone);
 }
 
 Instant Seats::tick(Instant now) {
@@ -83,6 +86,15 @@ Instant Seats::tick(Instant now) {
 bool Seats::has_quorum(Instant now) const {
     const bool leaderless = seat_.state == SeatState::serving && !standing(now).led;
     return now < steward_heard_until_ && roster_.founding >= latest_founding() && !leaderless;
+}
+
+bool Seats::can_pass_seat_on() const {
+    const auto is_up = [&](const Seat& seat) {
+        return !seat.learner && seat.box < boxes().size() && boxes()[seat.box].state == BoxState::up;
+    };
+    const bool has_successor =
+        std::ranges::count_if(roster_.seats, is_up) < std::ranges::count(boxes(), BoxState::up, &Box::state);
+    return is_seated() && (steward_ || has_successor || roster_.seats.size() > most_seats);
 }
 
 // After an outage a seat can go on answering its host, even as the leader, while it hears no other seat.
@@ -135,6 +147,16 @@ void Seats::on_poll(BoxId from, const frame::Poll& poll, Instant now) {
     shell_.send(from, frame::Vote{.round = poll.round, .standing = standing(now)});
 }
 
+void Seats::on_gone(const frame::Gone& gone, Instant now) {
+    gone_ = {gone.boxes.begin(), gone.boxes.end()};
+    gone_until_ = now + alarm_length;
+}
+
+void Seats::on_deputize(const frame::Deputize& deputize, Instant now) {
+    if (!deputize.gone.boxes.empty()) on_gone(deputize.gone, now);
+    deputy_until_ = alarmed_until_ = now + alarm_length;
+}
+
 void Seats::on_map_copy(ByteView bytes) {
     if (MapPtr map = decode_map(bytes); age_of(map) > age_of(newest())) copy_ = std::move(map);
     shell_.on_map(bytes);
@@ -182,7 +204,7 @@ Instant Seats::seek_steward(Instant now) {
     if (has_quorum(now)) return Instant::max();
     if (now < next_hello_) return next_hello_;
     next_hello_ = now + hello_gap;
-    std::vector<BoxId> others = electorate();
+    const std::vector<BoxId> others = electorate().boxes();
     if (others.empty()) return next_hello_;
     shell_.send(others.front(), frame::Hello{standing(now)});
     // Few, so that a large cluster without etcd does not open a link between every two boxes.
@@ -194,15 +216,33 @@ Instant Seats::seek_steward(Instant now) {
 Instant Seats::act_as_founder(Instant now) {
     const bool needed = !has_quorum(now) || now < alarmed_until_ || !gone_.empty() || founder_.is_fencing();
     const bool founding = is_seated() && seat_founding_ > roster_.founding && now < founding_until_;
-    Founder::Survey survey{.map = age_of(newest()), .latest = roster_.founding, .ordered = !gone_.empty()};
     listening_until_ = std::min(listening_until_, now + listening_time);
-    if (needed && !founding && (newest() || now >= listening_until_)) survey.boxes = electorate();
-    if (survey.boxes.empty() || survey.boxes.front() != config_.self) {
+    const bool is_wanted = needed && !founding && (newest() || now >= listening_until_);
+    if (!is_wanted) {
         founder_.give_up();
         return Instant::max();
     }
+    const Founder::Survey survey{
+        .electorate = electorate(), .map = age_of(newest()), .latest = roster_.founding, .ordered = !gone_.empty()};
+    const std::vector<BoxId>& line = survey.electorate.boxes();
+    const bool is_called =
+        std::ranges::count(line, config_.self) > 0 && (line.front() == config_.self || now < deputy_until_);
+    if (!is_called || now < unfit_until_) {
+        founder_.give_up();
+        return is_called ? deputize(line, now) : Instant::max();
+    }
     if (const auto ballot = founder_.tick(survey, now); ballot && *ballot == latest_founding()) found(*ballot, now);
     return std::max(founder_.due(), now + 1ms);
+}
+
+Instant Seats::deputize(const std::vector<BoxId>& line, Instant now) {
+    const auto next = std::ranges::find(line, config_.self) + 1;
+    if (next == line.end()) return Instant::max();
+    if (now >= next_deputizing_) {
+        next_deputizing_ = now + hello_gap;
+        shell_.send(*next, frame::Deputize{{{gone_.begin(), gone_.end()}}});
+    }
+    return next_deputizing_;
 }
 
 void Seats::found(Founding founding, Instant now) {
@@ -224,7 +264,7 @@ void Seats::found(Founding founding, Instant now) {
     shell_.note(fmt::format("etcd: founding number {}, with map {}", founding, map.version));
     founding_until_ = now + founding_patience;
     start_seat({.founding = founding,
-                .seats = {{.box = config_.self, .address = address_of(map.boxes[config_.self])}},
+                .seats = {{.box = config_.self}},
                 .first_map = std::make_shared<const std::string>(encode_map(map))},
                0, now);
 }
@@ -235,15 +275,6 @@ const MapPtr& Seats::newest() const {
 
 Founding Seats::latest_founding() const {
     return std::max({promised_.founding, roster_.founding, age_of(newest()).founding});
-}
-
-// The boxes that a founding needs, in order. The first is the founder.
-std::vector<BoxId> Seats::electorate() const {
-    std::vector<BoxId> electors;
-    for (const BoxId box : box_ids(boxes().size())) {
-        if (boxes()[box].state != BoxState::removed && !gone_.contains(box)) electors.push_back(box);
-    }
-    return electors;
 }
 
 // A learner never campaigns, so it names its last leader for ever. Only a leader, which steps down by itself, or a

@@ -1,5 +1,5 @@
 // One box's share of keeping etcd alive, with no I/O. It runs a seat when invited, is the steward while that seat
-// leads, and is the founder when it is the first box and etcd has no quorum. At no time can two etcds take swaps,
+// leads, and is the founder when it is first in line and etcd has no quorum. At no time can two etcds take swaps,
 // unless an operator names a box as gone that is not.
 #pragma once
 
@@ -39,6 +39,10 @@ public:
     [[nodiscard]] bool has_quorum(Instant now) const;
     [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
+    // Whether this box's seat leads, or another box could take it over. Either is worth a wait before a stop.
+    [[nodiscard]] bool can_pass_seat_on() const;
+    // Why this box's seat failed to start just now. Empty if it did not.
+    [[nodiscard]] std::string trouble(Instant now) const { return now < unfit_until_ ? trouble_ : ""; }
     // Zero unless this box has a seat that is alive, and has not missed an election.
     [[nodiscard]] MemberId live_member() const;
     // The boxes of the newest map, or those that a new cluster starts with.
@@ -49,6 +53,8 @@ private:
     void on_announce(BoxId from, const Roster& roster, Instant now);
     void on_hello(BoxId from, const Standing& other, Instant now);
     void on_poll(BoxId from, const frame::Poll& poll, Instant now);
+    void on_gone(const frame::Gone& gone, Instant now);
+    void on_deputize(const frame::Deputize& deputize, Instant now);
     void on_map_copy(ByteView bytes);
     void offer_map(BoxId to, MapAge theirs);
 
@@ -58,11 +64,12 @@ private:
     void keep_office();
     Instant seek_steward(Instant now);
     Instant act_as_founder(Instant now);
+    Instant deputize(const std::vector<BoxId>& line, Instant now);
     void found(Founding founding, Instant now);
 
     [[nodiscard]] const MapPtr& newest() const;
     [[nodiscard]] Founding latest_founding() const;
-    [[nodiscard]] std::vector<BoxId> electorate() const;
+    [[nodiscard]] Electorate electorate() const { return {boxes(), gone_}; }
     [[nodiscard]] bool knows_leader(Instant now) const;
     [[nodiscard]] Standing standing(Instant now) const;
 
@@ -84,6 +91,10 @@ private:
     bool stopping_ = false;
     Instant led_until_;
     Instant founding_until_;
+    std::string trouble_;
+    Instant unfit_until_;
+    Instant deputy_until_;
+    Instant next_deputizing_;
     Instant listening_until_ = Instant::max();  // Before this, a box with no map founds nothing.
 
     std::set<BoxId> gone_;

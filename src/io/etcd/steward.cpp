@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/box_ids.hpp"
 #include "base/rare.hpp"
@@ -16,25 +17,34 @@ constexpr Duration round_length = 250ms;
 constexpr Duration retry_gap = 30ms;
 constexpr unsigned rounds_between_broadcasts = 4;  // Boxes without a seat are told less often.
 constexpr unsigned rounds_of_silence = 3;
-// After an outage TCP may pause for as long again, and etcd with it. Beyond this, a new seat votes sooner.
-constexpr unsigned rounds_worth_awaiting = 6;
+// Three of five can bear no restart, but two seats that are removed are missed for a moment when their boxes return.
+constexpr unsigned rounds_until_shrinking = 240;
 // A seat that is removed is lost for good, whereas one that only stalls, as on a busy disk, will vote again.
 constexpr unsigned rounds_to_recover = 40;
 constexpr unsigned rounds_to_catch_up = 40;
 constexpr unsigned rounds_to_catch_up_if_down = 8;  // It may still be ill, and holds up the next learner.
 constexpr unsigned most_rounds_of_rest = 8;
 constexpr std::size_t fewest_voters_by_choice = 3;
+constexpr std::size_t most_seats_in_a_zone = 2;
 constexpr BoxId no_box = std::numeric_limits<BoxId>::max();
 
-// A removed box's address may have passed to a later one, so the latest match counts.
-Seat seat_of(const ListedMember& listed, const Map& map) {
-    Seat seat{.box = no_box, .member = listed.member, .learner = listed.learner};
-    for (std::size_t box = 0; box < map.boxes.size(); ++box) {
-        if (url_of(address_of(map.boxes[box]), etcd_peer_port) != listed.peer_url) continue;
-        seat.box = static_cast<BoxId>(box);
-        seat.address = address_of(map.boxes[box]);
+BoxId box_at(const std::string& url, const Map& map) {
+    for (const BoxId box : box_ids(map.boxes.size())) {
+        if (peer_url(box) == url) return box;
     }
-    return seat;
+    return no_box;
+}
+
+bool has_zones_to_spread_over(const Map& map) {
+    std::set<std::string_view> zones;
+    for (const Box& box : map.boxes) {
+        if (box.counts() && !box.zone.empty()) zones.insert(box.zone);
+    }
+    return zones.size() * most_seats_in_a_zone >= most_seats;
+}
+
+bool is_leaving(const Box& box) {
+    return box.state == BoxState::draining || box.state == BoxState::drained;
 }
 
 }  // namespace
@@ -103,37 +113,50 @@ void Steward::announce(bool to_all) {
 
 std::optional<Step> Steward::next_step() const {
     if (!listed_) return Step{.kind = Step::Kind::list};
-    // Dead seats go first: while one is listed, a new learner can hang for half a minute as it starts.
     for (const Seat& seat : roster_.seats) {
-        const bool goes = has_ended(seat) || (is_silent(seat) && !is_worth_awaiting(seat));
-        if (goes && can_spare(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
+        if (has_ended(seat) && can_spare(seat)) return Step{.kind = Step::Kind::remove, .seat = seat};
     }
-    // etcd refuses this until the learner has caught up.
+    // etcd refuses a promotion until the learner has caught up, and takes one learner at a time.
     for (const Seat& seat : roster_.seats) {
-        if (seat.learner && works(seat)) return Step{.kind = Step::Kind::promote, .seat = seat};
+        if (seat.learner)
+            return works(seat) ? std::optional(Step{.kind = Step::Kind::promote, .seat = seat}) : std::nullopt;
     }
-    const bool settled = std::ranges::all_of(roster_.seats, [&](const Seat& seat) { return works(seat); });
-    return settled ? fill_or_retire() : std::nullopt;
+    if (std::ranges::any_of(roster_.seats, [&](const Seat& seat) { return has_ended(seat); })) return std::nullopt;
+    if (const auto step = invite()) return step;
+    if (const auto step = retire()) return step;
+    return hand_over();
 }
 
-// A seat that works stays until another has taken its place, unless its box is about to stop.
-std::optional<Step> Steward::fill_or_retire() const {
+// To an empty seat, or as the successor of the worst.
+std::optional<Step> Steward::invite() const {
+    if (roster_.seats.size() > most_seats) return std::nullopt;
+    const Seat* outgoing = roster_.seats.size() == most_seats ? &worst_seat() : nullptr;
+    if (outgoing != nullptr && drawbacks(*outgoing) == Drawbacks{}) return std::nullopt;
+    const std::optional<BoxId> box = best_candidate(outgoing != nullptr ? outgoing->box : no_box);
+    if (!box || (outgoing != nullptr && drawbacks(*box, outgoing->box) >= drawbacks(*outgoing))) return std::nullopt;
+    return Step{
+        .kind = Step::Kind::add_learner,
+        .seat = {.box = *box, .learner = true, .invited = peer(*box).standing.value_or(Standing{}).incarnation}};
+}
+
+// An even number of voters bears no more losses than one fewer, so the worst of them can go at no cost.
+std::optional<Step> Steward::retire() const {
     const std::vector<Seat>& seats = roster_.seats;
-    const auto wanted = [&](const Seat& seat) { return is_wanted(seat.box); };
-    const auto staying = static_cast<std::size_t>(std::ranges::count_if(seats, wanted));
-    if (staying < most_seats && seats.size() <= most_seats) {
-        if (const auto seat = candidate()) return Step{.kind = Step::Kind::add_learner, .seat = *seat};
-    }
-    if (seats.size() <= fewest_voters_by_choice || staying == 0) return std::nullopt;
-    const auto retires = [&](BoxId box) { return !is_wanted(box) && (seats.size() > most_seats || !is_down(box)); };
-    if (retires(roster_.steward)) {
-        return Step{.kind = Step::Kind::hand_over, .seat = *std::ranges::find_if(seats, wanted)};
-    }
-    for (const Seat& seat : seats) {
-        const bool surplus = staying > most_seats && seat.box != roster_.steward;
-        if (surplus || retires(seat.box)) return Step{.kind = Step::Kind::remove, .seat = seat};
-    }
-    return std::nullopt;
+    const Seat& worst = worst_seat();
+    const auto is_long_gone = [&](const Seat& seat) { return peer(seat.box).unanswered > rounds_until_shrinking; };
+    const bool shrinks = seats.size() % 2 == 0 || std::ranges::count_if(seats, is_long_gone) > 1;
+    const bool goes = seats.size() > most_seats || (shrinks && is_silent(worst));
+    if (!goes || worst.box == roster_.steward || !can_spare(worst)) return std::nullopt;
+    return Step{.kind = Step::Kind::remove, .seat = worst};
+}
+
+std::optional<Step> Steward::hand_over() const {
+    const auto own = std::ranges::find(roster_.seats, roster_.steward, &Seat::box);
+    if (own == roster_.seats.end()) return std::nullopt;
+    const auto is_better = [&](const Seat& seat) { return works(seat) && drawbacks(seat) < drawbacks(*own); };
+    const auto heir = std::ranges::find_if(roster_.seats, is_better);
+    if (heir == roster_.seats.end()) return std::nullopt;
+    return Step{.kind = Step::Kind::hand_over, .seat = *heir};
 }
 
 void Steward::take(const Step& step) {
@@ -142,17 +165,18 @@ void Steward::take(const Step& step) {
         // etcd names a member by its address and the second, and refuses a name that it has removed, so this may
         // repeat.
         if (seat != invitation_ || round_ != invited_in_round_)
-            shell_.note(fmt::format("etcd: inviting {} to a seat", seat.address.name));
+            shell_.note(fmt::format("etcd: inviting {} to a seat", box_of(seat.box).name));
         invitation_ = seat;
         invited_in_round_ = round_;
     } else if (step.kind == Step::Kind::remove) {
-        if (seat.learner) {
+        if (seat.learner && seat.box != no_box) {
             TANDEM_RARE("etcd learner given up");
             // The first is replaced at once: it may just have been killed, and the cluster is a seat short.
             Peer& host = peers_[seat.box];
             host.rests_until = round_ + std::min(2 * host.failures++, most_rounds_of_rest);
         }
-        shell_.note(fmt::format("etcd: removing the seat of {}", seat.address.name));
+        shell_.note(fmt::format("etcd: removing the seat of {}",
+                                seat.box == no_box ? "an unknown box" : box_of(seat.box).name));
     }
     stepping_ = true;
     shell_.take_step(step);
@@ -161,7 +185,8 @@ void Steward::take(const Step& step) {
 std::vector<Seat> Steward::seats_of(const std::vector<ListedMember>& members) const {
     std::vector<Seat> seats;
     for (const ListedMember& listed : members) {
-        Seat& seat = seats.emplace_back(seat_of(listed, *shell_.newest()));
+        Seat& seat = seats.emplace_back(
+            Seat{.box = box_at(listed.peer_url, *shell_.newest()), .member = listed.member, .learner = listed.learner});
         if (seat.learner && seat.box == invitation_.box) seat.invited = invitation_.invited;
     }
     std::ranges::sort(seats, {}, &Seat::box);
@@ -183,23 +208,13 @@ bool Steward::works(const Seat& seat) const {
 // The map has the word of several observers, and the steward only that of its own link, which may be the fault.
 bool Steward::is_silent(const Seat& seat) const {
     if (seat.box == no_box) return true;
-    const unsigned patience = is_wanted(seat.box) && !seat.learner ? rounds_worth_awaiting : rounds_of_silence;
-    return peer(seat.box).unanswered > (is_down(seat.box) ? 1 : patience);
+    return peer(seat.box).unanswered > (is_down(seat.box) ? 1 : rounds_of_silence);
 }
 
-// Four voters bear one more loss whether or not a silent fifth is listed, and a listed one may be back soon.
-// So it goes early only if that makes the quorum smaller, or makes way for another step.
-bool Steward::is_worth_awaiting(const Seat& silent) const {
-    if (peer(silent.box).unanswered > rounds_worth_awaiting) return false;
-    const auto is_lasting = [&](const Seat& seat) {
-        return !seat.learner && !has_ended(seat) && (is_wanted(seat.box) || is_down(seat.box)) &&
-               (seat == silent || !is_silent(seat));
-    };
-    return roster_.seats.size() % 2 == 1 && std::ranges::all_of(roster_.seats, is_lasting) && !candidate();
-}
-
+// A drained box falls silent when it is stopped, and its seat ends with it.
 bool Steward::has_ended(const Seat& seat) const {
-    if (seat.box == no_box) return true;
+    if (seat.box == no_box || box_of(seat.box).state == BoxState::removed) return true;
+    if (is_silent(seat) && (seat.learner || box_of(seat.box).state == BoxState::drained)) return true;
     const Peer& host = peer(seat.box);
     const unsigned catching_up = is_down(seat.box) ? rounds_to_catch_up_if_down : rounds_to_catch_up;
     if (seat.learner && round_ > invited_in_round_ + catching_up) return true;
@@ -214,12 +229,8 @@ std::size_t Steward::seats_heard() const {
         std::ranges::count_if(roster_.seats, [&](const Seat& seat) { return !is_silent(seat); }));
 }
 
-bool Steward::is_wanted(BoxId box) const {
-    return box != no_box && shell_.newest()->boxes[box].state == BoxState::up;
-}
-
 bool Steward::is_down(BoxId box) const {
-    return shell_.newest()->boxes[box].state == BoxState::down;
+    return box_of(box).state == BoxState::down;
 }
 
 bool Steward::is_seated(BoxId box) const {
@@ -241,23 +252,49 @@ bool Steward::can_spare(const Seat& seat) const {
 
 bool Steward::may_invite(BoxId box) const {
     const Peer& host = peer(box);
-    if (is_seated(box) || !host.standing || host.unanswered > 1) return false;
+    if (box >= shell_.newest()->boxes.size() || is_seated(box) || !host.standing || host.unanswered > 1) return false;
     if (round_ < host.rests_until || host.standing->promised.founding > roster_.founding) return false;
     // With fewer voters, one more failure of such a box would end the quorum.
-    if (is_down(box)) return seats_heard() >= fewest_voters_by_choice && seats_heard() < most_seats;
+    if (is_down(box)) return seats_heard() >= fewest_voters_by_choice;
     // An answer from before a restart would get an invitation that nobody can use.
-    return is_wanted(box) && host.standing->incarnation == shell_.newest()->boxes[box].incarnation;
+    return box_of(box).state == BoxState::up && host.standing->incarnation == box_of(box).incarnation;
 }
 
-std::optional<Seat> Steward::candidate() const {
-    const auto rank = [&](BoxId box) { return std::pair(peer(box).failures, is_down(box)); };
-    std::optional<Seat> best;
+bool Steward::is_crowded(BoxId box, BoxId without) const {
+    const std::string& zone = box_of(box).zone;
+    const auto is_neighbour = [&](const Seat& seat) {
+        return seat.box != without && box_of(seat.box).zone == zone && !is_silent(seat) &&
+               !is_leaving(box_of(seat.box));
+    };
+    return !zone.empty() &&
+           std::cmp_greater_equal(std::ranges::count_if(roster_.seats, is_neighbour), most_seats_in_a_zone) &&
+           has_zones_to_spread_over(*shell_.newest());
+}
+
+Steward::Drawbacks Steward::drawbacks(BoxId box, BoxId without) const {
+    return {.leaving = is_leaving(box_of(box)),
+            .crowded = is_crowded(box, without),
+            .lagging = box_of(box).set_aside || is_down(box)};
+}
+
+Steward::Drawbacks Steward::drawbacks(const Seat& seat) const {
+    Drawbacks found = drawbacks(seat.box, seat.box);
+    found.mute = is_silent(seat) || peer(seat.box).hung_for > 0;
+    return found;
+}
+
+// Of equals, not the steward's own.
+const Seat& Steward::worst_seat() const {
+    return *std::ranges::max_element(roster_.seats, {}, [&](const Seat& seat) {
+        return std::tuple(drawbacks(seat), peer(seat.box).unanswered, seat.box != roster_.steward);
+    });
+}
+
+std::optional<BoxId> Steward::best_candidate(BoxId without) const {
+    const auto rank = [&](BoxId box) { return std::pair(peer(box).failures, drawbacks(box, without)); };
+    std::optional<BoxId> best;
     for (const auto& [box, host] : peers_) {
-        if (!host.standing || !may_invite(box) || (best && rank(best->box) <= rank(box))) continue;
-        best = {.box = box,
-                .address = address_of(shell_.newest()->boxes[box]),
-                .learner = true,
-                .invited = host.standing->incarnation};
+        if (may_invite(box) && (!best || rank(box) < rank(*best))) best = box;
     }
     return best;
 }

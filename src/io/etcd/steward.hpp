@@ -1,6 +1,6 @@
-// Runs beside etcd's leader, for one term, and keeps five seats on five live boxes, one change at a time. A box
-// that is down gets one too if it answers and no other is free, since it may wait long to be readmitted.
-// It never takes a step after which the seats that answer it would be short of a quorum.
+// Runs beside etcd's leader, for one term, and keeps five seats on the five best boxes, one change at a time.
+// A seat that may vote again stays until its successor votes, so a cut, a drain or a slow box never leaves etcd able to
+// bear fewer losses once it is over. No step is taken after which the seats that answer would be short of a quorum.
 #pragma once
 
 #include <map>
@@ -34,25 +34,40 @@ private:
         std::uint64_t rests_until = 0;  // The round until which it is not invited again.
     };
 
+    // What speaks against a seat on a box, the gravest first.
+    struct Drawbacks {
+        bool mute = false;     // It is silent or hangs.
+        bool leaving = false;  // It is draining or drained.
+        bool crowded = false;  // Its zone has two other seats, and there are three zones or more.
+        bool lagging = false;  // It is set aside, or answers but is down.
+        friend auto operator<=>(const Drawbacks&, const Drawbacks&) = default;
+    };
+
     bool note_unheard();
     void announce(bool to_all);
     [[nodiscard]] std::optional<Step> next_step() const;
-    [[nodiscard]] std::optional<Step> fill_or_retire() const;
+    [[nodiscard]] std::optional<Step> invite() const;
+    [[nodiscard]] std::optional<Step> retire() const;
+    [[nodiscard]] std::optional<Step> hand_over() const;
     void take(const Step& step);
 
     [[nodiscard]] std::vector<Seat> seats_of(const std::vector<ListedMember>& members) const;
     [[nodiscard]] const Peer& peer(BoxId box) const;
     [[nodiscard]] bool works(const Seat& seat) const;
     [[nodiscard]] bool is_silent(const Seat& seat) const;
-    [[nodiscard]] bool is_worth_awaiting(const Seat& silent) const;
     [[nodiscard]] bool has_ended(const Seat& seat) const;
     [[nodiscard]] std::size_t seats_heard() const;
-    [[nodiscard]] bool is_wanted(BoxId box) const;
+    [[nodiscard]] const Box& box_of(BoxId box) const { return shell_.newest()->boxes[box]; }
     [[nodiscard]] bool is_down(BoxId box) const;
     [[nodiscard]] bool is_seated(BoxId box) const;
     [[nodiscard]] bool can_spare(const Seat& seat) const;
     [[nodiscard]] bool may_invite(BoxId box) const;
-    [[nodiscard]] std::optional<Seat> candidate() const;
+    [[nodiscard]] bool is_crowded(BoxId box, BoxId without) const;
+    // As if `without` had no seat.
+    [[nodiscard]] Drawbacks drawbacks(BoxId box, BoxId without) const;
+    [[nodiscard]] Drawbacks drawbacks(const Seat& seat) const;
+    [[nodiscard]] const Seat& worst_seat() const;
+    [[nodiscard]] std::optional<BoxId> best_candidate(BoxId without) const;
 
     SeatShell& shell_;
     Roster roster_;

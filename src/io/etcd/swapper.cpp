@@ -10,20 +10,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration call_limit = 1s;
-constexpr Duration probe_gap = 6ms;
-constexpr Duration longest_election = 1s;  // After this there is probably no quorum, and no point in haste.
-constexpr Duration slow_probe_gap = 100ms;
+constexpr Duration probe_gap = 25ms;
 constexpr Duration longest_retry_gap = 300ms;  // A swap that is not retried by then is no longer wanted.
-constexpr Duration slow_swap = 50ms;
+constexpr Duration slow_swap = 100ms;
 constexpr std::uint64_t swaps_between_compactions = 64;
 
 }  // namespace
 
-Swapper::Swapper(const Keys& keys, std::function<void(Blob)> on_stored)
-    : client_(loop_.context(), keys), on_stored_(std::move(on_stored)) {}
+Swapper::Swapper(Client::Dial dial, std::function<void(Blob)> on_stored)
+    : client_(loop_.context(), std::move(dial)), on_stored_(std::move(on_stored)) {}
 
-void Swapper::use_roster(Roster roster, bool warm) {
-    loop_.post([this, roster = std::move(roster), warm] {
+void Swapper::use_roster(Roster roster) {
+    loop_.post([this, roster = std::move(roster)] {
         voters_ = roster.seats;
         std::erase_if(voters_, [](const Seat& seat) { return seat.learner; });
         const auto steward = std::ranges::find(voters_, roster.steward, &Seat::box);
@@ -32,8 +30,7 @@ void Swapper::use_roster(Roster roster, bool warm) {
             term_ = roster.term;
             leader_ = steward->member;
         }
-        if (!warm) return client_.close_idle_connections();
-        for (const Seat& seat : voters_) probe(seat);
+        client_.close_idle_connections();
     });
 }
 
@@ -56,7 +53,7 @@ void Swapper::attempt(const SwapPtr& swap) {
 }
 
 void Swapper::send(const SwapPtr& swap, const Seat& seat) {
-    client_.call(seat.address, swap->request, call_limit, [this, swap, address = seat.address](const Reply& reply) {
+    client_.call(seat.box, swap->request, call_limit, [this, swap, box = seat.box](const Reply& reply) {
         if (!reply) return;
         Swapped swapped = read_swap(*reply);
         if (unanswered_ && *unanswered_->map == *swap->map) {
@@ -70,7 +67,7 @@ void Swapper::send(const SwapPtr& swap, const Seat& seat) {
             on_stored_(std::make_shared<const std::string>(std::move(swapped.stored)));
         }
         if (swapped.won && swapped.revision % swaps_between_compactions == 0) {
-            client_.call(address, compaction_request(swapped.revision), call_limit, [](const Reply&) {});
+            client_.call(box, compaction_request(swapped.revision), call_limit, [](const Reply&) {});
         }
     });
 }
@@ -79,13 +76,12 @@ void Swapper::seek_leader() {
     const Instant now = steady_now();
     if (!unanswered_ || now >= last_attempt_ + longest_retry_gap) return;
     for (const Seat& seat : voters_) probe(seat);
-    const bool in_haste = now < unanswered_since_ + longest_election;
-    run_after(probe_timer_, in_haste ? probe_gap : slow_probe_gap, [this] { seek_leader(); });
+    run_after(probe_timer_, probe_gap, [this] { seek_leader(); });
 }
 
 void Swapper::probe(const Seat& seat) {
     if (!probed_.insert(seat.member).second) return;
-    client_.call(seat.address, status_request(), call_limit, [this, member = seat.member](const Reply& reply) {
+    client_.call(seat.box, status_request(), call_limit, [this, member = seat.member](const Reply& reply) {
         probed_.erase(member);
         if (!reply) return;
         const SeatStatus status = read_status(*reply);

@@ -1,5 +1,5 @@
 // Swaps the map in etcd, on a thread of its own. A swap goes straight to the leader. If that is slow to answer, the
-// other seats are asked who leads every few milliseconds, and the swap is sent again the moment one names a new leader.
+// other seats are asked who leads at short intervals, and the swap is sent again the moment one names a new leader.
 // Repeating a swap is harmless: the repeat loses, and reads what the first one wrote.
 #pragma once
 
@@ -14,14 +14,14 @@ namespace tandem::etcd {
 class Swapper {
 public:
     // `on_stored` gets a map that the store holds, on the swapper's thread.
-    Swapper(const Keys& keys, std::function<void(Blob)> on_stored);
+    Swapper(Client::Dial dial, std::function<void(Blob)> on_stored);
     Swapper(const Swapper&) = delete;
     Swapper& operator=(const Swapper&) = delete;
     ~Swapper() { stop(); }
     void stop() { loop_.stop(); }
 
-    // These may be called from any thread. A box that may soon coordinate should keep its connections `warm`.
-    void use_roster(Roster roster, bool warm);
+    // These may be called from any thread.
+    void use_roster(Roster roster);
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
 
 private:

@@ -1,0 +1,151 @@
+// What operators and their machines do around a running cluster.
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/os/file.hpp"
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class Surroundings : public testing::Test {
+protected:
+    void expect_service() {
+        ++total_;
+        for (int tally = 0; tally < 12; ++tally) {
+            EXPECT_EQ(cluster.send(fmt::format("tally/{}", tally), "Add", R"({"amount":1})").at("reply").at("total"),
+                      total_);
+        }
+    }
+    void black_out() {
+        for (const BoxId box : cluster.boxes()) cluster.freeze(box);
+        for (const BoxId box : cluster.boxes()) cluster.kill(box);
+    }
+    Outcome run_with(const BoxConfig& config, const fs::path& data) {
+        save_box_config(config, scratch / "edited.toml");
+        return run_tandem({"host", "--config", scratch / "edited.toml", "--data", data});
+    }
+
+    TestCluster cluster{{.module = TALLY_MODULE}};
+    TempFolder scratch;
+
+private:
+    std::int64_t total_ = 0;
+};
+
+TEST_F(Surroundings, ABoxFailsOverAfterAHangUpAndWhileNobodyReadsTheLogs) {
+    for (const BoxId box : cluster.boxes()) {
+        for (const pid_t process : cluster.pids(box)) ::kill(process, SIGHUP);
+    }
+    expect_service();
+    for (const BoxId box : cluster.boxes()) ASSERT_TRUE(cluster.is_running(box));
+
+    cluster.stop_all();
+    const fs::path pipe = scratch / "pipe";
+    ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+    const os::File unread(pipe, O_RDWR | O_NONBLOCK);
+    while (::write(unread.fd(), "\n", 1) == 1) continue;
+    for (const BoxId box : cluster.boxes()) {
+        fs::remove(cluster.log(box));
+        fs::create_symlink(pipe, cluster.log(box));
+        cluster.start(box);
+        fs::remove(cluster.log(box));
+    }
+    cluster.wait_healthy();
+    cluster.kill_silently(4);
+    expect_service();
+}
+
+TEST_F(Surroundings, AnEditOfTheClustersPartOfAFileIsRefusedByName) {
+    expect_service();
+    cluster.kill(4);
+    const std::vector<std::pair<std::string, void (*)(BoxConfig&)>> edits{
+        {"'shards'", [](BoxConfig& config) { ++config.shards; }},
+        {"'lanes'", [](BoxConfig& config) { config.nodes = ++config.lanes; }},
+        {"'spares'", [](BoxConfig& config) { config.spares = 0; }},
+        {"'id'", [](BoxConfig& config) { ++config.cluster_id; }},
+        {"'port' of b1", [](BoxConfig& config) { ++config.boxes[1].port; }},
+        {"'zone' of b4", [](BoxConfig& config) { config.boxes[4].zone = "east"; }}};
+    for (const auto& [key, edit] : edits) {
+        BoxConfig config = cluster.config(4);
+        edit(config);
+        EXPECT_THAT(run_with(config, cluster.data(4)), fails_with(key));
+    }
+
+    // With an empty disk, it finds out from the others.
+    BoxConfig config = cluster.config(4);
+    ++config.shards;
+    const Outcome outcome = run_with(config, scratch / "empty");
+    EXPECT_EQ(outcome.status, 1);
+    EXPECT_THAT(outcome.out, HasSubstr("'shards'"));
+    expect_service();
+}
+
+TEST_F(Surroundings, ADataFolderHoldsNoSecretAndNothingThatCannotBeCopied) {
+    const BoxConfig& config = cluster.config(0);
+    const std::string key = config.keys.private_key.substr(config.keys.private_key.find('\n') + 1, 64);
+    cluster.freeze(0);
+    cluster.kill(0);
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(cluster.data(0))) {
+        if (entry.is_directory()) continue;
+        ASSERT_TRUE(entry.is_regular_file()) << entry;
+        const std::string bytes = os::read_file(entry);
+        EXPECT_EQ(bytes.find(key), std::string::npos) << entry;
+        EXPECT_EQ(bytes.find(config.admin_token), std::string::npos) << entry;
+    }
+}
+
+TEST_F(Surroundings, BoxesThatWereAddedButNeverStartedAreNotNeeded) {
+    for (BoxId box = 5; box < 10; ++box) {
+        // The first ports of these loopback addresses are this test's own.
+        const std::string address = fmt::format("b{0}=127.0.0.{0}:{1}", box, cluster.port_for(5));
+        ASSERT_THAT(cluster.tandem({"box", "add", address}), prints());
+    }
+    expect_service();
+    black_out();
+    cluster.start_all();
+    expect_service();
+    EXPECT_THAT(cluster.tandem({"box", "remove", "b9"}), prints("Removed"));
+}
+
+class EightBoxes : public testing::Test {
+protected:
+    void SetUp() override { cluster.send("tally/a", "Add", R"({"amount":7})"); }
+    void restart_together(const std::vector<BoxId>& boxes) {
+        for (const BoxId box : boxes) cluster.freeze(box);
+        for (const BoxId box : boxes) cluster.kill(box);
+        for (const BoxId box : boxes) cluster.start(box);
+        cluster.wait_healthy();
+        EXPECT_EQ(cluster.status().at("etcd").at("founding"), 2);
+        EXPECT_EQ(cluster.send("tally/a", "Add", R"({"amount":1})").at("reply").at("total"), 8);
+    }
+
+    TestCluster cluster{{.module = TALLY_MODULE, .boxes = 8}};
+};
+
+TEST_F(EightBoxes, HalfCanBeDrainedAndStoppedAndAreNotAwaitedAfterABlackout) {
+    for (BoxId box = 0; box < 4; ++box) {
+        ASSERT_THAT(cluster.tandem({"box", "drain", cluster.name(box)}), prints("may be stopped"));
+        cluster.kill(box);
+    }
+    cluster.wait_healthy();
+    restart_together({4, 5, 6, 7});
+}
+
+TEST_F(EightBoxes, OneThatDiedEarlierIsNotAwaitedWhenThreeSeatsRestart) {
+    cluster.kill(0);
+    cluster.wait_healthy();
+    const boost::json::array seats = cluster.status().at("etcd").at("seats").as_array();
+    std::vector<BoxId> boxes;
+    for (std::size_t place = 0; place < 3; ++place) boxes.push_back(cluster.box_named(seats.at(place).as_string()));
+    restart_together(boxes);
+}
+
+}  // namespace
+}  // namespace tandem::support
