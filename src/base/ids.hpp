@@ -64,7 +64,9 @@ inline Instant steady_now() {
     return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
-// The shard of a process named "type/key". Keys that share a part in braces share a shard.
+// Processes whose keys share a part in braces are a *group*. Any other is a group of its own, under its whole name.
+std::string_view group_of(std::string_view process);
+// The shard of a process named "type/key". A group lies in one shard.
 ShardId shard_of(std::string_view process, std::uint32_t shard_count);
 
 }  // namespace tandem

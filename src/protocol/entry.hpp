@@ -36,7 +36,7 @@ bool for_each_entry(ByteView entries, Handler&& handle) {
     return reader.ok();
 }
 
-// One run of a handler: the entry, and how many handlers that entry had run before it.
+// One call of user code: the entry, and a number that the runtime gives no other step of that entry.
 struct Step {
     LogIndex index{};
     std::uint32_t ordinal = 0;
@@ -48,9 +48,6 @@ namespace event {
 // Opens each term.
 struct Begin {
     wire::Fixed64 seed{};
-    // An operator let the shard go on from a log that may lack committed entries. Its send numbers must jump to
-    // epoch << 40, or receivers would take its new messages for repeats.
-    bool after_loss = false;
 };
 
 // What 0.4.0 logged. The entries from here to the next Begin run by that version's rules.
@@ -76,8 +73,12 @@ struct Request {
     ByteView payload;
 };
 
-// Fires the timers that are due and carries on with work left over from earlier entries.
-struct Tick {};
+// Fires timers that are due, and carries on with work left over from earlier entries.
+struct Tick {
+    ByteView agenda;  // From the latest from_node::Wake. Only the runtime looks into it.
+};
+
+struct TickFormat2 {};
 
 // Lets every copy trim its outbox. Sends up to `through` are confirmed, except those to a lagging shard from its
 // `first_unconfirmed` on. Logged about ten times a second while anything is unconfirmed.
@@ -102,7 +103,7 @@ struct Note {
     ByteView payload;
 };
 
-using Any = std::variant<Unused, Message, Request, Tick, Confirmed, Park, Note, BeginFormat2, Begin>;
+using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick>;
 
 }  // namespace event
 

@@ -14,7 +14,7 @@ using Generation = std::uint32_t;
 namespace output {
 
 struct Send {
-    ShardId to = 0;  // Never the sending shard: such messages stay in the runtime.
+    ShardId to = 0;  // May be the sending shard: only letters within a group stay in the runtime.
     SendNumber number = 0;
     ByteView payload;
 };
@@ -66,7 +66,13 @@ struct Drop {
     ShardId shard = 0;
 };
 
-using Any = std::variant<Load, Execute, Lead, Follow, TakeSnapshot, Drop>;
+// Adds to the parks of the Load. The node must not yet have been given the step's entry.
+struct Park {
+    ShardId shard = 0;
+    event::Park park;
+};
+
+using Any = std::variant<Load, Execute, Lead, Follow, Park, TakeSnapshot, Drop>;
 
 }  // namespace to_node
 
@@ -98,6 +104,7 @@ struct Wake {
     ShardId shard = 0;
     Generation generation = 0;
     WallTime at;
+    ByteView agenda;  // For the Tick.
 };
 
 // Only while leading: log this as an event::Note. The host may drop it.

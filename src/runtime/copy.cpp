@@ -5,6 +5,7 @@
 #include "base/prefetch.hpp"
 #include "base/rare.hpp"
 #include "runtime/execute/execution.hpp"
+#include "runtime/flow/pressure.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
@@ -55,6 +56,10 @@ Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, R
     state_.position = load.position;
     try {
         load_snapshot(state_, snapshot, workspace_);
+        for (const std::string& name : state_.parked) {  // To be as cautious as the copies that saw them park.
+            const Ties& ties = *state_.processes.find(name)->ties;
+            raise_caution(state_, ties, ties.parked.value_or(Parked{}).since);
+        }
     } catch (const std::runtime_error& error) {
         stop_diverged(error.what(), out);
     }
@@ -81,6 +86,7 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     }
     if (stopped_) return turn.steps;
     reports_.executed(generation_, entry.position.index);
+    std::erase_if(parks_, [&](const event::Park& park) { return park.step.index <= entry.position.index; });
     if (!turn.excused_difference.empty() && !std::exchange(has_been_excused_, true)) {
         reports_.put(out, from_node::Excused{state_.id, generation_, turn.excused_difference});
     }
@@ -129,7 +135,13 @@ void Copy::report_as_primary(Buffer& out) {
         state_.digests.propose(workspace_.encoded);
         reports_.put(out, from_node::Propose{state_.id, generation_, workspace_.encoded.view()});
     }
-    if (state_.now >= census_due_ || state_.parked.size() != parked_in_census_) report_census(out);
+    // A census walks the parked processes, so one for each of thousands would hold up the shard.
+    constexpr std::size_t few = 100;
+    if (state_.parked.size() != parked_in_census_) {
+        census_due_ =
+            std::min(census_due_, state_.now + (state_.parked.size() <= few ? Duration{} : proposal_interval));
+    }
+    if (state_.now >= census_due_) report_census(out);
     ask_for_tick(out);
 }
 
@@ -145,15 +157,16 @@ void Copy::report_census(Buffer& out) {
 }
 
 void Copy::ask_for_tick(Buffer& out) {
-    WallTime wanted = state_.timers.next_due();
+    WallTime wanted = Planner::next_work(state_);
     if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
         wanted = std::min(wanted, report + patience);
     }
-    if (!state_.awaiting_tick.empty()) wanted = std::min(wanted, state_.next_slices);
-    if (state_.has_leftover_work()) wanted = std::min({wanted, wake_, state_.now});
-    if (wanted == never || wanted == wake_) return;
+    const bool is_on_its_way = wanted == wake_ || std::max(wanted, wake_) <= state_.now;
+    if (wanted == never || (is_on_its_way && !planner_.is_outdated(state_))) return;
     wake_ = wanted;
-    reports_.put(out, from_node::Wake{state_.id, generation_, wanted});
+    workspace_.encoded.clear();
+    planner_.plan(state_, wanted, workspace_.encoded);
+    reports_.put(out, from_node::Wake{state_.id, generation_, wanted, workspace_.encoded.view()});
 }
 
 void Copy::stop_diverged(std::string_view detail, Buffer& out) {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/page.hpp"
-#include "runtime/execute/turn.hpp"
+#include "runtime/execute/agenda.hpp"
 
 namespace tandem::runtime {
 
@@ -35,6 +35,7 @@ public:
     // Returns how many steps the entry took.
     std::uint32_t execute(const Entry& entry, Buffer& out);
     void lead(Generation generation, Buffer& out);
+    void expect(const event::Park& park) { parks_.push_back(park); }
     void follow() { leading_ = false; }
     void take_snapshot(NodeShelf& shelf, BinNumber bin, Buffer& out);
 
@@ -63,6 +64,7 @@ private:
     WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
     WallTime census_due_ = never;    // Never while the figures are unchanged.
     std::size_t parked_in_census_ = 0;
+    Planner planner_;
     ShardState state_;
 };
 

@@ -18,13 +18,18 @@ inline constexpr std::size_t event_effect_bytes = 128 * mib;     // All that one
 inline constexpr std::size_t state_bytes = 256 * mib;
 inline constexpr std::size_t timers_per_process = 1'000'000;
 
-inline constexpr std::size_t parcel_bytes = 1 * mib;  // Unless its one letter is larger.
-// An entry that needs more parcels than this for one shard borrows the numbers of the entries after it.
-inline constexpr std::uint64_t send_numbers_per_entry = 16;
-
-// Work that no event of the log names one by one: messages within the shard, kept mail and timers.
+// The bounds of runs (execute/run.hpp). A letter or request has a share of the entry's bytes, by its size. What a run
+// has no room for waits with its process, and the processes that a Tick names share as much again.
+inline constexpr std::size_t send_bytes_per_entry = 2 * mib;
+inline constexpr std::size_t send_bytes_per_timer_run = 4 * kib;
 inline constexpr std::int64_t steps_per_event = 16;
 inline constexpr std::int64_t steps_per_tick = 1024;
+inline constexpr std::size_t timer_runs_per_tick = 1024;
+
+// What those bounds let one entry send, so that its letters to a shard are one parcel.
+inline constexpr std::size_t parcel_bytes = 8 * mib;
+// An entry that needs more parcels than this for one shard borrows the numbers of the entries after it.
+inline constexpr std::uint64_t send_numbers_per_entry = 16;
 
 // A slow process gets two thirds of a core at most, so that a copy that has fallen behind can catch up.
 inline constexpr Duration slice_time = std::chrono::milliseconds(10);

@@ -119,6 +119,9 @@ private:
     static void obey(Slot& slot, const to_node::Lead& lead, Buffer& out) {
         if (slot.copy) slot.copy->lead(lead.generation, out);
     }
+    static void obey(Slot& slot, const to_node::Park& order, Buffer& /*out*/) {
+        if (slot.copy) slot.copy->expect(order.park);
+    }
     static void obey(Slot& slot, const to_node::Follow& /*follow*/, Buffer& /*out*/) {
         if (slot.copy) slot.copy->follow();
     }

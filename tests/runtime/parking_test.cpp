@@ -54,9 +54,44 @@ TEST_F(Parks, ARetryThatFailsAgainParksAgainWithItsMail) {
     rig.run(a, {{fail_while_small, 1}});
     rig.run(a, {{add, 1}});
     EXPECT_TRUE(is<answer::Done>(resume(a, false)));
-    EXPECT_THAT(rig.faults, SizeIs(2));
+    EXPECT_THAT(rig.faults, SizeIs(1)) << "the second is undone on the spot";
     EXPECT_EQ(rig.summary(a).parked.value().kept, 2);
     EXPECT_EQ(rig.state(a).total, 0);
+}
+
+TEST_F(Parks, AfterOneThrowTheOthersAreUndoneOnTheSpot) {
+    const std::string watched = name_on(1, 1);
+    rig.run(a, {{fail}});
+    restart_from_snapshots();
+    whim() = 2;
+    rig.run(beside_a, {{add, 1}, {after, 100}, {emit, 1, "timer"}});
+    rig.run(beside_a,
+            {{add, 10}, {emit, 1}, {cancel}, {follow_whim, 0, b}, {watch, 0, watched}, {reply}, {exit}, {fail}});
+
+    EXPECT_THAT(rig.faults, SizeIs(1));
+    EXPECT_EQ(rig.summary(beside_a).parked.value().reason, beside_a + " on Script: threw: as asked");
+    EXPECT_EQ(rig.state(beside_a).total, 1);
+    rig.run(watched, {{exit}});
+    resume(beside_a, true);
+    rig.pass(100ms);
+    EXPECT_THAT(rig.records(beside_a), ElementsAre(Report{1, "timer"}));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{b})));
+}
+
+TEST_F(Parks, AnEventDoesTheSameWhetherOrNotItsEffectsAreHeld) {
+    const auto act = [&](Rig& on) {
+        on.run(beside_a, {{after, 50}, {emit, 1, "cancelled"}});
+        on.run(beside_a, {{cancel}, {emit_random}, {watch, 0, b}, {after, 50}, {send, 0, b}, {exit}});
+        on.pass(100ms);
+        return std::pair(on.records(beside_a), on.state(beside_a).timer.id);
+    };
+    Rig careless;
+    careless.run(a, {});
+    rig.run(a, {{fail}});
+    while (careless.shards[0].position.index < rig.shards[0].position.index) careless.tick(0);
+    const auto held = act(rig);
+    EXPECT_THAT(held.first, SizeIs(2));
+    EXPECT_EQ(held, act(careless));
 }
 
 TEST_F(Parks, AKillDropsTheMail) {

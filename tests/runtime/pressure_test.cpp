@@ -72,9 +72,11 @@ TEST_F(Pressure, ACycleDoesNotKeepItselfPressed) {
 TEST_F(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
     rig.run(b, {{fail}});
     rig.run(a, {{send_each, 5, b}, megabyte});
+    rig.work_off();
     EXPECT_TRUE(is_pressed(b));
     EXPECT_TRUE(is_pressed(a));
     rig.run(c, {{send, 0, a}, {send_each, 65, b}, megabyte});
+    rig.work_off();
     EXPECT_THAT(rig.summary(a).parked.value().reason, HasSubstr(b + " has over 64 MiB of mail"));
 
     rig.ask(request::Resume{b, true, rig.fresh_key()});
@@ -87,7 +89,8 @@ TEST_F(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
 TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
     rig.stopped = {1};
     rig.run(a, {{send_each, 70, b}, megabyte});
-    rig.run(a, {{send_each, 70, b}, megabyte});
+    rig.run(c, {{send, 0, a}, {send_each, 70, b}, megabyte});
+    rig.work_off();
     rig.pass(100ms);
     EXPECT_THAT(rig.summary(a).parked.value().reason, HasSubstr("undelivered"));
     EXPECT_THAT(refusal(rig.ask(request::Resume{a, false, rig.fresh_key()})), HasSubstr("by itself"));

@@ -11,7 +11,12 @@ TEST_F(Processes, AMessageCarriesItsSenderWithinAndBetweenShards) {
     EXPECT_THAT(rig.records(a), ElementsAre(Report{now, ""}));
     EXPECT_THAT(rig.records(beside_a), ElementsAre(Report{now, a}));
     EXPECT_THAT(rig.records(b), ElementsAre(Report{now, beside_a}));
-    EXPECT_THAT(rig.shards[0].last_sent_to, SizeIs(1));
+}
+
+TEST_F(Processes, AMessageWithinAGroupIsNotLogged) {
+    rig.run("w/{s12}a", {{send, 0, "w/{s12}b"}, {emit_context}});
+    EXPECT_THAT(rig.records("w/{s12}b"), ElementsAre(Report{rig.now.time_since_epoch().count(), "w/{s12}a"}));
+    EXPECT_THAT(rig.shards[shard_of("w/{s12}a", shard_count)].last_sent_to, IsEmpty());
 }
 
 TEST_F(Processes, AReplyGoesToTheSendingProcess) {
@@ -59,12 +64,6 @@ TEST_F(Processes, ANewPrimarySendsWhatIsUnconfirmedAndNoMore) {
     EXPECT_EQ(rig.shards[0].sends_when_leading, 0);
 }
 
-TEST_F(Processes, SendNumbersJumpAfterALoss) {
-    rig.log(0, event::Begin{{}, true});
-    rig.run(a, {{send, 0, b}});
-    EXPECT_EQ(rig.shards[0].last_sent >> 40U, 1);
-}
-
 TEST_F(Processes, AnEntrysLettersToOneShardTravelTogetherAndInOrder) {
     rig.stopped = {1, 2};
     for (std::int64_t turn = 0; turn < 40; ++turn) {
@@ -80,11 +79,12 @@ TEST_F(Processes, AnEntrysLettersToOneShardTravelTogetherAndInOrder) {
     EXPECT_EQ(rig.records(c), expected);
 }
 
-TEST_F(Processes, AnEntryWithMoreParcelsThanNumbersLosesNothingOfItsOwnOrOfTheNext) {
-    rig.run(a, {{send_each, 40, b}, {add, 1, std::string(1'000'000, 'x')}});
+TEST_F(Processes, AnEventThatSendsManyParcelsWorthLosesNothingOfItsOwnOrOfTheNext) {
+    rig.run(a, {{send_each, 15, b}, {add, 1, std::string(1'000'000, 'x')}});
     restart_from_snapshots();
     for (int entry = 0; entry < 4; ++entry) rig.run(a, {{send, 0, b}, {add, 100}});
-    EXPECT_EQ(rig.state(b).total, 440);
+    rig.work_off();
+    EXPECT_EQ(rig.state(b).total, 415);
 }
 
 TEST_F(Processes, OneThatMessagesItselfForEverStarvesNobody) {
@@ -144,9 +144,13 @@ TEST_F(Processes, AnExitFreesStateAndTimersAndRecordNumbersCarryOn) {
 TEST_F(Processes, AnExitLeavesNoRecordBehind) {
     const auto start_and_exit = [&](int first, int last) {
         for (int nth = first; nth < last; ++nth) rig.run(a, {{send, 0, name_on(1, nth)}, {exit}});
+        for (int sweep = 0; sweep < 3; ++sweep) {  // Until then a watch is told that they have just ended.
+            rig.jump(30s);
+            rig.tick(1);
+        }
         return rig.snapshot_of(1, true).size();
     };
-    const std::size_t size = start_and_exit(0, 10);  // By now the send numbers take two bytes.
+    const std::size_t size = start_and_exit(0, 10);
     EXPECT_EQ(start_and_exit(10, 50), size);
 }
 

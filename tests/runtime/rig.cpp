@@ -64,6 +64,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         },
         [&](const from_node::Wake& wake) {
             shards[wake.shard].wake = wake.at;
+            shards[wake.shard].agenda = wake.agenda;
             ++wakes;
         },
         [&](const from_node::Propose& propose) {
@@ -193,10 +194,16 @@ void Rig::pass(Duration time) {
         settle();
         for (ShardId id = 0; id < shard_count; ++id) {
             if (shards[id].needs_confirmation) confirm(id);
-            if (shards[id].wake.value_or(WallTime::max()) > now) continue;
-            shards[id].wake.reset();
-            tick(id);
+            if (shards[id].wake.value_or(WallTime::max()) <= now) tick(id);
         }
+    }
+}
+
+void Rig::work_off() {
+    const auto is_due = [&](const Shard& shard) { return shard.wake.value_or(WallTime::max()) <= now; };
+    for (auto due = std::ranges::find_if(shards, is_due); due != shards.end();
+         due = std::ranges::find_if(shards, is_due)) {
+        tick(static_cast<ShardId>(due - shards.begin()));
     }
 }
 
@@ -240,6 +247,14 @@ void Rig::reload_backup(ShardId id) {
     shard.entries.clear();
     shard.parks.clear();
     order(*backup_, to_node::Load{id, 0, shard.position, shelf_.shelve(shard.snapshot)->contents(), {}});
+}
+
+void Rig::go_back_to(ShardId id, LogIndex index) {
+    Shard& shard = shards[id];
+    shard.entries.resize(index - shard.snapshot_position.index);
+    shard.position.index = index;
+    replay(id);
+    begin_epoch(id);
 }
 
 void Rig::fail_over() {

@@ -30,6 +30,7 @@ public:
         std::vector<std::string> entries;  // Since the snapshot.
         std::vector<event::Park> parks;
         std::optional<WallTime> wake;
+        std::string agenda;
         std::map<std::pair<SendNumber, ShardId>, std::string> undelivered;  // By number and receiver.
         SendNumber last_sent = 0;
         std::map<ShardId, SendNumber> last_sent_to;
@@ -80,7 +81,12 @@ public:
     // In steps of 100 ms, each with at most one tick for each shard.
     void pass(Duration time);
     void jump(Duration time) { now += time; }
-    void tick(ShardId shard) { log(shard, event::Tick{}); }
+    void tick(ShardId shard) {
+        shards[shard].wake.reset();
+        log(shard, event::Tick{shards[shard].agenda});
+    }
+    // Ticks, with the clock standing still, until no shard asks for more.
+    void work_off();
     template <class Event>
     void log(ShardId shard, const Event& event) {
         Buffer events;
@@ -92,6 +98,8 @@ public:
     // The backup's snapshot replaces the backup, and is where any replay begins.
     void reload_backup(ShardId id);
     void fail_over();
+    // The shard loses its log after this entry, as in a restore, and goes on in a new epoch.
+    void go_back_to(ShardId id, LogIndex index);
     // Lets one parcel through, though its receiver is stopped.
     void leak_one_parcel();
     // Both copies are loaded again and replay the log, as after a power cut.

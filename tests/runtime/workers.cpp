@@ -88,6 +88,9 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
         case Verb::after_whim:
             for (std::int64_t i = 0; i < whim(); ++i) context.after(std::chrono::milliseconds(action.number), rest);
             return false;
+        case Verb::cancel_id:
+            context.cancel(TimerId{static_cast<std::uint64_t>(action.number)});
+            break;
         case Verb::send_random:
             worker.total = draw(context);
             context.send(action.text, Report{worker.total, ""});

@@ -30,6 +30,7 @@ enum class Verb : std::uint8_t {
     follow_whim,       // Throws if whim() is negative. Otherwise it draws and sends to `text` that many times.
     send_whim,         // The rest of the script, to `text`, whim() times.
     after_whim,        // The rest of the script, in `number` milliseconds, whim() times.
+    cancel_id,         // The timer whose id is `number`.
     send_random,       // A report of a random number, to `text`.
 };
 

@@ -18,7 +18,7 @@ void Primary::follow_map(const Map* before) {
         seal();
         if (replicator_) replicator_->note_waits();
         replicator_ = std::make_unique<Replicator>(lane_, replica_, plan());
-        log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}, plan().forced});
+        log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
         seal();
     }
     if (service() != nullptr && before != nullptr && before->epoch_version != lane_.map->epoch_version) {
@@ -183,6 +183,7 @@ void Primary::on(const from_node::Propose& propose) {
 void Primary::on(const from_node::Wake& wake) {
     if (wake.generation != lead_generation_) return;
     wake_at_ = wake.at;
+    agenda_ = wake.agenda;
     aim_alarm();
 }
 
@@ -205,7 +206,7 @@ void Primary::on_alarm() {
     if (wake_at_ > replica_.time()) return aim_alarm();
     if (overloaded(*serving)) return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
     wake_at_ = WallTime::max();
-    log(event::Tick{});
+    log(event::Tick{agenda_});
 }
 
 void Primary::release() {

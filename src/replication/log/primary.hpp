@@ -78,6 +78,7 @@ private:
     std::unique_ptr<Replicator> replicator_;
     Buffer deferred_;  // Messages and requests that came before the service began, each behind its sender.
     WallTime wake_at_ = WallTime::max();
+    std::string agenda_;
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
     std::optional<Step> park_logged_;

@@ -1,10 +1,13 @@
 #include "runtime/execute/delivery.hpp"
 
 #include "base/rare.hpp"
+#include "protocol/parcel.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/handler.hpp"
+#include "runtime/execute/run.hpp"
 #include "runtime/execute/step.hpp"
+#include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/audit.hpp"
@@ -16,6 +19,12 @@ namespace {
     TANDEM_RARE("parked on an event");
     park(turn, process, Parked::Why::event, std::move(reason));
     keep_mail(turn, process, event, MailEnd::front);
+    raise_caution(turn.shard, *process.ties, turn.shard.now);
+    if (turn.shard.in_format_2) return;
+    // So that a process which parks on some copies only is the one that is found to differ.
+    turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(event.message),
+                              turn.shard.position.index);
+    turn.shard.digests.keep_name(process.name);
 }
 
 // Starting is a step of its own, so a process whose first event fails parks with a state that can be shown.
@@ -30,7 +39,11 @@ namespace {
         return false;
     }
     const RunningStep step(turn, process.name, "starting");
-    if (const schema::Problem problem = process.instance.start(*type)) step.fail("threw: " + *problem);
+    if (const schema::Problem problem = process.instance.start(*type)) {
+        if (turn.shard.in_format_2) step.fail("threw: " + *problem);
+        park_on(turn, process, event, step.explain("threw: " + *problem));  // There is nothing to undo.
+        return false;
+    }
     process.tally = tally_of(turn.shard, type->name);
     ++turn.shard.tallies[process.tally].processes;
     return true;
@@ -45,14 +58,8 @@ namespace {
     process.rate = {};
     process.audited_size = 0;
     process.audit_shift = 0;
-    if (!process.ties) return;
-    process.ties->slice = process.ties->slice_used = 0;
-    for (const std::string& watcher : std::exchange(process.ties->watchers, {})) {
-        turn.post(letter::Exited{watcher, process.name});
-    }
-    for (const std::string& watched : std::exchange(process.ties->watching, {})) {
-        turn.post(letter::Watch{watched, process.name, false});
-    }
+    if (process.ties) process.ties->slice = process.ties->slice_used = 0;
+    end_watches(turn, process);
 }
 
 [[gnu::always_inline]] inline void account(Turn& turn, Process& process, const Event& event, const Handled& handled) {
@@ -68,18 +75,30 @@ namespace {
     if (handled.exits) {
         --tally.processes;
         forget_instance(turn, process);
-        if (process.ties) reconsider(turn, process);  // Its mail may have been waiting for a slice.
     } else if (is_audit_due(process)) {
         audit(turn, process);
     }
+    // After an exit, its mail may have been waiting for a slice.
+    if (process.ties && (handled.exits || !process.ties->unsent.empty())) reconsider(turn, process);
 }
 
-[[gnu::cold]] Handled run_timed(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
+[[gnu::cold]] Handled run_timed(Turn& turn, Process& process, const Event& event, std::string_view message_type,
+                                bool is_saved) {
     Stopwatch& stopwatch = turn.workspace.stopwatch;
     const Instant started = stopwatch.start();
-    const Handled handled = run_handler(turn, process, event, message_type);
+    const Handled handled = run_handler(turn, process, event, message_type, is_saved);
     if (std::optional<Pace> pace = stopwatch.stop(process, started)) turn.new_pace = std::move(pace);
     return handled;
+}
+
+// Into the workspace, if the shard's caution covers this event.
+[[gnu::cold]] bool save_in_case(Turn& turn, const Process& process, const Event& event) {
+    const ProcessType& type = process.instance.type();
+    if (type.chores->distrusts(type.saving(process.name))) return false;
+    if (!turn.shard.caution.admit(process, schema::fingerprint_in(event.message), turn.shard.now)) return false;
+    turn.workspace.state.clear();
+    process.save_state(turn.workspace.state);
+    return true;
 }
 
 // `event` is `original` in the version that the process accepts.
@@ -89,10 +108,15 @@ namespace {
         park_on(turn, process, original, park->reason);
         return true;
     }
-    if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
     const bool timed = turn.outputs != nullptr && turn.workspace.stopwatch.is_due(process, turn.shard.now);
-    const Handled handled =
-        timed ? run_timed(turn, process, event, accepted.name) : run_handler(turn, process, event, accepted.name);
+    const bool is_saved = turn.shard.caution.is_raised(turn.shard.now) && save_in_case(turn, process, original);
+    const Handled handled = timed ? run_timed(turn, process, event, accepted.name, is_saved)
+                                  : run_handler(turn, process, event, accepted.name, is_saved);
+    if (handled.undone) [[unlikely]] {
+        park_on(turn, process, original, std::move(turn.workspace.refusal));
+        return true;
+    }
+    if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
     if (!handled.malformed) account(turn, process, event, handled);
     return !handled.malformed;
 }
@@ -121,63 +145,45 @@ void run_or_park(Turn& turn, Process& process, const Event& event) {
     if (!run(turn, process, event)) park_on(turn, process, event, "the message cannot be decoded");
 }
 
-void on_message(Turn& turn, const letter::Message& letter) {
+void receive(Turn& turn, const letter::Message& letter) {
     if (turn.shard.prepared != nullptr) switch_if_sender_has(turn, letter);
     Process& process = turn.shard.processes.find_or_add(letter.to);
     deliver(turn, process, {Cause::message, letter.from, letter.message});
     turn.shard.processes.tidy(process);
 }
 
-void on_watch(Turn& turn, const letter::Watch& letter) {
-    Process& process = turn.shard.processes.find_or_add(letter.to);
-    Names& watchers = ensure(process.ties).watchers;
-    if (letter.begins) {
-        watchers.emplace(letter.from);
-    } else {
-        watchers.erase(std::string(letter.from));
-    }
-    turn.shard.processes.tidy(process);
+void receive(Turn& turn, const letter::Watch& letter) {
+    on_watch(turn, letter);
 }
 
-// The watcher may have exited while the news was on its way, and must not be started again by it.
-void on_exited(Turn& turn, const letter::Exited& letter) {
-    Process* const watcher = turn.shard.processes.find(letter.to);
-    if (watcher == nullptr || !watcher->ties || watcher->ties->watching.erase(std::string(letter.from)) == 0) return;
-    deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from)});
-    turn.shard.processes.tidy(*watcher);
+void receive(Turn& turn, const letter::Exited& letter) {
+    on_exited(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Pressure& letter) {
+    on_pressure(turn, letter);
+}
+
+void receive(Turn& turn, const letter::WatchFormat2& letter) {
+    on_watch(turn,
+             {letter.to, letter.from, 0, letter.begins ? letter::Watch::Life::coming : letter::Watch::Life::none});
+}
+
+void receive(Turn& turn, const letter::ExitedFormat2& letter) {
+    on_exited(turn, {letter.to, letter.from, 0});
 }
 
 // The usual case, in which the letter need not be copied out of the way of its handler's sends, nor read twice.
 bool receive_lone_message(Turn& turn) {
     LocalLetters& local = turn.shard.local;
     wire::Reader reader(local.letters.view());
-    if (local.charged != 0 || reader.varint() != wire::tag_of<letter::Any, letter::Message>) return false;
+    if (reader.varint() != wire::tag_of<letter::Any, letter::Message>) return false;
     const auto message = reader.get<letter::Message>();
     if (!reader.ok() || !reader.done()) return false;
     turn.workspace.letter.swap(local.letters);
     local.letters.clear();
-    on_message(turn, message);
+    receive(turn, message);
     return true;
-}
-
-void receive_local_letter(Turn& turn) {
-    if (receive_lone_message(turn)) return;
-    LocalLetters& local = turn.shard.local;
-    wire::Reader reader(local.letters.view());
-    read_author(reader);
-    const std::size_t size = local.letters.size() - reader.rest().size();
-    Buffer& letter = turn.workspace.letter;
-    letter.clear();
-    letter.append(local.letters.view().substr(0, size));
-    local.letters.consume(size);
-    if (local.charged != 0) {
-        local.charged -= size;
-        DebtChanges changes;
-        charge_authors(changes, letter.view(), {-1, 0});
-        apply_debts(turn, changes);
-    }
-    reader = wire::Reader(letter.view());
-    receive_letter(turn, reader);
 }
 
 // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
@@ -189,20 +195,6 @@ void remember_late_reply(Turn& turn, Process& process, const Mail& input) {
     } else if (std::string* const kept = turn.shard.keys.find(process.name, input.producer)) {
         *kept = reply;
     }
-}
-
-void work_off_mail(Turn& turn) {
-    Process& process = *turn.shard.draining.front();
-    turn.shard.draining.pop_front();
-    process.ties->draining = false;
-    if (!process.is_parked() && !process.ties->mail.empty()) {
-        const Mail mail = take_mail(process);
-        turn.workspace.reply.clear();
-        run_or_park(turn, process, {mail.cause, mail.sender, mail.message, mail.producer, mail.seq});
-        if (mail.cause == Cause::input) remember_late_reply(turn, process, mail);
-    }
-    reconsider(turn, process);
-    turn.shard.processes.tidy(process);
 }
 
 }  // namespace
@@ -218,42 +210,40 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
     return true;
 }
 
-void receive_letter(Turn& turn, wire::Reader& letters) {
-    wire::read_frame<letter::Any>(letters, wire::Overloaded{
-                                               [&](const letter::Message& message) { on_message(turn, message); },
-                                               [&](const letter::Watch& watch) { on_watch(turn, watch); },
-                                               [&](const letter::Exited& exited) { on_exited(turn, exited); },
-                                               [&](const letter::Pressure& pressure) { on_pressure(turn, pressure); },
-                                           });
-}
-
-void fire_timers(Turn& turn) {
-    while (turn.budget > 0) {
-        Process* const process = turn.shard.timers.take_due(turn.shard.now);
-        if (process == nullptr) return;
-        const std::optional<TimerKey> due = process->timers->earliest();
-        if (!due || process->pressed || process->is_behind()) continue;  // `reconsider` queues it again.
-        --turn.budget;
-        const std::string message = process->timers->take(*due);
-        run_or_park(turn, *process, {Cause::timer, process->name, message});
-        turn.shard.timers.enqueue(*process);
-        turn.shard.processes.tidy(*process);
+void receive_parcel(Turn& turn, ByteView parcel) {
+    for (wire::Reader letters(Parcel::open(parcel).letters); !letters.done();) {
+        wire::read_frame<letter::Any>(letters, [&](const auto& letter) {
+            begin_logged_run(turn, weight_of(letter));
+            receive(turn, letter);
+            finish_run(turn, letter.to);
+        });
     }
 }
 
-void do_leftover_work(Turn& turn) {
-    for (; turn.budget > 0 && turn.shard.has_leftover_work(); --turn.budget) {
-        if (!turn.shard.local.letters.empty()) receive_local_letter(turn);
-        if (!turn.shard.draining.empty()) work_off_mail(turn);
-    }
+void receive_local_letter(Turn& turn) {
+    if (receive_lone_message(turn)) return;
+    Buffer& letters = turn.shard.local.letters;
+    wire::Reader reader(letters.view());
+    read_author(reader);
+    Buffer& first = turn.workspace.letter;
+    first.clear();
+    first.append(letters.view().substr(0, letters.size() - reader.rest().size()));
+    letters.consume(first.size());
+    wire::for_each_frame<letter::Any>(first.view(), [&](const auto& letter) { receive(turn, letter); });
 }
 
-void charge_leftovers(Turn& turn) {
-    LocalLetters& local = turn.shard.local;
-    DebtChanges changes;
-    charge_authors(changes, local.letters.view().substr(local.charged), {1, 0});
-    local.charged = local.letters.size();
-    apply_debts(turn, changes);
+void fire_earliest_timer(Turn& turn, Process& process) {
+    const std::string message = process.timers->take(process.timers->earliest().value_or(TimerKey{}));
+    run_or_park(turn, process, {Cause::timer, process.name, message});
+    turn.shard.timers.enqueue(process);
+}
+
+void handle_first_mail(Turn& turn, Process& process) {
+    const Mail mail = take_mail(process);
+    turn.workspace.reply.clear();
+    run_or_park(turn, process, {mail.cause, mail.sender, mail.message, mail.producer, mail.seq});
+    if (mail.cause == Cause::input) remember_late_reply(turn, process, mail);
+    reconsider(turn, process);
 }
 
 void end_process(Turn& turn, Process& process) {

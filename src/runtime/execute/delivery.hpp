@@ -10,14 +10,14 @@ namespace tandem::runtime {
 // A reply to an input is left in the workspace. The caller tidies the process afterwards.
 bool deliver(Turn& turn, Process& process, const Event& event);
 
-// Acts on the next of the letters, which are from this or another shard.
-void receive_letter(Turn& turn, wire::Reader& letters);
+// Each letter is a run.
+void receive_parcel(Turn& turn, ByteView parcel);
+// Acts on the first of the shard's local letters.
+void receive_local_letter(Turn& turn);
 
-// These two stop when the turn's budget is spent.
-void fire_timers(Turn& turn);
-void do_leftover_work(Turn& turn);
-// At an entry's end, charges the local letters that are still waiting to their authors.
-void charge_leftovers(Turn& turn);
+// The process must have one, and must not be parked. The caller tidies it afterwards.
+void fire_earliest_timer(Turn& turn, Process& process);
+void handle_first_mail(Turn& turn, Process& process);
 
 // As exit() does. Mail is kept, and starts a new process.
 void end_process(Turn& turn, Process& process);

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "protocol/parcel.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/agenda.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/format_2.hpp"
 #include "runtime/execute/prefetcher.hpp"
+#include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
-#include "runtime/flow/slices.hpp"
 #include "runtime/serve/serving.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/state/idleness.hpp"
@@ -35,39 +36,33 @@ public:
 
     void operator()(const event::BeginFormat2& begin) {
         shard_.random = static_cast<std::uint64_t>(begin.seed);
-        if (begin.after_loss) shard_.outbox.skip_numbers_to(static_cast<SendNumber>(shard_.position.term) << 40U);
+        if (begin.after_loss) shard_.outbox.begin_epoch(static_cast<std::uint64_t>(shard_.position.term));
         shard_.in_format_2 = true;
     }
 
     void operator()(const event::Begin& begin) {
         shard_.random = static_cast<std::uint64_t>(begin.seed);
-        if (begin.after_loss)
-            shard_.outbox.skip_numbers_to(static_cast<SendNumber>(epoch_of(shard_.position.term)) << 40U);
-        shard_.in_format_2 = false;
+        shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
+        if (shard_.in_format_2) format_2::leave(turn_);
     }
 
     void operator()(const event::Message& message) {
         shard_.taken.note(message.from, message.number);
-        for (wire::Reader letters(Parcel::open(message.payload).letters); !letters.done();) {
-            receive_letter(turn_, letters);
-            follow_up();
-        }
+        receive_parcel(turn_, message.payload);
     }
 
     void operator()(const event::Request& request) {
+        begin_logged_run(turn_, request.payload.size());
         serve(turn_, request);
-        follow_up();
+        finish_run(turn_, addressee_of(request.payload));
     }
 
-    // Timers and leftovers have a budget each, so that neither can starve the other.
-    void operator()(const event::Tick& /*tick*/) {
+    void operator()(const event::Tick& tick) {
         turn_.ticked = true;
-        begin_slices(turn_);
-        turn_.budget = limits::steps_per_tick;
-        fire_timers(turn_);
-        turn_.budget = limits::steps_per_tick;
-        do_leftover_work(turn_);
+        run_agenda(turn_, tick.agenda);
     }
+
+    void operator()(const event::TickFormat2& /*tick*/) { format_2::tick(turn_); }
 
     void operator()(const event::Confirmed& confirmed) {
         apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill));
@@ -86,11 +81,6 @@ public:
     }
 
 private:
-    void follow_up() {
-        turn_.budget += limits::steps_per_event;
-        if (shard_.has_leftover_work()) do_leftover_work(turn_);
-    }
-
     Turn& turn_;
     ShardState& shard_;
 };
@@ -100,6 +90,8 @@ void sweep(ShardState& shard) {
     shard.next_sweep = shard.now + limits::sweep_interval;
     shard.keys.expire(shard.now);
     shard.subscriptions.expire(shard.now, shard.processes);
+    shard.endings.expire();
+    if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
         const Process* const process = shard.processes.awake_at(place);
@@ -132,16 +124,18 @@ void execute(Turn& turn, const Entry& entry) {
         sweep(shard);
         turn.workspace.held_state.drop_if_abandoned(shard.now);
     }
-    begin_overdue_slices(turn);
+    if (shard.in_format_2) format_2::begin_entry(turn);
+    turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     const std::size_t known = shard.processes.size();
     for (ByteView events = entry.events; !events.empty();) {
         if (wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty()) continue;
         throw std::runtime_error(
             fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
     }
-    if (!shard.local.letters.empty()) charge_leftovers(turn);
+    if (shard.in_format_2) format_2::end_entry(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);
-    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag);
+    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag,
+                                                    shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes);
     if (turn.outputs != nullptr) turn.outputs->append(sends);
     turn.workspace.postbag.clear();
 }

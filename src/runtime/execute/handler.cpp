@@ -4,10 +4,13 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <tandem/encoding.hpp>
+#include <functional>
 
+#include "base/rare.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/run.hpp"
 #include "runtime/execute/step.hpp"
+#include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 
 namespace tandem::runtime {
@@ -26,8 +29,20 @@ std::uint64_t next_random(std::uint64_t& state) {
 
 class Call {
 public:
-    Call(Turn& turn, Process& process, const Event& event, Handled& handled)
-        : turn_(turn), shard_(turn.shard), process_(process), event_(event), handled_(handled) {}
+    // If `holds_effects`, nothing outside the process's state changes before `finish`.
+    Call(Turn& turn, Process& process, const Event& event, Handled& handled, bool holds_effects)
+        : turn_(turn),
+          shard_(turn.shard),
+          process_(process),
+          event_(event),
+          handled_(handled),
+          holds_effects_(holds_effects) {}
+
+    // For a handler that has returned.
+    void finish() {
+        if (later_) [[unlikely]]
+            do_what_was_put_off();
+    }
 
     abi::Refusal send(ByteView to, ByteView message) {
         const ProcessType* const type = shard_.type_of(to);
@@ -35,24 +50,13 @@ public:
         if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
         if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
         digest(to);
-        const ShardId to_shard = turn_.shard_of(to);
-        turn_.post(letter::Message{to, process_.name, message}, to_shard);
-        if (process_.pressed && feeds_congestion(turn_, process_, to, to_shard)) handled_.fed_congestion = true;
-        observe(Effect::sent, to, message);
+        perform<&Call::do_send>(to, message);
         return nullptr;
     }
 
     abi::Refusal emit(ByteView message) {
         if (const abi::Refusal refusal = admit(Effect::emitted, message)) return refusal;
-        auto& [log, subscribers] = ensure(process_.output);
-        const ByteView record = log.append(message, shard_.now, process_.instance.type().retention);
-        ++shard_.tallies[process_.tally].records;
-        if (turn_.outputs != nullptr) {
-            for (const Subscriber& subscriber : subscribers) {
-                turn_.answer(subscriber, answer::Records{log.latest(), record});
-            }
-        }
-        observe(Effect::emitted, log.latest(), message);
+        perform<&Call::do_emit>(message);
         return nullptr;
     }
 
@@ -72,22 +76,23 @@ public:
         if (type.find_accepted(message) == nullptr) {
             return refuse_unaccepted("set a timer for", process_.name, type, message);
         }
-        TimerSet& timers = ensure(process_.timers);
-        if (timers.size() >= limits::timers_per_process) {
+        look_at_timers();
+        if (timer_count_ >= limits::timers_per_process) {
             return refuse(fmt::format("a process may have at most {} timers", limits::timers_per_process));
         }
         if (const abi::Refusal refusal = admit(Effect::scheduled, message)) return refusal;
         digest_number(static_cast<std::uint64_t>(delay.count()));
-        id = ++shard_.last_timer;
-        timers.add({shard_.now + delay, id}, message);
-        shard_.timers.enqueue(process_);
-        observe(Effect::scheduled, delay, message);
+        ++timer_count_;
+        if (last_timer_ == 0) last_timer_ = fresh_id();
+        id = shard_.in_format_2 ? ++shard_.last_timer : ++last_timer_;
+        perform<&Call::do_schedule>(TimerKey{shard_.now + delay, id}, message);
         return nullptr;
     }
 
     void cancel(std::uint64_t id) {
         digest_number(id);
-        if (process_.timers) process_.timers->cancel(id);
+        look_at_timers();
+        perform<&Call::do_cancel>(id);
     }
 
     std::uint64_t random() {
@@ -107,16 +112,90 @@ public:
             return refuse("watch() needs a handler for tandem::Exited");
         }
         digest(name);
-        if (ensure(process_.ties).watching.emplace(name).second) turn_.post(letter::Watch{name, process_.name, true});
+        perform<&Call::do_watch>(name);
         return nullptr;
     }
 
 private:
+    struct Later {
+        std::vector<std::function<void()>> effects;
+        Names watches;  // They wait to see whether the event sends to the process as well.
+    };
+
+    static std::string owned(ByteView bytes) { return std::string(bytes); }
+    static auto owned(const auto& value) { return value; }
+
+    template <auto Act, class... Arguments>
+    void perform(Arguments... arguments) {
+        if (holds_effects_) [[unlikely]]
+            return hold<Act>(arguments...);
+        (this->*Act)(arguments...);
+    }
+    template <auto Act, class... Arguments>
+    [[gnu::cold]] void hold(Arguments... arguments) {
+        ensure(later_).effects.emplace_back([this, ... kept = owned(arguments)] { (this->*Act)(kept...); });
+    }
+
+    [[gnu::cold]] void do_what_was_put_off() {
+        for (const auto& effect : later_->effects) effect();
+        for (const std::string& name : later_->watches) begin_watch(turn_, process_, name, fresh_id(), false);
+    }
+
+    void do_send(ByteView to, ByteView message) {
+        if (later_ && later_->watches.erase(std::string(to)) != 0) [[unlikely]]
+            begin_watch(turn_, process_, to, fresh_id(), true);
+        const ShardId to_shard = turn_.shard_of(to);
+        send_letter(turn_, process_, letter::Message{to, process_.name, message}, to_shard);
+        if (process_.pressed && feeds_congestion(turn_, process_, to, to_shard)) handled_.fed_congestion = true;
+        observe(Effect::sent, to, message);
+    }
+
+    void do_emit(ByteView message) {
+        auto& [log, subscribers] = ensure(process_.output);
+        const ByteView record = log.append(message, shard_.now, process_.instance.type().retention);
+        ++shard_.tallies[process_.tally].records;
+        if (turn_.outputs != nullptr) {
+            for (const Subscriber& subscriber : subscribers) {
+                turn_.answer(subscriber, answer::Records{log.latest(), record});
+            }
+        }
+        observe(Effect::emitted, log.latest(), message);
+    }
+
+    void do_schedule(TimerKey key, ByteView message) {
+        ensure(process_.timers).add(key, message);
+        shard_.timers.enqueue(process_);
+        observe(Effect::scheduled, key.due - shard_.now, message);
+    }
+
+    void do_cancel(std::uint64_t id) {
+        if (process_.timers) process_.timers->cancel(id);
+    }
+
+    void do_watch(ByteView name) {
+        if (shard_.in_format_2) return begin_watch(turn_, process_, name, 0, true);
+        ensure(later_).watches.emplace(name);
+    }
+
+    // Only as the event found them, so that it makes no difference whether effects are held.
+    void look_at_timers() {
+        if (std::exchange(has_seen_timers_, true) && !shard_.in_format_2) return;
+        timer_count_ = process_.timers ? process_.timers->size() : 0;
+        if (timer_count_ != 0) last_timer_ = process_.timers->last_id();
+    }
+
+    // The same for every call within one step, and no other step's.
+    [[nodiscard]] std::uint64_t fresh_id() const {
+        std::uint64_t step = shard_.random + (static_cast<std::uint64_t>(shard_.position.index) << 32U) + turn_.ordinal;
+        return short_id(next_random(step));
+    }
+
     // Not the shard's, or one handler that drew more or less on a replay would change what all later ones drew.
     std::uint64_t& own_stream() {
         if (stream_) return *stream_;
         const std::array<std::uint64_t, 4> place{shard_.random, static_cast<std::uint64_t>(shard_.position.index),
-                                                 turn_.lives_ended, process_.events};
+                                                 shard_.in_format_2 ? turn_.lives_ended : turn_.ordinal,
+                                                 process_.events};
         return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
     }
 
@@ -169,7 +248,12 @@ private:
     Process& process_;
     const Event& event_;
     Handled& handled_;
+    bool holds_effects_;
+    bool has_seen_timers_ = false;
+    std::size_t timer_count_ = 0;
+    std::uint64_t last_timer_ = 0;
     std::optional<std::uint64_t> stream_;
+    std::unique_ptr<Later> later_;
 };
 
 Call& call_of(abi::Context* context) {
@@ -200,13 +284,26 @@ void try_saving_if_distrusted(const Process& process) {
     type.chores->activity.is_trying_to_save = false;
 }
 
+[[gnu::cold]] Handled undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved) {
+    const Buffer error = std::move(workspace.error);
+    const std::string how = std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
+    if (!is_saved) step.fail(how);
+    TANDEM_RARE("a throw is undone on the spot");
+    const ProcessType& type = process.instance.type();
+    process.instance.reset();
+    process.instance.keep({&type, workspace.state.view()});
+    workspace.reply.clear();
+    workspace.refusal = step.explain(how);
+    return {.undone = true};
+}
+
 }  // namespace
 
-Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type) {
+Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type, bool is_saved) {
     Workspace& workspace = turn.workspace;
     if (workspace.observer != nullptr) workspace.observer->before_event(process, event);
     Handled handled;
-    Call call(turn, process, event, handled);
+    Call call(turn, process, event, handled, is_saved);
     abi::Context context{&calls, &call, to_abi(process.name), to_abi(event.sender),
                          turn.shard.now.time_since_epoch().count()};
 
@@ -218,20 +315,15 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
         BufferOutput error(workspace.error);
         return process.instance.type().code.handle(process.instance.object(), &context, to_abi(event.message), &error);
     }();
-    if (status == abi::Status::threw) [[unlikely]] {
-        const Buffer error = std::move(workspace.error);
-        step.fail(std::string("threw: ").append(error.view().substr(0, 4 * limits::kib)));
-    }
+    if (status == abi::Status::threw) [[unlikely]]
+        return undo_or_fail(workspace, process, step, is_saved);
+    call.finish();
     if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
     handled.malformed = status != abi::Status::ok;
     if (handled.exits) process.instance.reset();  // Within the step, since a destructor is user code too.
     if (!workspace.chores.distrusted.empty()) [[unlikely]]
         try_saving_if_distrusted(process);
     return handled;
-}
-
-std::string exited_message(std::string_view process) {
-    return encode_message(Exited{std::string(process)});
 }
 
 }  // namespace tandem::runtime

@@ -8,16 +8,14 @@ namespace tandem::runtime {
 struct Handled {
     bool malformed = false;  // The message could not be decoded, so nothing ran.
     bool exits = false;      // The handler called exit(). Its instance is already gone.
+    bool undone = false;     // It threw, and nothing is left of the event. Workspace::refusal says why.
     bool fed_congestion = false;
     std::uint64_t digest = 0;  // Of everything that the handler did outside its own state.
     std::size_t effect_bytes = 0;
 };
 
 // Takes the entry's next step. The process must be running and accept the message. A reply to an input is left in the
-// workspace. Throws Fault if the handler throws.
-Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type);
-
-// A tandem::Exited for that process.
-std::string exited_message(std::string_view process);
+// workspace. If the handler throws, this throws Fault, unless `is_saved` says that Workspace::state has the state.
+Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type, bool is_saved);
 
 }  // namespace tandem::runtime

@@ -10,12 +10,12 @@
 namespace tandem::runtime {
 
 void Postbag::clear() {
-    if (letters_.size() > limits::parcel_bytes) *this = Postbag();  // A burst's memory goes back.
+    if (letters_.size() > limits::mib) *this = Postbag();  // A burst's memory goes back.
     letters_.clear();
     items_.clear();
 }
 
-SendNumber Postbag::pack(SendNumber after, SendNumber closing, Buffer& sends) {
+SendNumber Postbag::pack(SendNumber after, SendNumber closing, std::size_t parcel_bytes, Buffer& sends) {
     // By shard and then by start, without a branch: shards come in no order, so half of them would be mispredicted.
     boost::sort::pdqsort_branchless(items_.begin(), items_.end(), [](const Item& one, const Item& other) {
         return one.to < other.to + std::uint64_t{one.start < other.start};
@@ -26,8 +26,7 @@ SendNumber Postbag::pack(SendNumber after, SendNumber closing, Buffer& sends) {
         const auto is_for_same_shard = [&](std::size_t at) { return at < left.size() && left[at].to == left[0].to; };
         std::size_t count = 1;
         std::size_t bytes = left[0].size;
-        while (is_for_same_shard(count) && bytes + left[count].size <= limits::parcel_bytes)
-            bytes += left[count++].size;
+        while (is_for_same_shard(count) && bytes + left[count].size <= parcel_bytes) bytes += left[count++].size;
         const bool is_last = !is_for_same_shard(count);
         number = std::max(number + 1, is_last ? closing : 0);
         put_parcel(left.first(count), bytes, number, sends);

@@ -1,4 +1,4 @@
-// Gathers the letters that one entry sends to other shards, and packs them into a parcel for each of those.
+// Gathers the letters that one entry sends through the log, and packs them into a parcel for each shard.
 //
 // A parcel's number follows from the entry's place in the log, and not from what any handler did. So a handler that
 // acts otherwise on a replay cannot make a receiver take another process's letter twice, or drop it as a repeat.
@@ -26,7 +26,7 @@ public:
 
     // Appends output::Send frames with numbers above `after`, and returns the highest of those.
     // A shard's last parcel is numbered `closing`, so a receiver that has it refuses whatever a replay adds.
-    SendNumber pack(SendNumber after, SendNumber closing, Buffer& sends);
+    SendNumber pack(SendNumber after, SendNumber closing, std::size_t parcel_bytes, Buffer& sends);
 
 private:
     struct Item {

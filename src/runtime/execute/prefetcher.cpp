@@ -5,13 +5,6 @@
 namespace tandem::runtime {
 namespace {
 
-// Every letter, and an input, has the process's name right after its tag.
-ByteView first_field(ByteView frame) {
-    wire::Reader reader(frame);
-    reader.varint();
-    return reader.get<ByteView>();
-}
-
 // An event's sends take about as many bytes as the event itself, and its digest half as many.
 void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     constexpr std::size_t most = 1024;
@@ -35,7 +28,9 @@ void prefetch_parts(const Process& process) {
 
 ByteView Prefetcher::add(const ShardState& shard, ByteView events) {
     entries_.push_back({&shard, events.size()});
-    const auto aim_at = [&](ByteView payload) { targets_.push_back({&shard.processes, hash64(first_field(payload))}); };
+    const auto aim_at = [&](ByteView payload) {
+        targets_.push_back({&shard.processes, hash64(addressee_of(payload))});
+    };
     const auto aim_at_each = [&](const event::Message& message) {
         const Parcel parcel = Parcel::open(message.payload);
         wire::Reader letters(parcel.letters);

@@ -18,7 +18,7 @@ public:
 class RunningStep {
 public:
     RunningStep(Turn& turn, std::string_view process, std::string_view doing) : activity_(turn.workspace.activity) {
-        activity_.step = {turn.shard.position.index, turn.steps++};
+        activity_.step = turn.take_step();
         activity_.process = process;
         activity_.doing = doing;
         activity_.state_bytes = 0;
@@ -28,10 +28,10 @@ public:
     RunningStep& operator=(const RunningStep&) = delete;
     ~RunningStep() { activity_.enter(Activity::Running::runtime); }
 
-    [[noreturn]] void fail(std::string_view how) const {
-        throw Fault(activity_.step,
-                    std::string(activity_.process).append(" on ").append(activity_.doing).append(": ").append(how));
+    [[nodiscard]] std::string explain(std::string_view how) const {
+        return std::string(activity_.process).append(" on ").append(activity_.doing).append(": ").append(how);
     }
+    [[noreturn]] void fail(std::string_view how) const { throw Fault(activity_.step, explain(how)); }
 
 private:
     Activity& activity_;

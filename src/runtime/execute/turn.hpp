@@ -16,9 +16,13 @@ struct Turn {
     Workspace& workspace;
     Buffer* outputs = nullptr;  // Null unless leading.
     std::span<const event::Park> parks;
-    bool is_excused = false;        // Differing from the logged digests does not stop it.
-    std::uint32_t steps = 0;        // Taken so far in this entry.
-    std::int64_t budget = 0;        // How many more pieces of local work it may do.
+    bool is_excused = false;    // Differing from the logged digests does not stop it.
+    std::uint32_t steps = 0;    // Taken so far in this entry.
+    std::uint32_t ordinal = 0;  // Of the next step.
+    std::uint32_t logged_runs = 0;
+    std::int64_t budget = 0;  // How many more timers, pieces of mail and letters within the group this run may handle.
+    std::size_t allowance = ~std::size_t{0};  // How many more bytes it may send through the log.
+    std::size_t allowance_per_byte = 1;
     std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
     bool ticked = false;
     bool killed = false;
@@ -27,12 +31,17 @@ struct Turn {
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
 
+    Step take_step() {
+        ++steps;
+        return {shard.position.index, ordinal++};
+    }
+
     // Null unless the next step is one that must not run. It then counts as taken.
     const event::Park* take_park() {
         for (const event::Park& park : parks) {
-            if (park.step != Step{shard.position.index, steps}) continue;
-            ++steps;
-            shard.digests.count_park();
+            if (park.step != Step{shard.position.index, ordinal}) continue;
+            take_step();
+            if (shard.in_format_2) shard.digests.count_park();
             return &park;
         }
         return nullptr;
@@ -42,9 +51,10 @@ struct Turn {
         return tandem::shard_of(process, workspace.shard_count);
     }
 
+    // Outside the bounds of the run, and out of order with the author's other letters. For those, see `send_letter`.
     template <class Letter>
     void post(const Letter& letter, ShardId to) {
-        if (to == shard.id) return wire::put_frame<letter::Any>(shard.local.letters, letter);
+        if (to == shard.id && shard.in_format_2) return wire::put_frame<letter::Any>(shard.local.letters, letter);
         workspace.postbag.add(to, letter);
     }
     template <class Letter>

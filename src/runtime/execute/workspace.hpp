@@ -27,8 +27,9 @@ struct Workspace {
     Buffer reply;         // The running handler's, to a client.
     Buffer error;         // The running handler's exception.
     Buffer letter;        // The local letter being delivered, which its handler's sends must not move.
+    Buffer due_names;     // Of the processes whose timers the running Tick fires.
     Buffer converted;     // A message of another version.
-    Buffer state;         // A state being audited or read.
+    Buffer state;         // A state being audited, or saved in case its handler throws.
     std::string refusal;  // Why the running handler's latest call was turned down.
     ModuleHash first_module;
     Programs programs;

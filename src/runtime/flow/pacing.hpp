@@ -1,5 +1,5 @@
 // Keeps a slow process that is flooded from holding up its shard. The primary times handlers now and then, and logs a
-// note that gives a slow process a *slice*: so many messages, about 10 ms of work, and then none until the next Tick.
+// note that gives a slow process a *slice*: so many messages, about 10 ms of work, and then none until 15 ms are up.
 // The rest wait as mail, which costs little and presses their senders. The timings never affect execution; the note
 // does.
 #pragma once

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "runtime/execute/format_2.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -75,7 +76,23 @@ void park(Turn& turn, Process& process, Parked::Why why, std::string reason) {
     reconsider(turn, process);
 }
 
+void raise_caution(ShardState& shard, const Ties& ties, WallTime at) {
+    if (shard.in_format_2 || !ties.parked || ties.parked->why != Parked::Why::event || ties.mail.empty()) return;
+    shard.caution.raise(schema::fingerprint_in(ties.mail.front().message), at);
+}
+
+void set_pace(Turn& turn, const Pace& pace) {
+    Process* const process = turn.shard.processes.find(pace.process);
+    if (process == nullptr || !process->instance) return;
+    Ties& ties = ensure(process->ties);
+    ties.slice = pace.slice;
+    ties.begin_slice(turn.shard.now);
+    reconsider(turn, *process);
+    turn.shard.processes.tidy(*process);
+}
+
 void unpark(Turn& turn, Process& process) {
+    raise_caution(turn.shard, *process.ties, turn.shard.now);
     clear_parked(turn, process);
     reconsider(turn, process);
 }
@@ -117,18 +134,17 @@ void reconsider(Turn& turn, Process& process) {
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
         if (signal.hops == 0) ties.feeders.clear();
     }
-    if (ties.awaits_tick()) {
+    if (turn.shard.in_format_2) {
+        format_2::schedule(turn.shard, process);
+    } else if (ties.has_backlog()) {
         turn.shard.awaiting_tick.insert(process.name);
-    } else if (!ties.parked && !ties.mail.empty() && !ties.draining) {
-        ties.draining = true;
-        turn.shard.draining.push_back(&process);
     }
     if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
 }
 
 bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to, ShardId to_shard) {
-    if (process.ties->holds.contains(to)) return true;
-    return to_shard == turn.shard.id ? turn.shard.local.charged != 0 : turn.shard.outbox.lags(to_shard);
+    if (process.ties->holds.contains(to) || !process.ties->unsent.empty()) return true;
+    return turn.shard.outbox.lags(to_shard) || (to_shard == turn.shard.id && turn.shard.local.charged != 0);
 }
 
 void press_feeder(Turn& turn, Process& process, std::string_view sender) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/serve/census.hpp"
 #include "runtime/state/idleness.hpp"
@@ -48,6 +49,13 @@ struct SavedTies {
     std::vector<ByteView> watching;
 };
 
+// What format 3 added. The ids are in the order of the names above.
+struct LaterTies {
+    WallTime slice_ends;
+    std::vector<std::uint64_t> watcher_ids;
+    std::vector<WatchIds> watching_ids;
+};
+
 struct Life {
     std::uint32_t module = 0;  // A place in `ran`.
     std::uint64_t events = 0;
@@ -74,6 +82,26 @@ std::vector<ByteView> views_of(const Names& names) {
     return {names.begin(), names.end()};
 }
 
+template <class Value>
+std::vector<ByteView> views_of(const std::map<std::string, Value, std::less<>>& map) {
+    const auto names = std::views::keys(map);
+    return {names.begin(), names.end()};
+}
+
+template <class Value>
+std::vector<Value> values_of(const std::map<std::string, Value, std::less<>>& map) {
+    const auto values = std::views::values(map);
+    return {values.begin(), values.end()};
+}
+
+template <class Value>
+std::map<std::string, Value, std::less<>> map_of(const std::vector<ByteView>& names, std::vector<Value> values) {
+    values.resize(names.size());
+    std::map<std::string, Value, std::less<>> map;
+    for (std::size_t place = 0; place < names.size(); ++place) map.emplace(names[place], values[place]);
+    return map;
+}
+
 Names names_of(const std::vector<ByteView>& views) {
     return {views.begin(), views.end()};
 }
@@ -87,9 +115,12 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                              views_of(ties.watching)});
     wire::put(out, ties.mail.size());
     ties.mail.save(out);
+    wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching)});
+    wire::put(out, ties.unsent.size());
+    ties.unsent.save(out);
 }
 
-void load_ties(ShardState& shard, Process& process, wire::Reader& in, Spill& spill) {
+void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format, Spill& spill) {
     const auto saved = in.get<SavedTies>();
     Ties& ties = ensure(process.ties);
     ties.parked = saved.parked;
@@ -101,12 +132,15 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, Spill& spi
     for (const SavedHold& hold : saved.holds) ties.holds.emplace(hold.receiver, hold.signal);
     ties.signal = saved.signal;
     ties.feeders = names_of(saved.feeders);
-    ties.watchers = names_of(saved.watchers);
-    ties.watching = names_of(saved.watching);
     ties.mail.load(spill, in);
+    const LaterTies later = format == 2 ? LaterTies{} : in.get<LaterTies>();
+    ties.slice_ends = later.slice_ends;
+    ties.watchers = map_of(saved.watchers, later.watcher_ids);
+    ties.watching = map_of(saved.watching, later.watching_ids);
+    if (format != 2) ties.unsent.load(spill, in);
     process.pressed = saved.pressed;
     if (ties.parked) shard.parked.insert(process.name);
-    if (ties.awaits_tick()) shard.awaiting_tick.insert(process.name);
+    if (ties.has_backlog() && (!shard.in_format_2 || ties.has_used_slice())) shard.awaiting_tick.insert(process.name);
 }
 
 void save_life(const ShardState& shard, const Process& process, Buffer& out) {
@@ -116,14 +150,19 @@ void save_life(const ShardState& shard, const Process& process, Buffer& out) {
     put_in_place(out, [&] { process.save_state(out); });
     const bool has_timers = process.timers && process.timers->size() != 0;
     wire::put(out, has_timers);
-    if (has_timers) process.timers->save(out);
+    if (!has_timers) return;
+    process.timers->save(out);
+    wire::put(out, process.timers->last_id());
 }
 
-void load_life(ShardState& shard, Process& process, wire::Reader& in, Programs& programs) {
+void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format, Programs& programs) {
     const auto life = in.get<Life>();
     process.rate.load(in);
     const auto state = in.get<ByteView>();
-    if (in.get<bool>()) ensure(process.timers).load(in);  // Before the state, so that they lie beside the record.
+    if (in.get<bool>()) {  // Before the state, so that they lie beside the record.
+        ensure(process.timers).load(in);
+        if (format != 2) process.timers->skip_ids_to(in.varint());
+    }
     constexpr std::uint8_t event_count_bits = 64;
     if (!in.ok() || life.module >= shard.ran.size() || life.audit_shift >= event_count_bits) return in.fail();
     const ProcessType* const type = programs.get(shard.ran[life.module]).type_of(process.name);
@@ -147,12 +186,12 @@ void save_process(const ShardState& shard, const Process& process, Buffer& out) 
     if (process.ties) save_ties(*process.ties, process.pressed, out);
 }
 
-void load_process(ShardState& shard, wire::Reader& in, Workspace& workspace) {
+void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, Workspace& workspace) {
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
     process.producers.load(in);
-    if (in.get<bool>()) load_life(shard, process, in, workspace.programs);
+    if (in.get<bool>()) load_life(shard, process, in, format, workspace.programs);
     if (in.get<bool>()) ensure(process.output).log.load(in);
-    if (in.get<bool>()) load_ties(shard, process, in, workspace.spill);
+    if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
     rest_idle_processes(shard, process.place);
 }
 
@@ -230,6 +269,7 @@ void save_snapshot(ShardState& shard, Buffer& out) {
     shard.digests.save(out);
     shard.outbox.save(out);
     shard.keys.save(out);
+    shard.endings.save(out);
     wire::put(out, shard.processes.size());
     shard.processes.peek_at_each([&](const Process& process) { save_process(shard, process, out); });
     shard.subscriptions.save(out);
@@ -252,7 +292,8 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
     shard.keys.load(in);
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, workspace);
+    if (format != 2) shard.endings.load(in);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, format, workspace);
     shard.subscriptions.load(in, shard.processes);
     load_draining(shard, in);
     if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");

@@ -42,11 +42,11 @@ void charge_authors(DebtChanges& changes, ByteView letters, Debt each) {
     }
 }
 
-ByteView Outbox::close_entry(Postbag& postbag) {
+ByteView Outbox::close_entry(Postbag& postbag, std::size_t parcel_bytes) {
     const std::size_t start = recent_.size();
     const SendNumber after = std::max(last_number_, numbers_spent_);
     numbers_spent_ += limits::send_numbers_per_entry;
-    if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, recent_);
+    if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, parcel_bytes, recent_);
     return recent_.view().substr(start);
 }
 

@@ -20,9 +20,11 @@ using DebtChanges = std::map<std::string, Debt, std::less<>>;
 class Outbox {
 public:
     // Called at the end of every entry. Returns its output::Send frames, which are valid until the next change.
-    ByteView close_entry(Postbag& postbag);
+    ByteView close_entry(Postbag& postbag, std::size_t parcel_bytes);
 
-    void skip_numbers_to(SendNumber number) { numbers_spent_ = std::max(numbers_spent_, number); }
+    // Numbers jump above all those of earlier epochs. A shard whose log has gone back in time, as after a restore, is
+    // in a new epoch, so receivers cannot take its new letters for repeats.
+    void begin_epoch(std::uint64_t epoch) { numbers_spent_ = std::max(numbers_spent_, epoch << 40U); }
 
     // Drops what is confirmed. A send that lags is charged to its author until it is confirmed too.
     DebtChanges confirm(const event::Confirmed& confirmed, WallTime now, Spill& spill);

@@ -1,4 +1,4 @@
-// What one process says to another: in a Parcel between shards, and the same within a shard.
+// What one process says to another: in a Parcel, or within a group directly.
 // All kinds share one exactly-once channel, so they keep their order.
 #pragma once
 
@@ -24,12 +24,31 @@ struct Message {
 };
 
 struct Watch {
+    enum class Life : std::uint8_t {
+        latest,  // The running one, or one that has just ended, or else the next.
+        coming,  // The running one, or else the next.
+        none,    // The watcher has ended.
+    };
+    ByteView to;
+    ByteView from;
+    std::uint64_t id = 0;
+    Life life = Life::latest;
+};
+
+struct Exited {
+    ByteView to;
+    ByteView from;
+    std::uint64_t id = 0;  // Of the latest Watch that came during that life.
+};
+
+// These two are the same with an id of zero.
+struct WatchFormat2 {
     ByteView to;
     ByteView from;
     bool begins = true;
 };
 
-struct Exited {
+struct ExitedFormat2 {
     ByteView to;
     ByteView from;
 };
@@ -40,9 +59,36 @@ struct Pressure {
     Signal signal;
 };
 
-using Any = std::variant<Message, Watch, Exited, Pressure>;
+using Any = std::variant<Message, WatchFormat2, ExitedFormat2, Pressure, Watch, Exited>;
 
 }  // namespace letter
+
+// About its encoded size, for the bounds on sending.
+template <class Letter>
+std::size_t weight_of(const Letter& letter) {
+    constexpr std::size_t framing = 12;
+    std::size_t weight = framing + letter.to.size() + letter.from.size();
+    if constexpr (std::is_same_v<Letter, letter::Message>) weight += letter.message.size();
+    return weight;
+}
+
+// A letter that waits with its author.
+struct Unsent {
+    ByteView frame;
+
+    [[nodiscard]] letter::Any letter() const {
+        letter::Any letter;
+        wire::for_each_frame<letter::Any>(frame, [&](const auto& decoded) { letter = decoded; });
+        return letter;
+    }
+};
+
+// Every letter, and every request for one process, has that process's name right after its tag.
+inline ByteView addressee_of(ByteView frame) {
+    wire::Reader reader(frame);
+    reader.varint();
+    return reader.get<ByteView>();
+}
 
 // Reads one letter, and returns the process that is answerable for its bytes. Empty for the runtime's own letters.
 inline ByteView read_author(wire::Reader& letters) {

@@ -85,6 +85,10 @@ struct Process {
         // An input overtakes messages that wait only for a slice, since its client may be waiting for the reply.
         return cause == Cause::input ? ties->inputs_in_mail != 0 : is_behind() || ties->has_used_slice();
     }
+    [[nodiscard]] bool has_timer_to_fire(WallTime now) const {
+        const std::optional<TimerKey> earliest = timers ? timers->earliest() : std::nullopt;
+        return earliest && earliest->due <= now && !pressed && !is_behind();
+    }
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
 };

@@ -4,13 +4,15 @@
 #include <vector>
 
 #include "runtime/snapshot/digests.hpp"
+#include "runtime/state/caution.hpp"
 #include "runtime/state/channels.hpp"
+#include "runtime/state/endings.hpp"
 #include "runtime/state/process_table.hpp"
 #include "runtime/state/subscriptions.hpp"
 
 namespace tandem::runtime {
 
-// Letters between processes of one shard. They are replayed and never logged.
+// Letters within a group. They are replayed and never logged, and only in format 2 do they outlast their run.
 struct LocalLetters {
     Buffer letters;  // Frames of letter::Any.
     // This many of the first bytes outlasted an entry, and count towards their authors' debts.
@@ -29,15 +31,14 @@ struct ShardState {
     WallTime next_sweep;
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
-    std::uint64_t last_timer = 0;
-    bool in_format_2 = false;  // It is replaying a log of 0.4.0, and must yield what that did.
+    bool in_format_2 = false;           // It is replaying a log of 0.4.0, and must yield what that did.
+    Caution caution;
     Digests digests;
     LocalLetters local;
-    Fifo<Process*> draining;  // Those that have mail to work off.
     Outbox outbox;
     TimerQueue timers;
     Names parked;
-    Names awaiting_tick;  // Has every process of which Ties::awaits_tick is true, and perhaps others.
+    Names awaiting_tick;  // Has every process that has a backlog, and perhaps others.
 
     boost::container::small_vector<Tally, 4> tallies;  // For each type that ever ran. The census fills in `parked`.
     Taken taken;
@@ -45,17 +46,21 @@ struct ShardState {
 
     std::uint64_t random = 0;  // The term's seed.
     WallTime next_sampled_audit;
-    WallTime next_slices;
+    Endings endings;
     Keys keys;
     Subscriptions subscriptions;
     std::vector<ModuleHash> ran;  // Every module that has been `program`.
     request::Prepare latest_deploy;
 
+    // Only for format 2.
+    std::uint64_t last_timer = 0;
+    WallTime next_slices;
+    Fifo<Process*> draining;  // Those that have mail to work off.
+
     // Null if the running module has no such type.
     [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);
     }
-    [[nodiscard]] bool has_leftover_work() const { return !local.letters.empty() || !draining.empty(); }
 };
 
 }  // namespace tandem::runtime

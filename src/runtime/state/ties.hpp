@@ -8,6 +8,7 @@
 
 #include "base/spool.hpp"
 #include "protocol/requests.hpp"
+#include "runtime/limits.hpp"
 #include "runtime/state/letters.hpp"
 
 namespace tandem::runtime {
@@ -46,30 +47,47 @@ struct Debt {
 
 using Names = std::set<std::string, std::less<>>;
 
+// The ids of a process's watches on another, since it last had none.
+struct WatchIds {
+    std::uint64_t first = 0;
+    std::uint64_t latest = 0;
+};
+
 struct Ties {
     std::optional<Parked> parked;
     Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
     bool draining = false;  // It is in ShardState::draining.
+    Spool<Unsent> unsent;   // Letters for which their run had no room, and all that it has sent since.
 
-    std::uint32_t slice = 0;  // How many messages it may handle before it must wait for a Tick. Zero: any number.
+    std::uint32_t slice = 0;  // How many messages it may handle before `slice_ends`. Zero: any number.
     std::uint32_t slice_used = 0;
+    WallTime slice_ends;
 
     Debt debt;
     std::map<std::string, Signal, std::less<>> holds;  // What congested receivers have asked of it.
     Signal signal;                                     // What it asks of `feeders`.
     Names feeders;
 
-    Names watchers;
-    Names watching;
+    std::map<std::string, std::uint64_t, std::less<>> watchers;  // Each with the id of its latest watch.
+    std::map<std::string, WatchIds, std::less<>> watching;
 
+    void begin_slice(WallTime now) {
+        slice_used = 0;
+        slice_ends = now + limits::slice_period;
+    }
     [[nodiscard]] bool has_used_slice() const { return slice != 0 && slice_used >= slice; }
-    [[nodiscard]] bool awaits_tick() const { return has_used_slice() && !mail.empty() && !parked; }
+    [[nodiscard]] bool has_backlog() const { return !unsent.empty() || (!mail.empty() && !parked); }
+    [[nodiscard]] std::size_t first_unsent_weight() const {
+        return unsent.empty()
+                   ? 0
+                   : std::visit([](const auto& letter) { return weight_of(letter); }, unsent.front().letter());
+    }
 
     [[nodiscard]] bool empty() const {
-        return !parked && slice == 0 && mail.empty() && !draining && debt == Debt{} && holds.empty() &&
-               feeders.empty() && watchers.empty() && watching.empty();
+        return !parked && slice == 0 && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
+               holds.empty() && feeders.empty() && watchers.empty() && watching.empty();
     }
 };
 

@@ -13,6 +13,7 @@ struct SavedTimer {
 }  // namespace
 
 void TimerSet::add(TimerKey key, ByteView message) {
+    last_id_ = key.id;
     if (only_.id == 0) {
         only_ = key;
         only_message_ = message;
@@ -74,6 +75,7 @@ void TimerQueue::enqueue(Process& process) {
     remove(process);
     timers.queued_as_ = *earliest;
     queue_.emplace(*earliest, &process);
+    ++insertions_;
     note_front();
 }
 
@@ -83,14 +85,21 @@ void TimerQueue::remove(Process& process) {
     note_front();
 }
 
-Process* TimerQueue::take_due(WallTime now) {
-    while (next_due_ <= now) {
+Process* TimerQueue::take_due(TimerKey last) {
+    while (next_due_ <= last.due && !queue_.empty() && queue_.begin()->first <= last) {
         const auto [key, process] = *queue_.begin();
         remove(*process);
         if (process->timers->earliest() == key) return process;
         enqueue(*process);
     }
     return nullptr;
+}
+
+std::optional<TimerKey> TimerQueue::cut(std::size_t most, WallTime horizon) const {
+    if (queue_.size() <= most) return std::nullopt;
+    auto last = queue_.begin();
+    for (std::size_t count = 1; count < most && last->first.due <= horizon; ++count) ++last;
+    return std::min(last->first, TimerKey::last_at(horizon));
 }
 
 }  // namespace tandem::runtime

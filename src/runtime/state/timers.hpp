@@ -1,4 +1,4 @@
-// Timers fire in the order of (due, id) across a shard. Putting a timer off, as a watchdog does on every event,
+// A process's timers fire in the order of (due, id). Putting a timer off, as a watchdog does on every event,
 // touches only its process's own TimerSet and allocates nothing.
 #pragma once
 
@@ -17,14 +17,24 @@ struct Process;
 
 struct TimerKey {
     WallTime due;
-    std::uint64_t id = 0;  // From 1, and never reused in a shard.
+    std::uint64_t id = 0;  // Never zero.
+
+    static TimerKey last_at(WallTime time) { return {time, ~std::uint64_t{0}}; }
     friend auto operator<=>(const TimerKey&, const TimerKey&) = default;
 };
 
-// One process's timers.
+// Random bits as an id, which is not zero and leaves room to count on below 2^53, where JavaScript's numbers end.
+inline std::uint64_t short_id(std::uint64_t bits) {
+    return (bits >> 12U) + 1;
+}
+
+// One process's timers. Their ids count up from a random one, which is drawn anew whenever the set has been empty. So
+// an id is not taken for one of another process or life, and does not depend on other processes.
 class TimerSet {
 public:
     void add(TimerKey key, ByteView message);
+    [[nodiscard]] std::uint64_t last_id() const { return last_id_; }
+    void skip_ids_to(std::uint64_t id) { last_id_ = id; }
     void cancel(std::uint64_t id);
     [[nodiscard]] std::optional<TimerKey> earliest() const;
     // Removes the timer and returns its message.
@@ -45,6 +55,7 @@ private:
     };
 
     TimerKey only_;  // Most processes have one timer at a time. Free if the id is 0.
+    std::uint64_t last_id_ = 0;
     std::string only_message_;
     std::unique_ptr<More> more_;
     TimerKey queued_as_;  // The id is 0 while the process is not in the TimerQueue.
@@ -57,8 +68,12 @@ public:
     // Makes sure that the process comes up no later than its earliest timer.
     void enqueue(Process& process);
     void remove(Process& process);
-    // Takes the process with the shard's earliest due timer out of the queue. Null if no timer is due.
-    Process* take_due(WallTime now);
+    // Takes the process with the shard's earliest timer out of the queue. Null if that timer comes after `last`.
+    Process* take_due(TimerKey last);
+    // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may leave
+    // out timers that are due after `horizon`.
+    [[nodiscard]] std::optional<TimerKey> cut(std::size_t most, WallTime horizon) const;
+    [[nodiscard]] std::uint64_t insertions() const { return insertions_; }
     // No timer is due before this.
     [[nodiscard]] WallTime next_due() const { return next_due_; }
 
@@ -66,6 +81,7 @@ private:
     void note_front() { next_due_ = queue_.empty() ? WallTime::max() : queue_.begin()->first.due; }
 
     WallTime next_due_ = WallTime::max();  // Asked for after every entry, and the tree is rarely in the cache.
+    std::uint64_t insertions_ = 0;
     std::map<TimerKey, Process*> queue_;
 };
 

@@ -1,0 +1,37 @@
+// A Tick's *agenda* says whose waiting work it does. The primary's node chooses it so that the Tick is short, and the
+// host logs it. A bound that each copy worked out from its state would let one handler move another's events.
+#pragma once
+
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+
+// An empty agenda fires the due timers of all processes.
+void run_agenda(Turn& turn, ByteView agenda);
+
+// Frees the names of those that await a Tick no longer, which only a primary's Planner comes across.
+void forget_finished_backlogs(ShardState& shard);
+
+// The primary's side. Nothing here affects execution but through the log.
+class Planner {
+public:
+    // When the shard next has work for a Tick.
+    [[nodiscard]] static WallTime next_work(ShardState& shard) {
+        return shard.awaiting_tick.empty() ? shard.timers.next_due()
+                                           : std::min(shard.timers.next_due(), next_backlog(shard));
+    }
+    // Whether so many timers have been set since the last plan that its Tick could be long.
+    [[nodiscard]] bool is_outdated(const ShardState& shard) const {
+        return shard.timers.insertions() - insertions_ >= limits::timer_runs_per_tick;
+    }
+    // Appends the agenda for a Tick at that time.
+    void plan(ShardState& shard, WallTime at, Buffer& agenda);
+
+private:
+    static WallTime next_backlog(ShardState& shard);
+
+    std::uint64_t insertions_ = 0;
+    std::string last_named_;  // Those that await a Tick take turns.
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,107 @@
+#include "runtime/execute/run.hpp"
+
+#include "base/rare.hpp"
+#include "runtime/execute/delivery.hpp"
+#include "runtime/execute/format_2.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+void deliver_local_letters(Turn& turn) {
+    while (!turn.shard.local.letters.empty()) receive_local_letter(turn);
+}
+
+// Each of these three does one piece of the process's waiting work, and returns false if it could do none.
+bool send_unsent(Turn& turn, Process& process) {
+    if (!process.ties || process.ties->unsent.empty()) return false;
+    Ties& ties = *process.ties;
+    const std::uint64_t waiting = ties.unsent.size();
+    const auto send = [&](const auto& letter) {
+        if (!send_within_run(turn, letter, turn.shard_of(letter.to))) return false;
+        ties.debt.bytes -= static_cast<std::int64_t>(weight_of(letter));
+        return true;
+    };
+    while (!ties.unsent.empty() && std::visit(send, ties.unsent.front().letter())) ties.unsent.pop_front();
+    reconsider(turn, process);
+    return ties.unsent.size() != waiting;
+}
+
+bool handle_mail(Turn& turn, Process& process) {
+    if (turn.budget <= 0 || !process.ties || process.ties->mail.empty() || process.is_parked()) return false;
+    if (process.ties->has_used_slice()) {
+        if (turn.shard.now < process.ties->slice_ends) return false;
+        process.ties->begin_slice(turn.shard.now);
+    }
+    --turn.budget;
+    handle_first_mail(turn, process);
+    return true;
+}
+
+bool fire_timer(Turn& turn, Process& process) {
+    if (turn.budget <= 0 || !process.has_timer_to_fire(turn.shard.now)) return false;
+    --turn.budget;
+    fire_earliest_timer(turn, process);
+    return true;
+}
+
+// The process is looked up each time, since a letter within its group may end it.
+void keep_at(Turn& turn, std::string_view name, const auto& work) {
+    for (bool goes_on = true; goes_on;) {
+        Process* const process = turn.shard.processes.find(name);
+        if (process == nullptr) return;
+        goes_on = work(*process);
+        turn.shard.processes.tidy(*process);
+        deliver_local_letters(turn);
+    }
+}
+
+bool work_off_backlog(Turn& turn, Process& process) {
+    const bool sent = send_unsent(turn, process);
+    return handle_mail(turn, process) || sent;
+}
+
+}  // namespace
+
+void keep_unsent(Turn& turn, Process& author, const letter::Any& letter) {
+    TANDEM_RARE("a letter waits for a later run");
+    Ties& ties = ensure(author.ties);
+    Buffer frame;
+    std::visit(
+        [&](const auto& kept) {
+            wire::put_frame<letter::Any>(frame, kept);
+            ties.debt.bytes += static_cast<std::int64_t>(weight_of(kept));
+        },
+        letter);
+    ties.unsent.push_back(turn.workspace.spill, {frame.view()});
+}
+
+void finish_long_run(Turn& turn, std::string_view process) {
+    if (turn.shard.in_format_2) return format_2::follow_up(turn);
+    deliver_local_letters(turn);
+    if (!turn.shard.awaiting_tick.contains(process)) return;
+    keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found); });
+}
+
+void run_timers(Turn& turn, std::string_view process) {
+    begin_run(turn, hash64(process, turn.logged_runs), limits::steps_per_event, limits::send_bytes_per_timer_run);
+    keep_at(turn, process, [&](Process& found) {
+        const bool fired = fire_timer(turn, found);
+        if (!found.pressed && !found.is_behind()) turn.shard.timers.enqueue(found);  // Otherwise `reconsider` will.
+        if (!found.has_timer_to_fire(turn.shard.now)) return false;
+        if (!fired) turn.shard.awaiting_tick.insert(found.name);
+        return fired;
+    });
+}
+
+void run_backlog(Turn& turn, std::string_view process, std::int64_t steps, std::size_t bytes) {
+    const Process* const author = turn.shard.processes.find(process);
+    const std::size_t first_letter = author != nullptr && author->ties ? author->ties->first_unsent_weight() : 0;
+    begin_run(turn, turn.logged_runs++, steps, std::max(bytes, first_letter));
+    keep_at(turn, process, [&](Process& found) {
+        const bool worked = work_off_backlog(turn, found);
+        return fire_timer(turn, found) || worked;
+    });
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,66 @@
+// A *run* is the work that one thing in the log causes: a letter, a request, or one process's part in a Tick. It stays
+// within one process's group, and its bounds follow from the log alone. So what a process does, and in which entry,
+// never depends on the handlers of other groups, even if they act otherwise on a replay (journal/isolation.md).
+#pragma once
+
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+
+// Format 2 had no runs: its steps were counted through the entry, and drew on the shard's budget.
+inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::size_t bytes) {
+    if (turn.shard.in_format_2) [[unlikely]]
+        return;
+    turn.ordinal = static_cast<std::uint32_t>(id) * 0x9E3779B1U;  // Far apart, since a deploy is one long run.
+    turn.budget = steps;
+    turn.allowance = bytes;
+}
+
+// For a letter or request that takes up this many of the entry's bytes.
+inline void begin_logged_run(Turn& turn, std::size_t bytes) {
+    begin_run(turn, turn.logged_runs++, limits::steps_per_event, bytes * turn.allowance_per_byte);
+}
+
+// False if the run has no room for the letter.
+template <class Letter>
+bool send_within_run(Turn& turn, const Letter& letter, ShardId to) {
+    if (to == turn.shard.id && !turn.shard.in_format_2 && group_of(letter.to) == group_of(letter.from)) {
+        if (turn.budget <= 0) return false;
+        --turn.budget;
+        wire::put_frame<letter::Any>(turn.shard.local.letters, letter);
+    } else {
+        if (weight_of(letter) > turn.allowance) return false;
+        turn.allowance -= weight_of(letter);
+        turn.post(letter, to);
+    }
+    return true;
+}
+
+[[gnu::cold]] void keep_unsent(Turn& turn, Process& author, const letter::Any& letter);
+
+// Sends the letter now, or keeps it for a later run. If `author` then has ties, the caller must `reconsider` it.
+template <class Letter>
+void send_letter(Turn& turn, Process& author, const Letter& letter, ShardId to) {
+    const bool must_queue = author.ties && !author.ties->unsent.empty();
+    if (must_queue || !send_within_run(turn, letter, to)) keep_unsent(turn, author, letter);
+}
+template <class Letter>
+void send_letter(Turn& turn, Process& author, const Letter& letter) {
+    send_letter(turn, author, letter, turn.shard_of(letter.to));
+}
+
+[[gnu::cold]] void finish_long_run(Turn& turn, std::string_view process);
+
+// Delivers the letters within the group, and gives the rest of the run to the work that waits at `process`.
+inline void finish_run(Turn& turn, std::string_view process) {
+    const ShardState& shard = turn.shard;
+    if (!shard.local.letters.empty() || !shard.awaiting_tick.empty() || shard.in_format_2) {
+        finish_long_run(turn, process);
+    }
+}
+
+// These two are whole runs of a Tick. The second also sends the process's unsent letters and works off its mail.
+void run_timers(Turn& turn, std::string_view process);
+void run_backlog(Turn& turn, std::string_view process, std::int64_t steps, std::size_t bytes);
+
+}  // namespace tandem::runtime

@@ -1,0 +1,84 @@
+#include "runtime/execute/watches.hpp"
+
+#include <tandem/encoding.hpp>
+
+#include "base/rare.hpp"
+#include "runtime/execute/delivery.hpp"
+#include "runtime/execute/run.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using Life = letter::Watch::Life;
+
+void tell_watcher(Turn& turn, Process& ended, std::string_view watcher, std::uint64_t watch) {
+    if (turn.shard.in_format_2) return turn.post(letter::ExitedFormat2{watcher, ended.name});
+    turn.shard.endings.note_told(ended.name, watcher);
+    send_letter(turn, ended, letter::Exited{watcher, ended.name, watch});
+}
+
+}  // namespace
+
+// A repeat is sent too: only the watched process knows whether it is still the same life.
+void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t fresh_id, bool starts_it) {
+    const auto [watch, is_new] = ensure(watcher.ties).watching.try_emplace(std::string(watched));
+    if (turn.shard.in_format_2) {
+        if (is_new) turn.post(letter::WatchFormat2{watched, watcher.name, true});
+        return;
+    }
+    if (is_new) watch->second = {fresh_id, fresh_id};
+    const std::uint64_t id = ++watch->second.latest;
+    send_letter(turn, watcher, letter::Watch{watched, watcher.name, id, starts_it ? Life::coming : Life::latest});
+}
+
+void end_watches(Turn& turn, Process& process) {
+    if (!turn.shard.in_format_2) turn.shard.endings.note_ended(process.name);
+    if (!process.ties) return;
+    for (const auto& [watcher, id] : std::exchange(process.ties->watchers, {}))
+        tell_watcher(turn, process, watcher, id);
+    for (const auto& [watched, ids] : std::exchange(process.ties->watching, {})) {
+        if (turn.shard.in_format_2) {
+            turn.post(letter::WatchFormat2{watched, process.name, false});
+        } else {
+            send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
+        }
+    }
+}
+
+void on_watch(Turn& turn, const letter::Watch& letter) {
+    Process& process = turn.shard.processes.find_or_add(letter.to);
+    auto& watchers = ensure(process.ties).watchers;
+    const std::string watcher(letter.from);
+    if (letter.life == Life::none) {
+        watchers.erase(watcher);
+        turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
+    } else if (letter.life == Life::latest && !process.is_alive() && !watchers.contains(watcher) &&
+               turn.shard.endings.is_news(process.name, watcher)) {
+        TANDEM_RARE("a watch on a process that has just ended");
+        tell_watcher(turn, process, watcher, letter.id);
+        reconsider(turn, process);
+    } else {
+        watchers[watcher] = letter.id;
+    }
+    turn.shard.processes.tidy(process);
+}
+
+// The watcher may have exited while the news was on its way. It must not be started again by it, nor its next life
+// told.
+void on_exited(Turn& turn, const letter::Exited& letter) {
+    Process* const watcher = turn.shard.processes.find(letter.to);
+    if (watcher == nullptr || !watcher->ties) return;
+    auto& watching = watcher->ties->watching;
+    const auto watch = watching.find(letter.from);
+    if (watch == watching.end() || letter.id < watch->second.first || letter.id > watch->second.latest) return;
+    if (letter.id == watch->second.latest) watching.erase(watch);
+    deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from)});
+    turn.shard.processes.tidy(*watcher);
+}
+
+std::string exited_message(std::string_view process) {
+    return encode_message(Exited{std::string(process)});
+}
+
+}  // namespace tandem::runtime

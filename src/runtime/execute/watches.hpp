@@ -1,0 +1,21 @@
+// A watch belongs to one life of the watched process, and to one life of the watcher. It is for the life that is
+// running; failing that, for one that has just ended, unless the watcher has been told of it; or else for the next.
+#pragma once
+
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+
+// `fresh_id` is random. `starts_it` says that a message from the same event follows, so a life that is over is not
+// meant.
+void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t fresh_id, bool starts_it);
+// The process's life is over: tells its watchers, and gives up its own watches.
+void end_watches(Turn& turn, Process& process);
+
+void on_watch(Turn& turn, const letter::Watch& letter);
+void on_exited(Turn& turn, const letter::Exited& letter);
+
+// A tandem::Exited for that process.
+std::string exited_message(std::string_view process);
+
+}  // namespace tandem::runtime
