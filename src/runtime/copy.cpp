@@ -5,7 +5,6 @@
 #include "base/prefetch.hpp"
 #include "base/rare.hpp"
 #include "runtime/execute/execution.hpp"
-#include "runtime/flow/pressure.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
@@ -56,10 +55,6 @@ Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, R
     state_.position = load.position;
     try {
         load_snapshot(state_, snapshot, workspace_);
-        for (const std::string& name : state_.parked) {  // To be as cautious as the copies that saw them park.
-            const Ties& ties = *state_.processes.find(name)->ties;
-            raise_caution(state_, ties, ties.parked.value_or(Parked{}).since);
-        }
     } catch (const std::runtime_error& error) {
         stop_diverged(error.what(), out);
     }

@@ -32,7 +32,7 @@ TEST_F(Replay, ShowsEachEventOfOneProcessWithItsEffectsAndChanges) {
     EXPECT_THAT(
         lines_of({a}),
         ElementsAre(StartsWith("In the latest snapshot, " + a + R"( is {"total":1,)"),
-                    StartsWith("#1 2027-01-15T08:00:00.000000Z entry 3: message from " + beside_a),
+                    StartsWith("#1 2027-01-15T08:00:00.000000Z entry 4: message from " + beside_a),
                     R"(    emits record 1 {"type":"Report","body":{"number":3,"text":"open"}})",
                     StartsWith("    sends to " + b), "    total: 1 -> 3", AllOf(StartsWith("#2"), HasSubstr("input")),
                     "    exits", "After 2 events, " + a + " is not running"));

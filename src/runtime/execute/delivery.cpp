@@ -19,7 +19,7 @@ namespace {
     TANDEM_RARE("parked on an event");
     park(turn, process, Parked::Why::event, std::move(reason));
     keep_mail(turn, process, event, MailEnd::front);
-    raise_caution(turn.shard, *process.ties, turn.shard.now);
+    raise_caution(turn.shard, *process.ties);
     if (turn.shard.in_format_2) return;
     // So that a process which parks on some copies only is the one that is found to differ.
     turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(event.message),
@@ -94,8 +94,8 @@ namespace {
 // Into the workspace, if the shard's caution covers this event.
 [[gnu::cold]] bool save_in_case(Turn& turn, const Process& process, const Event& event) {
     const ProcessType& type = process.instance.type();
-    if (type.chores->distrusts(type.saving(process.name))) return false;
     if (!turn.shard.caution.admit(process, schema::fingerprint_in(event.message), turn.shard.now)) return false;
+    if (type.chores->distrusts(type.saving(process.name))) return false;
     turn.workspace.state.clear();
     process.save_state(turn.workspace.state);
     return true;

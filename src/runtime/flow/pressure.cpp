@@ -76,9 +76,9 @@ void park(Turn& turn, Process& process, Parked::Why why, std::string reason) {
     reconsider(turn, process);
 }
 
-void raise_caution(ShardState& shard, const Ties& ties, WallTime at) {
+void raise_caution(ShardState& shard, const Ties& ties) {
     if (shard.in_format_2 || !ties.parked || ties.parked->why != Parked::Why::event || ties.mail.empty()) return;
-    shard.caution.raise(schema::fingerprint_in(ties.mail.front().message), at);
+    shard.caution.raise(schema::fingerprint_in(ties.mail.front().message), shard.now);
 }
 
 void set_pace(Turn& turn, const Pace& pace) {
@@ -92,7 +92,7 @@ void set_pace(Turn& turn, const Pace& pace) {
 }
 
 void unpark(Turn& turn, Process& process) {
-    raise_caution(turn.shard, *process.ties, turn.shard.now);
+    raise_caution(turn.shard, *process.ties);
     clear_parked(turn, process);
     reconsider(turn, process);
 }

@@ -12,8 +12,8 @@ namespace tandem::runtime {
 
 void park(Turn& turn, Process& process, Parked::Why why, std::string reason);
 void unpark(Turn& turn, Process& process);
-// If the process is parked on an event, makes the shard cautious of such events from that time on.
-void raise_caution(ShardState& shard, const Ties& ties, WallTime at);
+// If the process is parked on an event, makes the shard cautious of such events.
+void raise_caution(ShardState& shard, const Ties& ties);
 
 // Holds a slow process to the pace that the log has set for it. pacing.hpp says how that is chosen.
 void set_pace(Turn& turn, const Pace& pace);

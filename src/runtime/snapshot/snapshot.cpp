@@ -270,6 +270,7 @@ void save_snapshot(ShardState& shard, Buffer& out) {
     shard.outbox.save(out);
     shard.keys.save(out);
     shard.endings.save(out);
+    wire::put(out, shard.caution);
     wire::put(out, shard.processes.size());
     shard.processes.peek_at_each([&](const Process& process) { save_process(shard, process, out); });
     shard.subscriptions.save(out);
@@ -292,7 +293,10 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
     shard.keys.load(in);
-    if (format != 2) shard.endings.load(in);
+    if (format != 2) {
+        shard.endings.load(in);
+        in.read(shard.caution);
+    }
     for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, format, workspace);
     shard.subscriptions.load(in, shard.processes);
     load_draining(shard, in);
