@@ -41,7 +41,7 @@ struct Turn {
         for (const event::Park& park : parks) {
             if (park.step != Step{shard.position.index, ordinal}) continue;
             take_step();
-            if (shard.in_format_2) shard.digests.count_park();
+            shard.digests.count_park();
             return &park;
         }
         return nullptr;
