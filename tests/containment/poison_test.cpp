@@ -119,7 +119,7 @@ TEST_F(Parking, RetryingUnderMendedCodeRunsTheEventOnce) {
     EXPECT_THAT(cluster.tandem({"resume", culprit}), prints("Resumed"));
     EXPECT_EQ(client.ask<Total>(culprit, Add{0}).total, 5 + 1000 + 2 * 320);
     EXPECT_EQ(summary_of(culprit).at("records"), 1);
-    EXPECT_TRUE(eventually([&] { return client.read<Total>("account/witness").value_or(Total{}).total == 2; }));
+    EXPECT_TRUE(eventually([&] { return client.ask<Total>("account/witness", Add{0}).total == 2; }));
 }
 
 TEST_F(Parking, ItOutlastsTwoDeathsAndABlackout) {
