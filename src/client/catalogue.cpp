@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "module/schema/declared_fields.hpp"
 #include "module/schema/evolution.hpp"
 
 namespace tandem::client {
@@ -47,10 +46,11 @@ std::string Catalogue::convert(ByteView message, const LocalType& wanted) {
     const auto known = remote_.find(schema::fingerprint_in(message));
     if (known == remote_.end()) throw_mismatch("there is no message, or the cluster did not describe its type");
     const schema::Message& sent = *known->second->find_message(known->first);
-    // A record or reply can be older than a field, which then has its default, as in a state after a deploy.
-    const schema::Problem problem = check_fields(*known->second, sent.type, wanted);
-    if (problem && !running_module_has_fields(wanted, sent.name)) throw_mismatch(*problem);
-    return transcode(*known->second, sent.type, message.substr(schema::fingerprint_size), wanted);
+    const ByteView value = message.substr(schema::fingerprint_size);
+    Buffer converted;
+    const schema::Problem problem = read_as(wanted, *known->second, sent.type, value, converted);
+    if (problem && !read_as_running(wanted, *known->second, sent, value, converted)) throw_mismatch(*problem);
+    return std::string(converted.view());
 }
 
 std::string Catalogue::convert_state(std::string_view process, const to_client::State& state, const LocalType& wanted) {
@@ -59,33 +59,30 @@ std::string Catalogue::convert_state(std::string_view process, const to_client::
     const schema::Process* const type =
         from == nullptr ? nullptr : from->find_process(process.substr(0, process.find('/')));
     if (type == nullptr) throw_mismatch(fmt::format("the cluster did not describe the state of {}", process));
-    if (const auto problem = check_fields(*from, type->state, wanted)) throw_mismatch(*problem);
-    return transcode(*from, type->state, state.state, wanted);
+    Buffer converted;
+    if (const auto problem = read_as(wanted, *from, type->state, state.state, converted)) throw_mismatch(*problem);
+    return std::string(converted.view());
 }
 
-schema::Problem Catalogue::check_fields(const schema::Schema& from, schema::TypeId type, const LocalType& wanted) {
-    const schema::Schema& local = schema_of(wanted);
-    return schema::check_declared_fields(local, local.find_message(wanted.fingerprint)->type, from, type);
-}
-
-bool Catalogue::running_module_has_fields(const LocalType& wanted, std::string_view name) {
-    if (described_.empty()) return false;
-    const schema::Schema& running = *described_.back();
-    return std::ranges::any_of(running.messages(), [&](const schema::Message& message) {
-        return message.name == name && !check_fields(running, message.type, wanted);
-    });
-}
-
-std::string Catalogue::transcode(const schema::Schema& from, schema::TypeId type, ByteView value,
-                                 const LocalType& wanted) {
+schema::Problem Catalogue::read_as(const LocalType& wanted, const schema::Schema& from, schema::TypeId type,
+                                   ByteView value, Buffer& out) {
     const schema::Schema& local = schema_of(wanted);
     const schema::Message& to = *local.find_message(wanted.fingerprint);
-    Buffer converted;
-    if (const auto problem = schema::transcode(from, type, value, local, to.type, converted)) {
-        throw_mismatch(
-            fmt::format("cannot read the cluster's {} as a {}: {}", from.type(type).name, to.name, *problem));
-    }
-    return std::string(converted.view());
+    const auto problem = schema::transcode(from, type, value, local, to.type, out, {.refuses_new_fields = true});
+    if (!problem) return std::nullopt;
+    return fmt::format("cannot read the cluster's {} as a {}: {}", from.type(type).name, to.name, *problem);
+}
+
+// A record or reply can be older than a field, which then has the module's default, as in a state after a deploy.
+bool Catalogue::read_as_running(const LocalType& wanted, const schema::Schema& from, const schema::Message& sent,
+                                ByteView value, Buffer& out) {
+    if (described_.empty()) return false;
+    const schema::Schema& running = *described_.back();
+    const auto newest = std::ranges::find(running.messages(), sent.name, &schema::Message::name);
+    Buffer upgraded;
+    return newest != running.messages().end() &&
+           !schema::transcode(from, sent.type, value, running, newest->type, upgraded) &&
+           !read_as(wanted, running, newest->type, upgraded.view(), out);
 }
 
 }  // namespace tandem::client

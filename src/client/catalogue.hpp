@@ -25,9 +25,11 @@ public:
 
 private:
     const schema::Schema& schema_of(const LocalType& type);
-    schema::Problem check_fields(const schema::Schema& from, schema::TypeId type, const LocalType& wanted);
-    bool running_module_has_fields(const LocalType& wanted, std::string_view name);
-    std::string transcode(const schema::Schema& from, schema::TypeId type, ByteView value, const LocalType& wanted);
+    // These two append to `out` only if they succeed.
+    schema::Problem read_as(const LocalType& wanted, const schema::Schema& from, schema::TypeId type, ByteView value,
+                            Buffer& out);
+    bool read_as_running(const LocalType& wanted, const schema::Schema& from, const schema::Message& sent,
+                         ByteView value, Buffer& out);
 
     std::map<std::uint32_t, schema::Schema> local_;  // All three are by fingerprint.
     std::map<std::uint32_t, ByteView> sent_;

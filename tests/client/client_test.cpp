@@ -35,6 +35,11 @@ TANDEM_FIELDS(Ledger, total)
 
 namespace misspelt {
 
+struct Reading {
+    std::int64_t watthours = 0;
+};
+TANDEM_FIELDS(Reading, watthours)
+
 struct Ledger {
     std::int64_t totl = 0;
 };
@@ -118,6 +123,7 @@ TEST(Client, NamesWhatTheClusterTurnsDownAndCarriesOn) {
 TEST(Client, AFieldThatTheModuleLacksIsAnError) {
     const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
     Client client(access_to(cluster));
+    EXPECT_THAT([&] { client.call("meter/1", misspelt::Reading{500}); }, fails_with(Kind::refused, "watthours"));
     client.call("meter/1", grid::Reading{.watt_hours = 5});
     EXPECT_EQ(client.ask<grid::Ledger>("meter/1", grid::Audit{}).readings, 1);
 

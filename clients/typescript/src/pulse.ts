@@ -112,7 +112,7 @@ export class Pulse {
     }
 
     private graceMs(): number {
-        return Math.max((this.heartbeatMs * 2) / 3, Math.min(2 * this.link.slowestPingMs(), longestGraceMs));
+        return Math.max((this.heartbeatMs * 2) / 3, Math.min(1.5 * this.link.slowestPingMs(), longestGraceMs));
     }
 
     /** Resolves with the endpoint. The program's own stalls do not count against the link. */
