@@ -31,7 +31,7 @@ int run_check_module(const std::filesystem::path& file) {
     return run([&] {
         const std::string content = read_module_file(file);
         refuse_for(check_module(content));
-        const Library library = open_library(copy_to_memory(content));
+        Library library = open_library(copy_to_memory(content));
         Module::load(file, [&](const auto&) { return library; });
         refuse_for(check_statics(content, base_of(library.get())));
     });

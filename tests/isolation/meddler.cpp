@@ -38,7 +38,7 @@ int& behind_static() {
 const std::vector<int>& squares() {
     static const std::vector<int> table = [] {
         std::vector<int> numbers;
-        for (int number = 0; number < 100'000; ++number) numbers.push_back(number % 100 * (number % 100));
+        for (int root = 0; numbers.size() < 100'000; root = (root + 1) % 100) numbers.push_back(root * root);
         return numbers;
     }();
     return table;

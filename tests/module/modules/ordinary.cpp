@@ -54,7 +54,8 @@ std::string ordinary_text(std::uint32_t seed) {
          << std::regex_match(greeting, std::regex("a.*")) << ' ' << (std::normal_distribution()(generator) < 100);
     __extension__ using Wide = __int128;
     const Wide wide = Wide{seed} << 70U;
-    text << ' ' << static_cast<double>(wide / (wide / 7 + seed) + wide % (seed - 1));
+    const Wide divided = wide / (wide / 7 + seed) + wide % (seed - 1);
+    text << ' ' << static_cast<double>(divided);
     return text.str();
 }
 
