@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/check.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/shelf.hpp"
 
@@ -17,8 +18,12 @@ using WriteNumber = std::uint64_t;
 // All that one disk has of one shard. Whatever fails its checksum is left out.
 struct Holdings {
     Position snapshot_position;  // {0, 0} if there is no snapshot.
-    std::string snapshot;
-    std::string entries;  // Concatenated, in any order, perhaps with repeats, holes and abandoned branches.
+    std::string snapshot;        // A base and then its increments, which only the runtime tells apart.
+    std::string entries;         // Concatenated, in any order, perhaps with repeats, holes and abandoned branches.
+    // The disk may have reported something as synced or saved that lay beyond all of the above, so it cannot vouch for
+    // where the log ends. A loss before the furthest position does not set this: it shows as a hole. It lasts, through
+    // restarts, until the disk holds what it lost or something of a later term, or the shard is dropped.
+    bool may_lack_entries = false;
 };
 
 class Store {
@@ -30,6 +35,12 @@ public:
     virtual WriteNumber append(ShardId shard, Position position, ByteView entry) = 0;
     // Atomically replaces the shard's snapshot.
     virtual void save_snapshot(ShardId shard, Position position, BinPtr state) = 0;
+    // Where the shard's snapshot stands, after every call so far, if it may take an increment. Otherwise {0, 0}.
+    [[nodiscard]] virtual Position snapshot_to_extend(ShardId /*shard*/) const { return {}; }
+    // Atomically appends to that snapshot what has changed since. It is reported as any other save is.
+    virtual void extend_snapshot(ShardId /*shard*/, Position /*position*/, const BinPtr& /*increment*/) {
+        TANDEM_CHECK(false);
+    }
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
@@ -44,7 +55,8 @@ public:
     virtual void on_synced(WriteNumber through) = 0;
     virtual void on_snapshot_saved(ShardId shard, Position position) = 0;
     virtual void on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) = 0;
-    // The shard pins old journal. If no snapshot comes, as for a stopped shard, the store copies its entries forward.
+    // The shard pins old journal, or a file of it is damaged. If no snapshot comes, as for a stopped shard, the store
+    // copies its entries forward.
     virtual void on_snapshot_wanted(ShardId shard) = 0;
 };
 

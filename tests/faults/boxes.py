@@ -40,7 +40,7 @@ class Box:
         self._disk_delay = folder / f"{self.name}.delay"
         self.set_clock(0)
         self.set_disk_delay(0)
-        self._command = [*network.inside(index), str(build / "bin/tandem"), "host",
+        self._command = [*network.inside(index), str(build / "bin/tandem"), "host", "--allow-volatile-data",
                          "--config", str(folder / f"{self.name}.toml"), "--data", str(self.data)]
         # Strict, since the loader would go on without them, and their faults would silently do nothing.
         shims = [(build / "tests/faults" / shim).resolve(strict=True) for shim in ("false_clock.so", "false_disk.so")]

@@ -16,11 +16,6 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-void flip(const fs::path& path, std::size_t offset, unsigned bit = 0) {
-    const char byte = static_cast<char>(os::read_file(path).at(offset) ^ (1 << bit));
-    os::File(path, O_WRONLY).write_at(offset, {&byte, 1});
-}
-
 // While it lives, no file can grow past the limit, as on a full disk.
 class FullDisk {
 public:
@@ -41,23 +36,7 @@ private:
     rlimit before_{};
 };
 
-class DamageTest : public StoreFixture {
-protected:
-    // Three blocks of two pages in the first segment, with entries 1-2, 3-4 and 5-6.
-    fs::path write_three_blocks() {
-        for (int write = 0; write < 3; ++write) {
-            append(1, 3000);
-            append(1, 3000);
-            settle();
-        }
-        store.reset();
-        return folder().segment(1);
-    }
-
-    [[nodiscard]] fs::path snapshot_file(ShardId shard) const {
-        return folder().snapshot(shard, *folder().list().snapshots.at(shard).rbegin());
-    }
-};
+using DamageTest = StoreFixture;
 
 TEST_F(DamageTest, ATornWriteIsLostWholeAndLaterWritesAreKept) {
     os::File(write_three_blocks(), O_WRONLY).write_at(5 * page_bytes, std::string(page_bytes, '\0'));

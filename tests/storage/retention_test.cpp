@@ -40,7 +40,7 @@ protected:
         int asks = 0;
         for (; const auto shard = retention.next_to_ask(); ++asks) {
             if (ignore_once.erase(*shard) != 0) continue;
-            retention.end_save(*shard, retention.begin_save(*shard), position, snapshot_bytes);
+            retention.end_save(*shard, retention.begin_save(*shard, snapshot_bytes), position);
         }
         return asks;
     }
@@ -75,6 +75,15 @@ TEST_F(RetentionTest, LargeSnapshotsAreAskedForLessOften) {
     snapshot_bytes = 4 * writes_in_lap * write_bytes / shards;
     for (int count = 0; count < 8; ++count) run_lap(shards);
     EXPECT_NEAR(run_lap(shards).asks, shards / 6.0, shards * 0.05);
+}
+
+TEST_F(RetentionTest, TheJournalShrinksAgainOnceSnapshotsAreSmall) {
+    snapshot_bytes = 4 * writes_in_lap * write_bytes / shards;
+    for (int count = 0; count < 8; ++count) run_lap(shards);
+    EXPECT_GT(run_lap(shards).most_segments, 80);
+    snapshot_bytes = 10;
+    for (int count = 0; count < 3; ++count) run_lap(shards);
+    EXPECT_LE(run_lap(shards).most_segments, 20);
 }
 
 TEST_F(RetentionTest, ALostRequestIsRepeated) {

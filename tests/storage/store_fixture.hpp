@@ -1,6 +1,7 @@
 // A real store in a temporary folder, driven as a lane drives it.
 #pragma once
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
 
@@ -9,6 +10,7 @@
 #include <random>
 #include <set>
 
+#include "base/os/file.hpp"
 #include "io/storage/disk_store.hpp"
 #include "io/storage/folder.hpp"
 #include "protocol/heap_shelf.hpp"
@@ -48,6 +50,11 @@ inline Indexes indexes_in(const Holdings& holdings, ShardId shard) {
     return indexes;
 }
 
+inline void flip(const std::filesystem::path& path, std::size_t offset, unsigned bit = 0) {
+    const char byte = static_cast<char>(os::read_file(path).at(offset) ^ (1 << bit));
+    os::File(path, O_WRONLY).write_at(offset, {&byte, 1});
+}
+
 class StoreFixture : public testing::Test, public StoreListener {
 protected:
     StoreFixture() { reopen(); }
@@ -70,11 +77,18 @@ protected:
         store->save_snapshot(shard, at(index), HeapShelf().shelve(state));
     }
 
+    void extend(ShardId shard, std::uint64_t index, ByteView increment) {
+        ++saves_pending;
+        store->extend_snapshot(shard, at(index), HeapShelf().shelve(increment));
+    }
+
     void run_until(const std::function<bool()>& done) {
-        while (!done()) {
+        for (const Instant deadline = steady_now() + std::chrono::minutes(1); !done();) {
             store->flush();
             pollfd ready{store->fd(), POLLIN, 0};
-            if (::poll(&ready, 1, 60'000) != 1) throw std::runtime_error("the store has stopped making progress");
+            if (::poll(&ready, 1, 60'000) != 1 || steady_now() > deadline) {
+                throw std::runtime_error("the store has stopped making progress");
+            }
             store->poll(*this);
         }
     }
@@ -101,9 +115,25 @@ protected:
     void expect_complete(ShardId shard) {
         const Holdings holdings = read(shard);
         EXPECT_EQ(indexes_in(holdings, shard), range(holdings.snapshot_position.index - LogIndex{} + 1, last[shard]));
+        EXPECT_FALSE(holdings.may_lack_entries);
     }
 
     [[nodiscard]] Folder folder() const { return {options.folder, options.cluster_id}; }
+
+    [[nodiscard]] std::filesystem::path snapshot_file(ShardId shard) const {
+        return folder().snapshot(shard, *folder().list().snapshots.at(shard).rbegin());
+    }
+
+    // Three blocks of two pages in the first segment, with entries 1-2, 3-4 and 5-6 of shard 1. It closes the store.
+    std::filesystem::path write_three_blocks() {
+        for (int write = 0; write < 3; ++write) {
+            append(1, 3000);
+            append(1, 3000);
+            settle();
+        }
+        store.reset();
+        return folder().segment(1);
+    }
 
     // Paths that open the store's sorted copies of old segments, which have no name.
     static std::vector<std::filesystem::path> sorted_files() {
@@ -121,6 +151,7 @@ protected:
         reads[ticket] = std::move(holdings);
     }
     void on_snapshot_wanted(ShardId shard) override {
+        ++snapshots_wanted;
         if (!stopped.contains(shard)) save(shard, last[shard], std::to_string(last[shard]));
     }
 
@@ -130,6 +161,7 @@ protected:
     WriteNumber appended = 0;
     WriteNumber synced = 0;
     int saves_pending = 0;
+    int snapshots_wanted = 0;
     std::map<ShardId, std::uint64_t> last;
     std::set<ShardId> stopped;
     std::map<std::uint64_t, Holdings> reads;

@@ -30,7 +30,7 @@ struct BlockHeader {
     std::uint32_t magic = 0;
     std::uint32_t format = 0;
     BlockPlace place;
-    WriteNumber write = 0;  // Means something only to the run of the host that wrote it.
+    WriteNumber write = 0;  // In a segment, it means something only to the run of the host that wrote it.
     std::uint64_t length = 0;
 };
 
@@ -60,11 +60,8 @@ std::optional<Block> parse_block(ByteView bytes, BlockPlace place);
 std::size_t claimed_size(ByteView bytes, BlockPlace place);
 
 // Calls `handle` with each valid block of a file, which needs only a string's `size` and `substr`.
-// Returns how many damaged stretches it passed over to reach one.
 template <class Bytes, class Handler>
-std::size_t for_each_block(Bytes&& file, std::uint64_t cluster, std::uint64_t serial, Handler&& handle) {
-    std::size_t damaged = 0;
-    std::size_t expected = 0;
+void for_each_block(Bytes&& file, std::uint64_t cluster, std::uint64_t serial, Handler&& handle) {
     for (std::size_t offset = 0; offset < file.size();) {
         const BlockPlace place{cluster, serial, offset};
         const std::size_t size = claimed_size(file.substr(offset, sizeof(BlockHeader)), place);
@@ -74,11 +71,9 @@ std::size_t for_each_block(Bytes&& file, std::uint64_t cluster, std::uint64_t se
             offset += page_bytes;
             continue;
         }
-        if (offset != expected) ++damaged;
         handle(*block);
-        expected = offset += whole_pages(size);
+        offset += whole_pages(size);
     }
-    return damaged;
 }
 
 }  // namespace tandem::storage

@@ -1,12 +1,15 @@
 #include "io/storage/disk_store.hpp"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "io/storage/entry_finder.hpp"
 #include "io/storage/journal.hpp"
 #include "io/storage/retention.hpp"
+#include "io/storage/scrubber.hpp"
+#include "io/storage/snapshot_tips.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -14,72 +17,94 @@ namespace {
 constexpr std::uint64_t smallest_segment = std::uint64_t{64} << 10U;
 constexpr std::uint64_t largest_segment = std::uint64_t{16} << 20U;
 constexpr std::uint64_t segments_in_journal = 16;
+// Of snapshots that are read together. After a blackout every shard is asked for, and they must not all be in memory.
+constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{64} << 20U;
+constexpr std::uint32_t first_format_with_high_water = 3;
 
 os::File open_folder(const Folder& folder) {
     os::create_folder(folder.path);
-    os::File lock = os::lock_folder(folder.path);
-    folder.claim();
-    return lock;
+    return os::lock_folder(folder.path);
+}
+
+bool expects_high_water(const Folder& folder, const Listing& found) {
+    const std::optional<std::uint32_t> format = folder.format();
+    return format ? *format >= first_format_with_high_water : !found.segments.empty();
 }
 
 // A segment is not recycled while anyone besides the store holds its extent.
 using Lease = std::shared_ptr<Extent>;
 
+struct Read {
+    ShardId shard = 0;
+    std::uint64_t ticket = 0;
+    WriteNumber first_write = inherited_write;
+    Position high_water;
+    std::vector<Lease> leases;
+};
+
 // Reads of different shards, which share one scan.
 struct ReadBatch {
-    std::map<ShardId, std::uint64_t> tickets;
+    std::vector<Read> reads;
     Selection selection;
-    std::map<Serial, Lease> leases;
     std::vector<Extent> extents;
     std::map<ShardId, Holdings> holdings;
+    ByShard<Position> furthest;
 };
 
 }  // namespace
 
-// Three threads take part. The lane's decides everything; `keeper_` does what changes files, in the order of the calls;
-// `reader_` scans the journal. What goes to the reader goes by way of the keeper, so that it sees that order too.
+// The lane's thread decides everything; `keeper_` does what changes files, in the order of the calls; `reader_` scans
+// the journal. What goes to the reader goes by way of the keeper, so that it sees that order too.
 class DiskStore::Parts {
 public:
     explicit Parts(const StoreOptions& options)
-        : folder_{options.folder, options.cluster_id}, retention_(options.journal_bytes) {
+        : folder_{options.folder, options.cluster_id},
+          retention_(options.journal_bytes),
+          scrubber_(folder_, options.scrubbing) {
+        // After the first high-water mark, which the format promises. Before any entry, which an earlier version would
+        // take for damage if it did not refuse the folder.
+        folder_.claim();
         survey();
         begin_segment();
     }
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) {
-        journal_.append(entry);
+        journal_.append({shard, position}, entry);
         retention_.note_entry(shard, position);
         return journal_.next_write();
     }
 
     void save_snapshot(ShardId shard, Position position, BinPtr state) {
-        if (reads_.tickets.contains(shard)) dispatch_reads();
-        const std::uint64_t bytes = state->view().size();
-        const auto report = [=, this, stamp = retention_.begin_save(shard)](StoreListener& listener) {
-            retention_.end_save(shard, stamp, position, bytes);
-            listener.on_snapshot_saved(shard, position);
-        };
-        keeper_.post([=, this, state = std::move(state)] {
-            snapshots_.begin_save(shard, position, state->view(), [this, report] { completions_.post(report); });
-            keeper_.post([this] { snapshots_.finish_saves(); });  // Behind the saves that are waiting already.
-        });
+        dispatch_read_of(shard);
+        tips_.replace(shard, position, state->view().size());
+        save(&SnapshotFiles::begin_base, shard, position, std::move(state));
+    }
+
+    [[nodiscard]] Position snapshot_to_extend(ShardId shard) const { return tips_.to_extend(shard); }
+
+    void extend_snapshot(ShardId shard, Position position, BinPtr increment) {
+        TANDEM_CHECK(snapshot_to_extend(shard) != Position{});
+        dispatch_read_of(shard);
+        tips_.extend(shard, position, increment->view().size());
+        save(&SnapshotFiles::begin_increment, shard, position, std::move(increment));
     }
 
     void read(ShardId shard, std::uint64_t ticket) {
-        if (reads_.tickets.contains(shard)) dispatch_reads();
-        reads_.tickets[shard] = ticket;
-        reads_.selection.shards[shard].first_write = first_write_[shard];
+        dispatch_read_of(shard);
+        Read& read = reads_.emplace_back(shard, ticket, first_write_[shard], high_water_.of(shard));
         for (const auto& [serial, lease] : segments_) {
-            if ((lease->inherited && !surveyed_) || retention_.needs(shard, serial)) reads_.leases[serial] = lease;
+            if ((lease->inherited && !surveyed_) || retention_.needs(shard, serial)) read.leases.push_back(lease);
         }
         completions_.doorbell().ring();  // Those asked for until the next `poll` go together.
     }
 
     void drop(ShardId shard) {
-        if (reads_.tickets.contains(shard)) dispatch_reads();
-        if (retention_.needs(shard, journal_.segment())) journal_.withdraw(shard);
+        dispatch_read_of(shard);
+        journal_.withdraw(shard);
         first_write_[shard] = journal_.next_write();
         retention_.drop(shard);
+        tips_.drop(shard);
+        high_water_.drop(shard);
         keeper_.post([this, shard] { snapshots_.drop(shard); });
     }
 
@@ -119,6 +144,18 @@ private:
         std::optional<WriteNumber> write;  // Known once the entries have been read and appended again.
     };
 
+    void save(decltype(&SnapshotFiles::begin_base) begin, ShardId shard, Position position, BinPtr bytes) {
+        const auto report = [=, this,
+                             stamp = retention_.begin_save(shard, bytes->view().size())](StoreListener& listener) {
+            if (retention_.end_save(shard, stamp, position)) high_water_.note_saved(shard, position);
+            listener.on_snapshot_saved(shard, position);
+        };
+        keeper_.post([=, this, bytes = std::move(bytes)] {
+            (snapshots_.*begin)(shard, position, bytes->view(), [this, report] { completions_.post(report); });
+            keeper_.post([this] { snapshots_.finish_saves(); });  // Behind the saves that are waiting already.
+        });
+    }
+
     void start_write() {
         const Serial segment = journal_.segment();
         const std::size_t bytes = journal_.flush();
@@ -134,8 +171,7 @@ private:
         segments_[serial] = std::make_shared<Extent>(Extent{serial, 0, false});
         retention_.begin_segment(serial);
         // Segments grow with the journal, so a small cluster starts fast and stays small.
-        const std::uint64_t wanted =
-            std::min(retention_.target_bytes() / segments_in_journal, counters().journal_bytes);
+        const std::uint64_t wanted = std::min(retention_.lap_bytes() / segments_in_journal, counters().journal_bytes);
         keeper_.post([this, bytes = std::clamp(wanted, smallest_segment, largest_segment)] {
             completions_.post([this, next = segment_files_.prepare(bytes)](StoreListener&) { journal_.supply(next); });
         });
@@ -143,14 +179,15 @@ private:
 
     void deliver(StoreListener& listener) {
         const auto completions = completions_.take();
-        if (const auto written = journal_.reap()) {
+        if (const Journal::Written* const written = journal_.reap()) {
+            high_water_.note_synced(written->segment, written->end, written->positions);
             segments_.at(written->segment)->bytes = written->end;
             synced_ = written->write;
             listener.on_synced(synced_);
         }
         for (const auto& completion : completions) completion(listener);
         while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
-        if (batches_in_flight_ == 0) dispatch_reads();
+        if (batches_in_flight_ == 0 && surveyed_) dispatch_reads();
         advance_copy();
         retire_segments();
     }
@@ -159,28 +196,54 @@ private:
     void survey() {
         std::vector<Extent> extents;
         for (const Serial serial : found_.segments) {
-            extents.push_back({serial, file_size(folder_.segment(serial))});
+            extents.push_back({serial, size_if_any(folder_.segment(serial))});
             segments_[serial] = std::make_shared<Extent>(extents.back());
         }
         keeper_.post([this, extents] {
-            reader_.post([this, extents, snapshots = snapshots_.summarise()] {
+            reader_.post([this, extents, snapshots = snapshots_.survey()] {
                 completions_.post([this, snapshots, survey = finder_.inherit(extents, snapshots)](StoreListener&) {
-                    retention_.inherit(survey, snapshots);
-                    surveyed_ = true;
+                    inherit(survey, snapshots);
                 });
             });
         });
     }
 
+    void inherit(const Survey& survey, const std::vector<SnapshotOutline>& snapshots) {
+        for (const auto& [serial, segment] : survey) {
+            segments_.at(serial)->bytes = segment.condition.end;
+            if (segment.condition.end_of_damage != 0) note_damage(serial);
+        }
+        retention_.inherit(survey, snapshots);
+        tips_.inherit(snapshots);
+        high_water_.settle(survey);
+        surveyed_ = true;
+        scrub_next();
+    }
+
+    // So that it does not see what the caller is about to do.
+    void dispatch_read_of(ShardId shard) {
+        const auto read = std::ranges::find(reads_, shard, &Read::shard);
+        if (read == reads_.end()) return;
+        std::rotate(reads_.begin(), read, std::next(read));
+        dispatch_reads();
+    }
+
     void dispatch_reads() {
-        if (reads_.tickets.empty()) return;
-        const auto batch = std::make_shared<ReadBatch>(std::exchange(reads_, {}));
-        for (const auto& [serial, lease] : batch->leases) batch->extents.push_back(*lease);
+        if (reads_.empty()) return;
+        const auto batch = std::make_shared<ReadBatch>();
+        std::map<Serial, Extent> extents;
+        for (std::uint64_t bytes = 0; !reads_.empty() && bytes < most_bytes_in_batch; reads_.pop_front()) {
+            const Read& read = batch->reads.emplace_back(std::move(reads_.front()));
+            bytes += tips_.of(read.shard).outline.bytes;
+            batch->selection.shards[read.shard].first_write = read.first_write;
+            for (const Lease& lease : read.leases) extents[lease->serial] = *lease;
+        }
+        for (const auto& [serial, extent] : extents) batch->extents.push_back(extent);
         ++batches_in_flight_;
         keeper_.post([this, batch] {
-            for (const auto& [shard, ticket] : batch->tickets) batch->holdings[shard] = snapshots_.load(shard);
+            for (const Read& read : batch->reads) batch->holdings[read.shard] = snapshots_.load(read.shard);
             reader_.post([this, batch] {
-                finder_.find(batch->holdings, batch->extents, batch->selection);
+                batch->furthest = finder_.find(batch->holdings, batch->extents, batch->selection);
                 completions_.post([this, batch](StoreListener& listener) { finish_reads(*batch, listener); });
             });
         });
@@ -188,10 +251,70 @@ private:
 
     void finish_reads(ReadBatch& batch, StoreListener& listener) {
         --batches_in_flight_;
-        batch.leases.clear();
-        for (const auto& [shard, ticket] : batch.tickets) {
-            listener.on_read(shard, ticket, std::move(batch.holdings[shard]));
+        for (const Read& read : std::exchange(batch.reads, {})) {
+            Holdings& holdings = batch.holdings[read.shard];
+            holdings.may_lack_entries =
+                batch.furthest[read.shard] < std::max(read.high_water, high_water_.inherited(read.shard));
+            listener.on_read(read.shard, read.ticket, std::move(holdings));
         }
+    }
+
+    // One file at a time. A damaged one is found again in every round, until no shard needs it.
+    void scrub_next() {
+        while (!snapshots_to_scrub_.empty()) {
+            const ShardId shard = snapshots_to_scrub_.back();
+            snapshots_to_scrub_.pop_back();
+            if (tips_.of(shard).exists) return scrub_snapshot(shard);
+        }
+        while (!segments_to_scrub_.empty()) {
+            const Serial serial = segments_to_scrub_.back();
+            segments_to_scrub_.pop_back();
+            if (!retention_.shards_that_need(serial).empty()) return scrub_segment(serial);
+        }
+        scrubber_.pause([this] {
+            completions_.post([this](StoreListener&) {
+                snapshots_to_scrub_ = tips_.shards();
+                for (const auto& [serial, lease] : segments_) segments_to_scrub_.push_back(serial);
+                scrub_next();
+            });
+        });
+    }
+
+    void scrub_snapshot(ShardId shard) {
+        const auto on_damage = [this, shard, checked = tips_.of(shard)](StoreListener& listener) {
+            if (tips_.of(shard).replaced != checked.replaced) return;
+            if (!checked.is_damaged) {
+                spdlog::warn("the snapshot of shard {} in {} is damaged, and is written again", shard,
+                             folder_.path.native());
+            }
+            tips_.note_damage(shard);
+            listener.on_snapshot_wanted(shard);
+        };
+        keeper_.post([=, this] { scrubber_.check(snapshots_.file_of(shard), after_scrubbing(on_damage)); });
+    }
+
+    // It takes no lease, since a segment that is recycled meanwhile is one that no shard needs.
+    void scrub_segment(Serial serial) {
+        const auto on_damage = [this, serial](StoreListener& listener) {
+            if (segments_.contains(serial)) note_damage(serial);
+            for (const ShardId shard : retention_.shards_that_need(serial)) listener.on_snapshot_wanted(shard);
+        };
+        scrubber_.check(*segments_.at(serial), after_scrubbing(on_damage));
+    }
+
+    Scrubber::Answer after_scrubbing(const Completions::Completion& on_damage) {
+        return [this, on_damage](bool is_sound) {
+            completions_.post([this, on_damage, is_sound](StoreListener& listener) {
+                if (!is_sound) on_damage(listener);
+                scrub_next();
+            });
+        };
+    }
+
+    void note_damage(Serial segment) {
+        if (!damaged_segments_.insert(segment).second) return;
+        spdlog::warn("{} is damaged; the rest of it is used", folder_.segment(segment).native());
+        if (segment == journal_.segment()) journal_.leave_segment();
     }
 
     void advance_copy() {
@@ -203,7 +326,7 @@ private:
             Selection selection;
             for (const ShardId shard : overdue->shards) selection.shards[shard].first_write = first_write_[shard];
             reader_.post([this, selection, lease = segments_.at(overdue->segment)] {
-                auto found = scan_segment(folder_, *lease, selection);
+                auto found = scan_segment(folder_, *lease, selection).found;
                 completions_.post([this, found = std::move(found)](StoreListener&) { append_copies(found); });
             });
             copy_ = {std::move(*overdue)};
@@ -226,7 +349,8 @@ private:
             const auto& [serial, lease] = kept;
             if (lease.use_count() > 1 || serial >= journal_.oldest_open_segment()) return false;
             if (!retention_.release(serial)) return false;
-            keeper_.post([this, serial = serial] { segment_files_.retire(serial); });
+            const bool is_damaged = damaged_segments_.erase(serial) != 0;
+            keeper_.post([this, serial = serial, is_damaged] { segment_files_.retire(serial, is_damaged); });
             if (lease->inherited) reader_.post([this, serial = serial] { finder_.forget(serial); });
             return true;
         });
@@ -237,9 +361,10 @@ private:
     const os::File lock_ = open_folder(folder_);
     const Listing found_ = folder_.list();
     Completions completions_;
+    HighWater high_water_{folder_, expects_high_water(folder_, found_), completions_.passing_on_failure()};
 
     // The keeper's, then the reader's.
-    SegmentFiles segment_files_{folder_, found_.segments.empty() ? 0 : *found_.segments.rbegin()};
+    SegmentFiles segment_files_{folder_, found_.segments.empty() ? 0 : *found_.segments.rbegin(), high_water_};
     SnapshotFiles snapshots_{folder_, found_};
     EntryFinder finder_{folder_};
 
@@ -250,14 +375,19 @@ private:
     std::map<Serial, Lease> segments_;
     bool surveyed_ = false;
     ByShard<WriteNumber> first_write_;  // Since the shard was last dropped.
-    ReadBatch reads_;
+    SnapshotTips tips_;
+    std::deque<Read> reads_;  // Not yet dispatched. No two are of one shard.
     unsigned batches_in_flight_ = 0;
     std::optional<Copy> copy_;
     std::size_t copied_into_next_write_ = 0;
+    std::set<Serial> damaged_segments_;
+    std::vector<ShardId> snapshots_to_scrub_;  // In this round.
+    std::vector<Serial> segments_to_scrub_;
     StoreCounters counters_;
     std::exception_ptr failure_;
 
-    // Last, so that they stop first, and the keeper before the reader to which it posts.
+    // Last, so that they stop first, and the keeper before the two to which it posts.
+    Scrubber scrubber_;
     os::Worker reader_{"journal-reader", completions_.passing_on_failure()};
     os::Worker keeper_{"snapshots", completions_.passing_on_failure()};
 };
@@ -276,6 +406,14 @@ WriteNumber DiskStore::append(ShardId shard, Position position, ByteView entry) 
 
 void DiskStore::save_snapshot(ShardId shard, Position position, BinPtr state) {
     parts_->save_snapshot(shard, position, std::move(state));
+}
+
+Position DiskStore::snapshot_to_extend(ShardId shard) const {
+    return parts_->snapshot_to_extend(shard);
+}
+
+void DiskStore::extend_snapshot(ShardId shard, Position position, const BinPtr& increment) {
+    parts_->extend_snapshot(shard, position, increment);
 }
 
 void DiskStore::read(ShardId shard, std::uint64_t ticket) {

@@ -1,4 +1,5 @@
 // One lane's `Store`, in a folder of its own. What it has reported as synced or saved survives a power cut.
+// What a damaged file loses is owned up to, and asked for again while the host runs.
 // It belongs to the lane's thread; the disk is touched only by threads of its own.
 #pragma once
 
@@ -10,10 +11,16 @@
 
 namespace tandem::storage {
 
+struct ScrubbingPace {
+    std::uint64_t bytes_per_second = std::uint64_t{2} << 20U;
+    Duration pause = std::chrono::seconds(5);  // Between two rounds, so that a small store is not read over and over.
+};
+
 struct StoreOptions {
     std::filesystem::path folder;  // Created if missing. See `lane_folder`.
     std::uint64_t cluster_id = 0;
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;  // As in BoxConfig.
+    ScrubbingPace scrubbing;
 };
 
 struct StoreCounters {
@@ -36,6 +43,8 @@ public:
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
+    [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
+    void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
 

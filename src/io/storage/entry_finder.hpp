@@ -19,9 +19,9 @@ public:
     explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {}
 
     // The first call.
-    Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotSummary>& snapshots);
-    // Adds each shard's entries in `extents` after its snapshot.
-    void find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
+    Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotOutline>& snapshots);
+    // Adds each shard's entries in `extents` after its snapshot. Returns the furthest position that each then has.
+    ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
     // No read will name that segment again.
     void forget(Serial segment) { inherited_.erase(segment); }
 
@@ -31,9 +31,8 @@ private:
         std::optional<SortedSegment> sorted;
     };
 
-    // One result for each extent.
-    std::vector<ByShard<Found>> read_each(std::span<const Extent> extents,
-                                          const std::function<ByShard<Found>(Extent)>& read);
+    // Calls `read` with each number below `count`, on several threads at once.
+    void read_each(std::size_t count, const std::function<void(std::size_t)>& read);
     ByShard<Found> find_in(Extent extent, const Selection& selection);
     [[nodiscard]] bool has_room_to_sort() const;
 

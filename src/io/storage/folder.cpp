@@ -23,13 +23,13 @@ std::uint64_t last_number(std::string_view name) {
 }
 
 std::optional<BlockHeader> read_identity(const fs::path& folder) {
-    if (!fs::exists(folder / identity_name)) return std::nullopt;
-    const std::string contents = os::read_file(folder / identity_name);
-    const auto identity = parse_any_block(contents);
+    Pages contents;
+    if (const auto file = open_stored(folder / identity_name)) contents.load(*file, 0, page_bytes);
+    const auto identity = parse_any_block(contents.view());
     if (!identity) return std::nullopt;
     if (!is_readable(identity->header.format)) {
         throw std::runtime_error(
-            fmt::format("{} is in disk format {}, but this version of Tandem reads formats 1 to {}", folder.native(),
+            fmt::format("{} is in disk format {}, but this version of Tandem reads formats 2 to {}", folder.native(),
                         identity->header.format, disk_format));
     }
     return identity->header;
@@ -45,6 +45,10 @@ fs::path Folder::snapshot(ShardId shard, Serial serial) const {
     return path / fmt::format("snapshot-{}-{}", shard, serial);
 }
 
+fs::path Folder::high_water(std::uint64_t turn) const {
+    return path / fmt::format("high-water-{}", turn);
+}
+
 Listing Folder::list() const {
     Listing listing;
     for (const fs::directory_entry& file : fs::directory_iterator(path)) {
@@ -57,15 +61,18 @@ Listing Folder::list() const {
     return listing;
 }
 
-void Folder::claim() const {
+std::optional<std::uint32_t> Folder::format() const {
     const std::optional<BlockHeader> found = read_identity(path);
     if (found && found->place.cluster != cluster) {
         throw std::runtime_error(fmt::format(
             "{} holds the data of another cluster; use that cluster's configuration, or an empty data folder",
             path.native()));
     }
-    // Before any new block, which an earlier version would take for damage if it did not refuse the folder.
-    if (found && found->format == disk_format) return;
+    return found ? std::optional(found->format) : std::nullopt;
+}
+
+void Folder::claim() const {
+    if (format() == disk_format) return;
     Pages identity;
     begin_block(identity);
     seal_block(identity, {.cluster = cluster});

@@ -26,8 +26,11 @@ struct Folder {
 
     [[nodiscard]] std::filesystem::path segment(Serial serial) const;
     [[nodiscard]] std::filesystem::path snapshot(ShardId shard, Serial serial) const;
+    [[nodiscard]] std::filesystem::path high_water(std::uint64_t turn) const;
     [[nodiscard]] Listing list() const;
-    // Marks the folder as this cluster's. Throws if it is another's, or of a later format.
+    // The format that the folder is marked with, if any. Throws if it is another cluster's, or of a later format.
+    [[nodiscard]] std::optional<std::uint32_t> format() const;
+    // Marks the folder as this cluster's, in this version's format.
     void claim() const;
 };
 

@@ -10,7 +10,9 @@ Journal::Journal(std::uint64_t cluster, OpenSegment first, Completions& completi
 }
 
 void Journal::withdraw(ShardId shard) {
-    if (gathered() == 0) return;
+    const auto is_of_shard = [&](const ShardPosition& each) { return each.shard == shard; };
+    std::erase_if(started_.positions, is_of_shard);
+    if (std::erase_if(gathered_positions_, is_of_shard) == 0) return;
     write_promised_ = true;
     std::size_t kept = sizeof(BlockHeader);
     for_each_entry(gathering_.view().substr(kept), [&](const Entry& entry, ByteView bytes) {
@@ -28,7 +30,9 @@ std::size_t Journal::flush() {
     begin_block(gathering_);
     write_promised_ = false;
     offset_ += in_flight_.size();
-    started_ = {next_write(), segment_.serial, offset_};
+    started_ = {next_write(), segment_.serial, offset_, std::move(started_.positions)};
+    started_.positions.swap(gathered_positions_);
+    gathered_positions_.clear();
     started_at_ = steady_now();
     writer_.start(segment_, offset, in_flight_.view());
 
@@ -42,11 +46,11 @@ std::size_t Journal::flush() {
     return in_flight_.size();
 }
 
-std::optional<Journal::Written> Journal::reap() {
-    if (!writer_.reap()) return std::nullopt;
+const Journal::Written* Journal::reap() {
+    if (!writer_.reap()) return nullptr;
     in_flight_.clear();
     started_at_ = Instant::max();
-    return started_;
+    return &started_;
 }
 
 Duration Journal::unsynced_age(Instant now) const {

@@ -15,6 +15,7 @@ public:
         WriteNumber write = 0;
         Serial segment = 0;
         std::uint64_t end = 0;  // The segment is synced up to here.
+        std::vector<ShardPosition> positions;
     };
 
     Journal(std::uint64_t cluster, OpenSegment first, Completions& completions);
@@ -25,15 +26,21 @@ public:
     // No earlier segment will be written to again.
     [[nodiscard]] Serial oldest_open_segment() const { return in_flight_.size() != 0 ? started_.segment : segment(); }
 
-    void append(ByteView entries) { gathering_.append(entries); }
-    // Takes the shard's entries out of the next write, which still happens.
+    // `highest` is the furthest of the entries, which are all of one shard.
+    void append(ShardPosition highest, ByteView entries) {
+        gathering_.append(entries);
+        gathered_positions_.push_back(highest);
+    }
+    // Takes the shard's entries out of the next write, which still happens. No write reports its positions so far.
     void withdraw(ShardId shard);
     void supply(OpenSegment next) { next_ = std::move(next); }
+    // Makes the next write the last of its segment.
+    void leave_segment() { segment_.capacity = 0; }
 
     // Starts the next write if it can, and returns its size or 0. `segment` changes only here.
     std::size_t flush();
-    // The write that has just reached the disk, if any. Throws if it failed.
-    std::optional<Written> reap();
+    // The write that has just reached the disk, or null. Valid until the next `flush`. Throws if it failed.
+    const Written* reap();
 
     [[nodiscard]] bool is_writing() const { return in_flight_.size() != 0; }
     // From any thread.
@@ -47,6 +54,7 @@ private:
     std::optional<OpenSegment> next_;
     std::uint64_t offset_ = 0;
     Pages gathering_;
+    std::vector<ShardPosition> gathered_positions_;
     bool write_promised_ = false;  // To entries that have since been withdrawn.
     Pages in_flight_;
     Written started_;

@@ -25,16 +25,6 @@ std::vector<Folder> lanes_of(const fs::path& data) {
     return lanes;
 }
 
-// Runs `read`, which may find that a running host has just recycled its file.
-template <class Read>
-void unless_gone(Read&& read) {
-    try {
-        read();
-    } catch (const std::system_error& error) {
-        if (error.code() != std::errc::no_such_file_or_directory) throw;
-    }
-}
-
 // Looks for newer segments at the end, because what a vanished one held may have been copied forward into them.
 template <class Handler>
 void scan_journal(const Folder& folder, const Selection& selection, Handler&& handle) {
@@ -44,7 +34,7 @@ void scan_journal(const Folder& folder, const Selection& selection, Handler&& ha
         const Serial first = last - std::min<Serial>(last, 1);
         for (const Serial serial : folder.list().segments) {
             if (serial < first) continue;
-            unless_gone([&] { handle(scan_segment(folder, {serial}, selection)); });
+            handle(scan_segment(folder, {serial}, selection).found);
             last = serial;
         }
     }
@@ -59,7 +49,7 @@ Holdings read_snapshot(const Folder& folder, ShardId shard) {
     std::optional<Holdings> holdings;
     // A failure means damage only if the file has not been replaced meanwhile.
     for (Serial tried = 0, serial = 0; !holdings && (serial = newest_snapshot(folder, shard)) > tried; tried = serial) {
-        unless_gone([&] { holdings = load_snapshot(folder, shard, serial); });
+        holdings = load_snapshot(folder, shard, serial);
     }
     return std::move(holdings).value_or(Holdings{});
 }

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 
 #include "base/buffer.hpp"
 #include "base/os/file.hpp"
@@ -37,8 +38,9 @@ public:
     }
     // Adds zeros up to the next page boundary.
     void pad();
-    // Becomes that part of the file, or as much of it as exists.
-    void load(const os::File& file, std::uint64_t offset, std::size_t length);
+    // Becomes that part of the file, or as much of it as exists. A page that the disk cannot read becomes zeros, which
+    // no checksum accepts. Returns the end of the last such page in the file, or 0.
+    std::uint64_t load(const os::File& file, std::uint64_t offset, std::size_t length);
 
 private:
     struct Free {
@@ -54,5 +56,12 @@ private:
 
 // From now on, the file is read and written only in whole pages, from and to Pages.
 os::File direct(os::File file);
+
+// Opens a file for direct reading. Empty if it is missing or damaged. Any other failure throws, since the file may be
+// sound and must not be given up: it may only have the wrong owner, or descriptors may have run out.
+std::optional<os::File> open_stored(const std::filesystem::path& path);
+
+// Zero if the file cannot be examined.
+std::uint64_t size_if_any(const std::filesystem::path& path);
 
 }  // namespace tandem::storage

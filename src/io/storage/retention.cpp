@@ -14,18 +14,19 @@ void Retention::begin_segment(Serial serial) {
 void Retention::note_written(std::uint64_t bytes) {
     now_ += static_cast<Clock>(bytes);
     asks_due_ += asks_per_byte_ * static_cast<double>(bytes);
+    if (now_ < paid_at_) asks_due_ = std::min(asks_due_, 1.0);
 }
 
-void Retention::inherit(const Survey& survey, const std::vector<SnapshotSummary>& snapshots) {
-    for (const SnapshotSummary& summary : snapshots) {
-        Shard& shard = shards_[summary.shard];
-        if (!shard.snapshot && shard.dropped == 0) set_snapshot(shard, summary.position, summary.bytes);
+void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>& snapshots) {
+    for (const SnapshotOutline& outline : snapshots) {
+        Shard& shard = shards_[outline.shard];
+        if (!shard.snapshot && shard.dropped == 0) shard.snapshot = outline.position;
     }
     Clock start = 0;
     for (auto surveyed = survey.rbegin(); surveyed != survey.rend(); ++surveyed) {
-        const auto& [bytes, highest] = surveyed->second;
+        const auto& [condition, highest] = surveyed->second;
         Segment& segment = segments_[surveyed->first];
-        if (!highest.empty()) start -= static_cast<Clock>(bytes);
+        if (!highest.empty()) start -= static_cast<Clock>(condition.end);
         segment.start = start;
         for (const auto& [id, position] : highest) {
             const Shard& shard = shards_[id];
@@ -35,36 +36,30 @@ void Retention::inherit(const Survey& survey, const std::vector<SnapshotSummary>
     plan();
 }
 
-Retention::Stamp Retention::begin_save(ShardId shard) {
-    ++shards_[shard].saves_in_flight;
+Retention::Stamp Retention::begin_save(ShardId shard, std::uint64_t bytes) {
+    Shard& saving = shards_[shard];
+    ++saving.saves_in_flight;
+    if (saving.last_asked) paid_at_ = std::max(paid_at_, now_) + static_cast<Clock>(3 * bytes / 2);
     return ++stamp_;
 }
 
-void Retention::end_save(ShardId shard, Stamp stamp, Position position, std::uint64_t bytes) {
+bool Retention::end_save(ShardId shard, Stamp stamp, Position position) {
     Shard& saved = shards_[shard];
     --saved.saves_in_flight;
-    if (saved.dropped > stamp) return;
+    if (saved.dropped > stamp) return false;
     saved.first_asked = saved.last_asked = std::nullopt;
-    set_snapshot(saved, position, bytes);
+    saved.snapshot = position;
     // Entries that came after the call stay, whatever their position: they may belong with a lower snapshot to come.
     for (auto& [serial, segment] : segments_) {
         const auto pin = segment.pins.find(shard);
         if (pin == segment.pins.end()) continue;
         if (pin->second.highest <= position && pin->second.touched < stamp) segment.pins.erase(pin);
     }
-}
-
-void Retention::set_snapshot(Shard& shard, Position position, std::uint64_t bytes) {
-    if (!shard.snapshot) ++with_snapshot_;
-    shard.snapshot = position;
-    snapshot_bytes_ += bytes;
-    snapshot_bytes_ -= std::exchange(shard.snapshot_bytes, bytes);
+    return true;
 }
 
 void Retention::drop(ShardId shard) {
     Shard& dropped = shards_[shard];
-    snapshot_bytes_ -= dropped.snapshot_bytes;
-    if (dropped.snapshot) --with_snapshot_;
     dropped = {.saves_in_flight = dropped.saves_in_flight, .dropped = ++stamp_};
     for (auto& [serial, segment] : segments_) segment.pins.erase(shard);
 }
@@ -74,6 +69,14 @@ bool Retention::needs(ShardId shard, Serial segment) const {
     return found != segments_.end() && found->second.pins.contains(shard);
 }
 
+std::vector<ShardId> Retention::shards_that_need(Serial segment) const {
+    std::vector<ShardId> shards;
+    if (const auto found = segments_.find(segment); found != segments_.end()) {
+        for (const auto& [shard, pin] : found->second.pins) shards.push_back(shard);
+    }
+    return shards;
+}
+
 bool Retention::release(Serial segment) {
     const auto found = segments_.find(segment);
     if (found == segments_.end() || !found->second.pins.empty() || &found->second.pins == current_) return false;
@@ -81,10 +84,8 @@ bool Retention::release(Serial segment) {
     return true;
 }
 
-// Shards that have given no snapshot yet are taken to be like those that have, or a new cluster's first lap would
-// write all of them at the pace of a small journal.
-std::uint64_t Retention::expected_bytes() const {
-    return with_snapshot_ == 0 ? 0 : snapshot_bytes_ * std::max(with_entries_, with_snapshot_) / with_snapshot_;
+std::uint64_t Retention::lap_bytes() const {
+    return static_cast<std::uint64_t>(std::max(target_, now_ - segments_.begin()->second.start));
 }
 
 // Shards take turns by their oldest segment. The pace is the slowest steady one that meets every segment's deadline;
@@ -100,14 +101,13 @@ void Retention::plan() {
             const std::optional<Clock> asked = shards_[id].last_asked;
             if (!asked || now_ - *asked >= patience()) turns_.push_back({id, serial});
         }
-        const Clock slack = std::max(deadline_of(segment) - now_, patience());
+        const Clock slack = std::max(deadline_of(segment) - now_, target_ / 4 + 1);
         asks_per_byte_ = std::max(asks_per_byte_, static_cast<double>(turns_.size()) / static_cast<double>(slack));
     }
-    with_entries_ = seen.size();
 }
 
 std::optional<ShardId> Retention::next_to_ask() {
-    while (asks_due_ >= 1 && !turns_.empty()) {
+    while (asks_due_ >= 1 && now_ >= paid_at_ && !turns_.empty()) {
         const Turn turn = turns_.front();
         turns_.pop_front();
         Shard& shard = shards_[turn.shard];

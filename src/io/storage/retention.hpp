@@ -1,5 +1,6 @@
 // Knows which shards still need which journal segments, and keeps the journal near its target size by choosing when
 // each shard should give a snapshot: as late as possible, and at an even pace. No I/O. Its clock is bytes written.
+// Snapshots may write only two thirds as much as the journal does. Where they need more, the journal grows.
 #pragma once
 
 #include <algorithm>
@@ -24,9 +25,10 @@ public:
         std::vector<ShardId> shards;
     };
 
-    explicit Retention(std::uint64_t least_target) : least_target_(least_target) {}
+    explicit Retention(std::uint64_t target_bytes) : target_(static_cast<Clock>(target_bytes)) {}
 
-    [[nodiscard]] std::uint64_t target_bytes() const { return std::max(least_target_, 3 * expected_bytes() / 2); }
+    // The target, or more while snapshots are too large to keep to it.
+    [[nodiscard]] std::uint64_t lap_bytes() const;
 
     // Entries go to this segment from now on.
     void begin_segment(Serial serial);
@@ -36,13 +38,15 @@ public:
     }
     void note_written(std::uint64_t bytes);
     // Takes on what an earlier run left, except for what was replaced or dropped meanwhile.
-    void inherit(const Survey& survey, const std::vector<SnapshotSummary>& snapshots);
+    void inherit(const Survey& survey, const std::vector<SnapshotOutline>& snapshots);
 
-    Stamp begin_save(ShardId shard);
-    void end_save(ShardId shard, Stamp stamp, Position position, std::uint64_t bytes);
+    Stamp begin_save(ShardId shard, std::uint64_t bytes);
+    // False if the shard was dropped meanwhile.
+    bool end_save(ShardId shard, Stamp stamp, Position position);
     void drop(ShardId shard);
 
     [[nodiscard]] bool needs(ShardId shard, Serial segment) const;
+    [[nodiscard]] std::vector<ShardId> shards_that_need(Serial segment) const;
     // True, once, if the segment is closed and no shard needs it.
     bool release(Serial segment);
     // The next shard to ask for a snapshot, when its turn has come.
@@ -65,7 +69,6 @@ private:
     };
     struct Shard {
         std::optional<Position> snapshot;
-        std::uint64_t snapshot_bytes = 0;
         std::optional<Clock> first_asked;  // Both since its last snapshot.
         std::optional<Clock> last_asked;
         unsigned saves_in_flight = 0;
@@ -76,18 +79,12 @@ private:
         Serial oldest_segment = 0;
     };
 
-    [[nodiscard]] Clock patience() const { return static_cast<Clock>(target_bytes() / 4) + 1; }
-    [[nodiscard]] Clock deadline_of(const Segment& segment) const {
-        return segment.start + static_cast<Clock>(target_bytes());
-    }
-    void set_snapshot(Shard& shard, Position position, std::uint64_t bytes);
-    [[nodiscard]] std::uint64_t expected_bytes() const;
+    [[nodiscard]] Clock patience() const { return static_cast<Clock>(lap_bytes() / 4) + 1; }
+    [[nodiscard]] Clock deadline_of(const Segment& segment) const { return segment.start + target_; }
     void plan();
 
-    const std::uint64_t least_target_;
-    std::uint64_t snapshot_bytes_ = 0;
-    std::size_t with_snapshot_ = 0;  // Shards.
-    std::size_t with_entries_ = 0;
+    const Clock target_;
+    Clock paid_at_ = 0;  // When the journal will have made up for the snapshots that were asked for.
     Clock now_ = 0;
     Stamp stamp_ = 0;
     std::map<Serial, Segment> segments_;

@@ -1,8 +1,5 @@
 #include "io/storage/scan.hpp"
 
-#include <fcntl.h>
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "io/storage/block.hpp"
@@ -16,12 +13,14 @@ public:
     Window(const os::File& file, std::uint64_t most_bytes) : file_(file), size_(std::min(most_bytes, file.size())) {}
 
     [[nodiscard]] std::size_t size() const { return size_; }
+    [[nodiscard]] std::uint64_t end_of_damage() const { return end_of_damage_; }
     // From a page boundary, and never before the last call's. Valid until the next.
     ByteView substr(std::size_t offset, std::size_t length) {
         length = std::min(length, size_ - offset);
         if (offset + length > start_ + pages_.size()) {
             start_ = offset;
-            pages_.load(file_, offset, std::min(std::max(length, transfer_bytes), size_ - offset));
+            const std::size_t wanted = std::min(std::max(length, transfer_bytes), size_ - offset);
+            end_of_damage_ = std::max(end_of_damage_, pages_.load(file_, offset, wanted));
         }
         return pages_.view().substr(offset - start_, length);
     }
@@ -30,6 +29,7 @@ private:
     const os::File& file_;
     std::size_t size_;
     std::size_t start_ = 0;
+    std::uint64_t end_of_damage_ = 0;
     Pages pages_;
 };
 
@@ -40,22 +40,29 @@ bool selected(const Selection& selection, const Entry& entry, WriteNumber write)
 
 }  // namespace
 
-ByShard<Found> scan_segment(const Folder& folder, Extent extent, const Selection& selection) {
-    const os::File file = direct({folder.segment(extent.serial), O_RDONLY});
-    ByShard<Found> found;
+Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection) {
+    const std::optional<os::File> file = open_stored(folder.segment(extent.serial));
+    if (!file) return {};
+    Scan scan{.condition = {file->size()}};
+    Condition& condition = scan.condition;
     Buffer plain;
     const auto take = [&](const Block& block) {
+        const std::uint64_t offset = block.header.place.offset;
+        if (offset != condition.end) condition.end_of_damage = offset;
+        condition.end = offset + whole_pages(sizeof block.header + block.payload.size());
+        if (selection.shards.empty() && !selection.other_shards) return;
         const WriteNumber write = extent.inherited ? inherited_write : block.header.write;
         for_each_entry(plain_payload(block, plain), [&](const Entry& entry, ByteView bytes) {
             if (!selected(selection, entry, write)) return;
-            Found& of_shard = found[entry.shard];
+            Found& of_shard = scan.found[entry.shard];
             of_shard.highest = std::max(of_shard.highest, entry.position);
             if (selection.with_entries) of_shard.entries += bytes;
         });
     };
-    const std::size_t damaged = for_each_block(Window(file, extent.bytes), folder.cluster, extent.serial, take);
-    if (damaged != 0) spdlog::warn("{} is damaged in {} places; the rest of it is used", file.path().native(), damaged);
-    return found;
+    Window window(*file, extent.bytes);
+    for_each_block(window, folder.cluster, extent.serial, take);
+    condition.end_of_damage = std::max(condition.end_of_damage, window.end_of_damage());
+    return scan;
 }
 
 }  // namespace tandem::storage

@@ -43,13 +43,26 @@ struct Found {
     std::string entries;
 };
 
+struct Condition {
+    std::uint64_t file_bytes = 0;
+    std::uint64_t end = 0;  // Of the last intact block.
+    // Of the last stretch that could not be read, or that an intact block follows. A torn write is neither.
+    std::uint64_t end_of_damage = 0;
+};
+
+struct Scan {
+    ByShard<Found> found;
+    Condition condition;
+};
+
 // What an earlier run of the host left.
 struct SurveyedSegment {
-    std::uint64_t bytes = 0;
+    Condition condition;
     ByShard<Position> highest;  // Of each shard's entries that its snapshot does not cover.
 };
 using Survey = std::map<Serial, SurveyedSegment>;
 
-ByShard<Found> scan_segment(const Folder& folder, Extent extent, const Selection& selection);
+// A segment that is missing counts as empty.
+Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection);
 
 }  // namespace tandem::storage

@@ -33,21 +33,23 @@ OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
     if (!spares_.empty()) {
         const fs::path spare = folder_.segment(spares_.back());
         spares_.pop_back();
-        if (fs::file_size(spare) > 2 * bytes) {
+        if (const std::uint64_t size = size_if_any(spare); size == 0 || size > 2 * bytes) {
             fs::remove(spare);
         } else {
             fs::rename(spare, path);
-            recycled = fs::file_size(path);
+            recycled = size;
         }
     }
     allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
     auto file = std::make_shared<os::File>(direct({path, O_WRONLY | O_DSYNC}));
+    high_water_.add_segment(highest_, file->size());
     return {highest_, file->size(), std::move(file), recycled};
 }
 
-void SegmentFiles::retire(Serial serial) {
-    if (spares_.size() < most_spares) {
+void SegmentFiles::retire(Serial serial, bool is_damaged) {
+    high_water_.remove_segment(serial);
+    if (!is_damaged && spares_.size() < most_spares) {
         spares_.push_back(serial);
     } else {
         fs::remove(folder_.segment(serial));

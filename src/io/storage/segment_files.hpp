@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/os/file.hpp"
-#include "io/storage/folder.hpp"
+#include "io/storage/high_water.hpp"
 
 namespace tandem::storage {
 
@@ -20,16 +20,20 @@ struct OpenSegment {
 // Every call blocks.
 class SegmentFiles {
 public:
-    SegmentFiles(Folder folder, Serial highest) : folder_(std::move(folder)), highest_(highest) {}
+    SegmentFiles(Folder folder, Serial highest, HighWater& high_water)
+        : folder_(std::move(folder)),
+          highest_(std::max(highest, high_water.highest_inherited_segment())),
+          high_water_(high_water) {}
 
     // A segment of about that size, whose name is durable.
     OpenSegment prepare(std::uint64_t bytes);
-    // The segment holds nothing that is needed any more.
-    void retire(Serial serial);
+    // The segment holds nothing that is needed any more. A damaged one is not used again.
+    void retire(Serial serial, bool is_damaged);
 
 private:
     const Folder folder_;
     Serial highest_;
+    HighWater& high_water_;
     std::vector<Serial> spares_;
 };
 

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/hash.hpp"
+#include "base/running_hash.hpp"
 #include "io/storage/block.hpp"
 
 namespace tandem::storage {
@@ -18,37 +18,77 @@ constexpr std::size_t most_spares = 4;
 constexpr std::size_t most_unfinished = 16;
 constexpr std::uint64_t most_unfinished_bytes = std::uint64_t{32} << 20U;
 
-std::optional<SnapshotSummary> read_summary(const os::File& file, const Folder& folder, ShardId shard, Serial serial) {
-    Pages page;
-    page.load(file, 0, page_bytes);
-    const auto block = parse_block(page.view(), {folder.cluster, serial, 0});
-    if (!block) return std::nullopt;
-    const auto summary = wire::decode<SnapshotSummary>(block->payload);
-    if (!summary || summary->shard != shard || summary->bytes > file.size()) return std::nullopt;
-    return summary;
+SnapshotFile extended(const SnapshotFile& file, const SnapshotSummary& summary) {
+    return {file.shard, file.serial, file.end + page_bytes + whole_pages(summary.bytes), summary.checksum};
+}
+
+// A base or an increment.
+struct Part {
+    SnapshotFile before;
+    SnapshotSummary summary;
+};
+
+// Up to the first whose summary is missing or damaged.
+std::vector<Part> list_parts(const os::File& file, const Folder& folder, SnapshotFile so_far) {
+    std::vector<Part> parts;
+    for (Pages page;;) {
+        page.load(file, so_far.end, page_bytes);
+        const auto block = parse_block(page.view(), {folder.cluster, so_far.serial, so_far.end});
+        if (!block || wire::Fixed64{block->header.write} != so_far.last_checksum) return parts;
+        const auto summary = wire::decode<SnapshotSummary>(block->payload);
+        if (!summary || summary->shard != so_far.shard || summary->bytes > file.size()) return parts;
+        parts.push_back({so_far, *summary});
+        so_far = extended(so_far, *summary);
+    }
+}
+
+// False if the pieces turn out to be damaged.
+bool read_part(const os::File& file, const Part& part, const std::function<void(ByteView)>& on_piece) {
+    const std::uint64_t start = part.before.end + page_bytes;
+    RunningHash hash;
+    Pages piece;
+    for (std::uint64_t done = 0; done < part.summary.bytes; done += transfer_bytes) {
+        piece.load(file, start + done, std::min<std::uint64_t>(transfer_bytes, part.summary.bytes - done));
+        hash.add(piece.view());
+        on_piece(piece.view());
+    }
+    return wire::Fixed64{hash.value()} == part.summary.checksum;
 }
 
 }  // namespace
 
 std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial) {
-    const os::File file = direct({folder.snapshot(shard, serial), O_RDONLY});
-    const auto summary = read_summary(file, folder, shard, serial);
-    if (!summary) return std::nullopt;
-    Holdings holdings{.snapshot_position = summary->position};
-    std::string& state = holdings.snapshot;
-    state.reserve(summary->bytes);
-    Pages piece;
-    for (std::uint64_t done = 0; done < summary->bytes; done += transfer_bytes) {
-        piece.load(file, page_bytes + done, std::min<std::uint64_t>(transfer_bytes, summary->bytes - done));
-        state += piece.view();
+    const auto file = open_stored(folder.snapshot(shard, serial));
+    const auto parts = file ? list_parts(*file, folder, {shard, serial}) : std::vector<Part>();
+    if (parts.empty()) return std::nullopt;
+    std::optional<Position> position;
+    std::string state;
+    state.reserve(parts.back().before.end + parts.back().summary.bytes);
+    for (const Part& part : parts) {
+        const std::size_t sound = state.size();
+        if (!read_part(*file, part, [&](ByteView piece) { state += piece; })) {
+            state.resize(sound);
+            break;
+        }
+        position = part.summary.position;
     }
-    if (wire::Fixed64{hash64(state)} != summary->checksum) return std::nullopt;
-    return holdings;
+    return position ? std::optional(Holdings{*position, std::move(state)}) : std::nullopt;
+}
+
+bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece) {
+    const auto opened = open_stored(folder.snapshot(file.shard, file.serial));
+    if (!opened) return false;
+    for (const Part& part : list_parts(*opened, folder, {file.shard, file.serial})) {
+        if (!read_part(*opened, part, on_piece)) return false;
+        if (extended(part.before, part.summary).end == file.end) return true;
+    }
+    return false;
 }
 
 SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing) : folder_(std::move(folder)) {
     for (const auto& [shard, serials] : listing.snapshots) {
-        const Serial newest = current_[shard] = *serials.rbegin();
+        const Serial newest = *serials.rbegin();
+        current_[shard] = {shard, newest};
         highest_ = std::max(highest_, newest);
         for (const Serial serial : serials) {
             if (serial != newest) add_spare(shard, serial);
@@ -56,46 +96,75 @@ SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing) : folder_(st
     }
 }
 
-std::vector<SnapshotSummary> SnapshotFiles::summarise() const {
-    std::vector<SnapshotSummary> summaries;
-    for (const auto& [shard, serial] : current_) {
-        const os::File file = direct({folder_.snapshot(shard, serial), O_RDONLY});
-        if (const auto summary = read_summary(file, folder_, shard, serial)) summaries.push_back(*summary);
+std::vector<SnapshotOutline> SnapshotFiles::survey() {
+    std::vector<SnapshotOutline> outlines;
+    for (auto& [shard, current] : current_) {
+        const auto file = open_stored(folder_.snapshot(shard, current.serial));
+        const auto parts = file ? list_parts(*file, folder_, current) : std::vector<Part>();
+        if (parts.empty()) continue;
+        if (parts.size() > 1) file->sync();  // A host that was killed may have left the last summary unsynced.
+        current = extended(parts.back().before, parts.back().summary);
+        SnapshotOutline& outline = outlines.emplace_back(shard, parts[0].summary.position, parts[0].summary.bytes);
+        for (const Part& part : std::span(parts).subspan(1)) outline.add(part.summary.position, part.summary.bytes);
     }
-    return summaries;
+    return outlines;
 }
 
 Holdings SnapshotFiles::load(ShardId shard) {
     finish_saves();
     const auto found = current_.find(shard);
     if (found == current_.end()) return {};
-    if (auto holdings = load_snapshot(folder_, shard, found->second)) return std::move(*holdings);
-    spdlog::warn("{} is damaged; shard {} needs another box's copy", folder_.snapshot(shard, found->second).native(),
-                 shard);
+    const Serial serial = found->second.serial;
+    if (auto holdings = load_snapshot(folder_, shard, serial)) return std::move(*holdings);
+    spdlog::warn("{} is damaged; shard {} needs another box's copy", folder_.snapshot(shard, serial).native(), shard);
     return {};
 }
 
-void SnapshotFiles::begin_save(ShardId shard, Position position, ByteView state, std::function<void()> on_saved) {
-    const Serial serial = ++highest_;
-    begin_block(piece_);
-    piece_.append(wire::encode(SnapshotSummary{shard, position, state.size(), wire::Fixed64{hash64(state)}}));
-    seal_block(piece_, {folder_.cluster, serial, 0});
+SnapshotFile SnapshotFiles::file_of(ShardId shard) {
+    finish_saves();
+    return current_.at(shard);
+}
 
+void SnapshotFiles::begin_base(ShardId shard, Position position, ByteView state, std::function<void()> on_saved) {
     os::File file = direct({take_spare(page_bytes + state.size()), O_WRONLY | O_CREAT});
-    std::uint64_t offset = 0;
-    do {
-        const ByteView part = state.substr(0, transfer_bytes - piece_.size());
-        state.remove_prefix(part.size());
-        piece_.append(part);
-        piece_.pad();
-        file.write_at(offset, piece_.view());
-        offset += piece_.size();
-        piece_.clear();
-    } while (!state.empty());
+    write_bytes({{shard, ++highest_}, {shard, position}, std::move(file), std::move(on_saved)}, state);
+}
 
-    unfinished_.push_back({shard, serial, std::move(file), std::move(on_saved)});
-    unfinished_bytes_ += offset;
+void SnapshotFiles::begin_increment(ShardId shard, Position position, ByteView increment,
+                                    std::function<void()> on_saved) {
+    if (std::ranges::any_of(unfinished_, [&](const Unfinished& save) { return save.summary.shard == shard; })) {
+        finish_saves();
+    }
+    const SnapshotFile& before = current_.at(shard);
+    // If somebody has removed the file, the scrubber finds that its base is missing.
+    os::File file = direct({folder_.snapshot(shard, before.serial), O_WRONLY | O_CREAT});
+    write_bytes({before, {shard, position}, std::move(file), std::move(on_saved)}, increment);
+}
+
+void SnapshotFiles::write_bytes(Unfinished save, ByteView bytes) {
+    RunningHash hash;
+    for (std::uint64_t done = 0; done < bytes.size(); done += transfer_bytes) {
+        piece_.clear();
+        piece_.append(bytes.substr(done, transfer_bytes));
+        hash.add(piece_.view());
+        piece_.pad();
+        save.file.write_at(save.before.end + page_bytes + done, piece_.view());
+    }
+    save.summary.bytes = bytes.size();
+    save.summary.checksum = wire::Fixed64{hash.value()};
+    if (save.before.end == 0) write_summary(save);
+
+    unfinished_.push_back(std::move(save));
+    unfinished_bytes_ += bytes.size();
     if (unfinished_.size() >= most_unfinished || unfinished_bytes_ >= most_unfinished_bytes) finish_saves();
+}
+
+void SnapshotFiles::write_summary(const Unfinished& save) {
+    begin_block(piece_);
+    piece_.append(wire::encode(save.summary));
+    seal_block(piece_, {folder_.cluster, save.before.serial, save.before.end},
+               static_cast<WriteNumber>(save.before.last_checksum));
+    save.file.write_at(save.before.end, piece_.view());
 }
 
 void SnapshotFiles::finish_saves() {
@@ -105,13 +174,23 @@ void SnapshotFiles::finish_saves() {
     std::vector<const os::File*> files(saves.size());
     std::ranges::transform(saves, files.begin(), [](const Unfinished& save) { return &save.file; });
     os::sync_together(files);
-    for (const Unfinished& save : saves) fs::rename(save.file.path(), folder_.snapshot(save.shard, save.serial));
-    os::sync_folder(folder_.path);
+
+    const os::File folder(folder_.path, O_RDONLY | O_DIRECTORY);
+    files.clear();
+    for (const Unfinished& save : saves) {
+        if (save.before.end == 0) {
+            fs::rename(save.file.path(), folder_.snapshot(save.before.shard, save.before.serial));
+        } else {
+            write_summary(save);
+            files.push_back(&save.file);
+        }
+    }
+    if (files.size() < saves.size()) files.push_back(&folder);
+    os::sync_together(files);
 
     for (const Unfinished& save : saves) {
-        if (const auto [old, first] = current_.try_emplace(save.shard, save.serial); !first) {
-            add_spare(save.shard, std::exchange(old->second, save.serial));
-        }
+        const SnapshotFile old = std::exchange(current_[save.before.shard], extended(save.before, save.summary));
+        if (old.serial != 0 && old.serial != save.before.serial) add_spare(old.shard, old.serial);
         save.on_saved();
     }
 }
@@ -122,12 +201,12 @@ void SnapshotFiles::drop(ShardId shard) {
     if (dropped.empty()) return;
     // Its spares go too, or one of them would count as its snapshot after a restart.
     std::erase_if(spares_, [&](const Spare& spare) { return spare.last_shard == shard && fs::remove(spare.path); });
-    fs::remove(folder_.snapshot(shard, dropped.mapped()));
+    fs::remove(folder_.snapshot(shard, dropped.mapped().serial));
 }
 
 void SnapshotFiles::add_spare(ShardId shard, Serial serial) {
     const fs::path path = folder_.snapshot(shard, serial);
-    spares_.push_back({path, shard, fs::file_size(path)});
+    spares_.push_back({path, shard, size_if_any(path)});
     if (spares_.size() <= most_spares) return;
     fs::remove(spares_.front().path);
     spares_.erase(spares_.begin());

@@ -1,5 +1,6 @@
-// One file for each shard's snapshot. A save overwrites a spare file, syncs it, and only then gives it the shard's name
-// with a higher serial, which makes the old file a spare. So saves are atomic, and neither take nor free disk blocks.
+// One file for each shard's snapshot: a base, and then its increments, each behind a page that summarises it.
+// A base overwrites a spare file, syncs it, and only then gives it the shard's name with a higher serial, which makes
+// the old file a spare. An increment is synced before its summary is written. So every save is atomic.
 #pragma once
 
 #include <functional>
@@ -13,6 +14,7 @@
 
 namespace tandem::storage {
 
+// Of a base or an increment.
 struct SnapshotSummary {
     ShardId shard = 0;
     Position position;
@@ -20,20 +22,44 @@ struct SnapshotSummary {
     wire::Fixed64 checksum{};
 };
 
-// Holdings without entries. Empty if the file is damaged.
+// Of a base with its increments.
+struct SnapshotOutline {
+    ShardId shard = 0;
+    Position position;
+    std::uint64_t bytes = 0;
+    std::uint64_t increments = 0;
+
+    void add(Position reached, std::uint64_t increment_bytes) {
+        *this = {shard, reached, bytes + increment_bytes, increments + 1};
+    }
+};
+
+struct SnapshotFile {
+    ShardId shard = 0;
+    Serial serial = 0;
+    std::uint64_t end = 0;          // Where the next increment goes.
+    wire::Fixed64 last_checksum{};  // Its summary names this, so that one left from an earlier try cannot follow it.
+};
+
+// Holdings without entries: the base, and its increments up to the first that is damaged. Empty if the base is.
 std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial);
+// Reads the file up to its `end`, and shows `on_piece` each piece.
+bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece);
 
 // Every call but the constructor blocks.
 class SnapshotFiles {
 public:
     SnapshotFiles(Folder folder, const Listing& listing);
 
-    // Reads only each file's first page.
-    [[nodiscard]] std::vector<SnapshotSummary> summarise() const;
+    // The first call. It reads only the summaries.
+    std::vector<SnapshotOutline> survey();
     // Holdings without entries. A damaged snapshot counts as none.
     [[nodiscard]] Holdings load(ShardId shard);
-    // Writes the state. The save counts, and `on_saved` is called, by the next `finish_saves`, `load` or `drop`.
-    void begin_save(ShardId shard, Position position, ByteView state, std::function<void()> on_saved);
+    // The shard must have a snapshot.
+    [[nodiscard]] SnapshotFile file_of(ShardId shard);
+    // These write the bytes. The save counts, and `on_saved` is called, by the next call of any other kind.
+    void begin_base(ShardId shard, Position position, ByteView state, std::function<void()> on_saved);
+    void begin_increment(ShardId shard, Position position, ByteView increment, std::function<void()> on_saved);
     // All that have begun share their waits for the disk, or a slow one would take two syncs for each shard of a
     // repair.
     void finish_saves();
@@ -47,18 +73,20 @@ private:
     };
 
     struct Unfinished {
-        ShardId shard = 0;
-        Serial serial = 0;
+        SnapshotFile before;  // Its end is 0 for a base.
+        SnapshotSummary summary;
         os::File file;
         std::function<void()> on_saved;
     };
 
+    void write_bytes(Unfinished save, ByteView bytes);
+    void write_summary(const Unfinished& save);
     void add_spare(ShardId shard, Serial serial);
     std::filesystem::path take_spare(std::uint64_t bytes);
 
     const Folder folder_;
     Serial highest_ = 0;
-    std::map<ShardId, Serial> current_;
+    std::map<ShardId, SnapshotFile> current_;
     std::vector<Spare> spares_;  // Oldest first.
     std::vector<Unfinished> unfinished_;
     std::uint64_t unfinished_bytes_ = 0;

@@ -32,8 +32,11 @@ void Recovery::on(BoxId from, const peer::Chunk& chunk) {
 
 void Recovery::rebuild() {
     const Chain chain = longest_chain(disks_);
-    // A shard that was born has at least one entry, so finding none means that every disk was emptied.
-    const bool whole = chain.end == furthest_position(disks_) && chain.end != Position{};
+    // A shard that was born has at least one entry, so a disk with none was emptied.
+    const auto knows_the_end = [](const Holdings& disk) {
+        return !disk.may_lack_entries && furthest_position({&disk, 1}) != Position{};
+    };
+    const bool whole = chain.end == furthest_position(disks_) && std::ranges::any_of(disks_, knows_the_end);
     if (!whole && !forced_) {
         TANDEM_RARE("recovery found a hole");
         found_a_hole_ = lane_.new_petition = true;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "host/host.hpp"
+#include "io/storage/file_system.hpp"
 #include "module/commands.hpp"
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/local_commands.hpp"
@@ -140,10 +141,13 @@ private:
             BoxConfig config = load_box_config(path_);
             config.folder = std::filesystem::absolute(path_).parent_path();
             if (!cpus_.empty()) config.cpus = cpus_;
+            storage::require_fit_file_system(data_, allow_volatile_data_);
             return run_host(config, std::filesystem::absolute(data_));
         });
         host.add_option("--config", path_, "The box's .toml file")->required()->type_name("FILE");
         host.add_option("--data", data_, "The folder for all that the box stores")->required()->type_name("PATH");
+        host.add_flag("--allow-volatile-data", allow_volatile_data_,
+                      "Accept a data folder in memory, such as on tmpfs");
         host.add_option("--cpus", cpus_, "The processors to keep to, in place of the file's")
             ->delimiter(',')
             ->check(CLI::Range(0, CPU_SETSIZE - 1))
@@ -307,6 +311,7 @@ private:
     ReplayArguments replay_;
     std::filesystem::path path_;
     std::filesystem::path data_;
+    bool allow_volatile_data_ = false;
     std::vector<int> cpus_;
     std::string name_;
     std::vector<std::string> names_;

@@ -106,7 +106,8 @@ void LocalCluster::stop_all() {
 void LocalCluster::start(BoxId box) {
     if (is_running(box)) throw std::runtime_error(fmt::format("box {} is running already", name(box)));
     std::vector<std::string> words = options_.prefix ? options_.prefix(box) : std::vector<std::string>{};
-    words.insert(words.end(), {options_.program, "host", "--config", folder_.config(name(box)), "--data", data(box)});
+    words.insert(words.end(), {options_.program, "host", "--config", folder_.config(name(box)), "--data", data(box),
+                               "--allow-volatile-data"});
     if (options_.share_out_cores) words.insert(words.end(), {"--cpus", share_of_cores(box, boxes_.size())});
     const os::Command command{.program = words.front(), .arguments = {words.begin() + 1, words.end()}};
     at(box).replace(std::make_shared<ProcessGroup>(command, log(box)));

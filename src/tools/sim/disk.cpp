@@ -5,7 +5,7 @@ namespace tandem::sim {
 void Disk::damage(Random& random) {
     if (random.chance(0.3)) map = nullptr;
     for (auto& [shard, files] : shards) {
-        if (random.chance(0.2)) files = {.entries = std::move(files.entries)};
+        if (random.chance(0.2)) files = {.entries = std::move(files.entries), .high_water = files.high_water};
         if (random.chance(0.5))
             std::erase_if(files.entries, [&](const StoredEntry& /*entry*/) { return random.chance(0.2); });
     }
@@ -17,10 +17,28 @@ WriteNumber SimStore::append(ShardId shard, Position position, ByteView entry) {
 }
 
 void SimStore::save_snapshot(ShardId shard, Position position, BinPtr state) {
-    operations_.emplace_back([this, shard, position, state = std::move(state)] {
+    save(shard, position, std::move(state), false);
+}
+
+Position SimStore::snapshot_to_extend(ShardId shard) const {
+    if (const auto saved = last_saves_.find(shard); saved != last_saves_.end()) return saved->second;
+    const auto files = disk_.shards.find(shard);
+    return files == disk_.shards.end() ? Position{} : files->second.snapshot_position;
+}
+
+void SimStore::extend_snapshot(ShardId shard, Position position, const BinPtr& increment) {
+    TANDEM_CHECK(snapshot_to_extend(shard) != Position{});
+    save(shard, position, increment, true);
+}
+
+void SimStore::save(ShardId shard, Position position, BinPtr bytes, bool is_increment) {
+    last_saves_[shard] = position;
+    operations_.emplace_back([this, shard, position, bytes = std::move(bytes), is_increment] {
         Disk::Files& files = disk_.shards[shard];
+        std::string snapshot = is_increment ? *files.snapshot : std::string();
+        files.snapshot = std::make_shared<const std::string>(std::move(snapshot.append(bytes->view())));
         files.snapshot_position = position;
-        files.snapshot = std::make_shared<const std::string>(state->view());
+        files.high_water = std::max(files.high_water, position);
         std::erase_if(files.entries, [&](const Disk::StoredEntry& entry) { return entry.position <= position; });
         listener_.on_snapshot_saved(shard, position);
     });
@@ -32,12 +50,18 @@ void SimStore::read(ShardId shard, std::uint64_t ticket) {
         --reads_waiting_;
         const Disk::Files& files = disk_.shards[shard];
         Holdings holdings{files.snapshot_position, files.snapshot ? *files.snapshot : std::string(), {}};
-        for (const Disk::StoredEntry& entry : files.entries) holdings.entries += entry.bytes;
+        Position furthest = files.snapshot_position;
+        for (const Disk::StoredEntry& entry : files.entries) {
+            holdings.entries += entry.bytes;
+            furthest = std::max(furthest, entry.position);
+        }
+        holdings.may_lack_entries = furthest < files.high_water;
         listener_.on_read(shard, ticket, std::move(holdings));
     });
 }
 
 void SimStore::drop(ShardId shard) {
+    last_saves_[shard] = {};
     // Entries go at once, so that those appended after this call are spared.
     if (const auto files = disk_.shards.find(shard); files != disk_.shards.end()) files->second.entries.clear();
     operations_.emplace_back([this, shard] {
@@ -64,9 +88,10 @@ void SimStore::finish_write() {
     if (stuck_) return;
     std::vector<ShardId> pinning;
     for (auto& [shard, entry] : writing_) {
-        std::vector<Disk::StoredEntry>& entries = disk_.shards[shard].entries;
-        entries.push_back(std::move(entry));
-        if (entries.size() % options_.entries_per_snapshot == 0) pinning.push_back(shard);
+        Disk::Files& files = disk_.shards[shard];
+        files.high_water = std::max(files.high_water, entry.position);
+        files.entries.push_back(std::move(entry));
+        if (files.entries.size() % options_.entries_per_snapshot == 0) pinning.push_back(shard);
     }
     writing_.clear();
     listener_.on_synced(open_number_ - 1);

@@ -20,6 +20,7 @@ struct Disk {
         Position snapshot_position;
         Blob snapshot;
         std::vector<StoredEntry> entries;
+        Position high_water;  // The furthest that was reported as synced or saved. Damage spares it.
     };
     Blob map;
     std::map<ShardId, Files> shards;
@@ -36,6 +37,8 @@ public:
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
+    [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
+    void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
 
@@ -54,6 +57,7 @@ public:
 private:
     using Write = std::vector<std::pair<ShardId, Disk::StoredEntry>>;
 
+    void save(ShardId shard, Position position, BinPtr bytes, bool is_increment);
     void finish_write();
     void finish_operation();
     Instant completion_time() {
@@ -73,6 +77,7 @@ private:
     Duration slowness_{};
     Instant slow_until_;
     std::deque<Job> operations_;
+    std::map<ShardId, Position> last_saves_;  // Of this run, and {0, 0} after a drop.
     std::size_t reads_waiting_ = 0;
     bool write_posted_ = false;
     bool operation_posted_ = false;

@@ -1,0 +1,199 @@
+#include "io/storage/high_water.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "io/storage/block.hpp"
+
+namespace tandem::storage {
+namespace {
+
+// They take turns, so that a torn write leaves the mark before it.
+constexpr std::uint64_t file_count = 2;
+constexpr Duration least_rest{100'000};
+constexpr int rest_per_write_time = 10;  // A slow disk keeps its time for the journal.
+
+// Only a later term surpasses it.
+constexpr Position end_of(Term term) {
+    return {term, LogIndex{std::numeric_limits<std::uint64_t>::max()}};
+}
+
+}  // namespace
+
+struct HighWater::Stored {
+    std::vector<ShardPosition> shards;
+    Position others;
+    std::vector<Tail> tails;
+};
+
+Position HighWater::Positions::of(ShardId shard) const {
+    const auto found = by_shard.find(shard);
+    return found == by_shard.end() ? others : found->second;
+}
+
+void HighWater::Positions::raise(ShardId shard, Position position) {
+    Position& kept = by_shard.try_emplace(shard, others).first->second;
+    kept = std::max(kept, position);
+}
+
+HighWater::HighWater(Folder folder, bool is_expected, os::Worker::OnFailure on_failure) : folder_(std::move(folder)) {
+    if (!load() && is_expected) inherited_tails_ = {{.serial = 0, .allocated = page_bytes}};  // No segment is number 0.
+    tails_on_disk_ = inherited_tails_;
+    writer_ = std::jthread([this, on_failure = std::move(on_failure)](const std::stop_token& stop) {
+        ::pthread_setname_np(::pthread_self(), "high-water");
+        try {
+            keep_writing(stop);
+        } catch (const std::exception&) {
+            on_failure(std::current_exception());
+        }
+    });
+}
+
+bool HighWater::load() {
+    std::optional<Stored> newest;
+    for (std::uint64_t turn = 0; turn < file_count; ++turn) {
+        Pages pages;
+        if (const auto file = open_stored(folder_.high_water(turn))) pages.load(*file, 0, file->size());
+        const auto block = parse_block(pages.view(), {folder_.cluster, turn, 0});
+        auto stored = block ? wire::decode<Stored>(block->payload) : std::nullopt;
+        if (!stored || block->header.write < writes_) continue;
+        writes_ = block->header.write;
+        newest = std::move(stored);
+    }
+    if (!newest) return false;
+    for (const auto& [shard, position] : newest->shards) inherited_.by_shard[shard] = position;
+    inherited_.others = newest->others;
+    inherited_tails_ = std::move(newest->tails);
+    return true;
+}
+
+Position HighWater::of(ShardId shard) const {
+    const std::lock_guard lock(mutex_);
+    return std::max(inherited_.of(shard), own_.of(shard));
+}
+
+Position HighWater::inherited(ShardId shard) const {
+    const std::lock_guard lock(mutex_);
+    return inherited_.of(shard);
+}
+
+bool HighWater::has_lost_a_tail(const Survey& survey) const {
+    return std::ranges::any_of(inherited_tails_, [&](const Tail& tail) {
+        const auto found = survey.find(tail.serial);
+        if (found == survey.end()) return true;
+        const Condition& condition = found->second.condition;
+        return condition.file_bytes < tail.allocated || condition.end_of_damage > tail.marked;
+    });
+}
+
+void HighWater::settle(const Survey& survey) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [serial, segment] : survey) {
+        for (const auto& [shard, position] : segment.highest) inherited_.raise(shard, position);
+    }
+    if (has_lost_a_tail(survey)) {
+        spdlog::warn("the newest journal files in {} are missing, cut short or damaged", folder_.path.native());
+        inherited_.others = end_of(Term{});
+        for (auto& [shard, position] : inherited_.by_shard) position = end_of(position.term);
+    }
+    for (const ShardId shard : dropped_) inherited_.by_shard[shard] = {};
+    inherited_tails_.clear();
+    note_change();
+}
+
+void HighWater::note_synced(Serial segment, std::uint64_t end, std::span<const ShardPosition> entries) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [shard, position] : entries) own_.raise(shard, position);
+    std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial < segment; });
+    own_tails_.front().marked = end;
+    note_change();
+}
+
+void HighWater::note_saved(ShardId shard, Position position) {
+    const std::lock_guard lock(mutex_);
+    own_.raise(shard, position);
+    note_change();
+}
+
+void HighWater::drop(ShardId shard) {
+    const std::lock_guard lock(mutex_);
+    dropped_.insert(shard);
+    if (inherited_.of(shard) != Position{}) inherited_.by_shard[shard] = {};
+    own_.by_shard.erase(shard);
+    note_change();
+}
+
+Serial HighWater::highest_inherited_segment() const {
+    const std::lock_guard lock(mutex_);
+    return inherited_tails_.empty() ? 0 : inherited_tails_.back().serial;
+}
+
+void HighWater::add_segment(Serial serial, std::uint64_t allocated) {
+    const std::lock_guard writing(writing_);
+    {
+        const std::lock_guard lock(mutex_);
+        own_tails_.push_back({serial, allocated});
+    }
+    write();
+}
+
+void HighWater::remove_segment(Serial serial) {
+    const std::lock_guard writing(writing_);
+    {
+        const std::lock_guard lock(mutex_);
+        std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial == serial; });
+    }
+    if (std::ranges::count(tails_on_disk_, serial, &Tail::serial) != 0) write();
+}
+
+void HighWater::note_change() {
+    if (std::exchange(is_written_, false)) on_change_.notify_one();
+}
+
+HighWater::Stored HighWater::take_changes() {
+    const std::lock_guard lock(mutex_);
+    is_written_ = true;
+    Positions all = inherited_;
+    for (const auto& [shard, position] : own_.by_shard) all.raise(shard, position);
+    Stored stored{.others = all.others, .tails = inherited_tails_};
+    for (const auto& [shard, position] : all.by_shard) {
+        if (position != all.others) stored.shards.push_back({shard, position});
+    }
+    stored.tails.insert(stored.tails.end(), own_tails_.begin(), own_tails_.end());
+    return stored;
+}
+
+void HighWater::write() {
+    const Stored stored = take_changes();
+    const std::uint64_t turn = ++writes_ % file_count;
+    Pages block;
+    begin_block(block);
+    block.append(wire::encode(stored));
+    seal_block(block, {folder_.cluster, turn, 0}, writes_);
+    const os::File file = direct({folder_.high_water(turn), O_WRONLY | O_CREAT | O_DSYNC});
+    const bool is_new = file.size() == 0;
+    file.write_at(0, block.view());
+    if (is_new) os::sync_folder(folder_.path);
+    tails_on_disk_ = stored.tails;
+}
+
+// It writes at once and rests afterwards, so a quiet lane's mark is hardly behind. A stop writes what is left.
+void HighWater::keep_writing(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (on_change_.wait(lock, stop, [&] { return !is_written_; })) {
+        lock.unlock();
+        const Instant began = steady_now();
+        {
+            const std::lock_guard writing(writing_);
+            write();
+        }
+        const Duration rest = std::max(least_rest, rest_per_write_time * (steady_now() - began));
+        lock.lock();
+        on_change_.wait_for(lock, stop, rest, [] { return false; });
+    }
+}
+
+}  // namespace tandem::storage

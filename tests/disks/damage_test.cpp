@@ -1,0 +1,66 @@
+// What clients and operators see of damaged files, in a running cluster.
+#include "base/page.hpp"
+#include "io/storage/offline.hpp"
+#include "storage/store_fixture.hpp"
+#include "support/eventually.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using support::eventually;
+using support::TestCluster;
+using testing::HasSubstr;
+
+Folder lane_of(const TestCluster& cluster, BoxId box) {
+    return {lane_folder(cluster.data(box), 0), cluster.config(box).cluster_id};
+}
+
+TEST(Damage, AShardStopsIfItsOnlyDiskHasLostTheEndOfItsJournal) {
+    TestCluster cluster({.module = TALLY_MODULE, .shards = 1});
+    for (int input = 0; input < 3; ++input) cluster.send("tally/a", "Add", R"({"amount":1})");
+    const BoxId last_holder = cluster.boxes_of("tally/a").front();
+    cluster.stop_all();
+    for (const BoxId box : cluster.boxes()) {
+        if (box != last_holder && !read_holdings(cluster.data(box), 0).entries.empty()) cluster.wipe(box);
+    }
+    const Folder lane = lane_of(cluster, last_holder);
+    fs::resize_file(lane.segment(*lane.list().segments.begin()), page_bytes);
+    cluster.start_all();
+
+    EXPECT_TRUE(eventually(
+        [&] { return serialize(cluster.status().at("alerts")).find("shard 0 is stopped") != std::string::npos; }));
+    EXPECT_FALSE(cluster.status().at("healthy").as_bool());
+}
+
+TEST(Damage, AJournalThatIsDamagedOnEveryBoxIsSavedFromMemory) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3, .shards = 1});
+    cluster.send("tally/a", "Add", R"({"amount":7})");
+    for (const BoxId box : cluster.boxes()) flip(lane_of(cluster, box).segment(1), 60);
+    for (const BoxId box : cluster.boxes()) {
+        ASSERT_TRUE(eventually([&] { return !read_holdings(cluster.data(box), 0).snapshot.empty(); }));
+        const Folder lane = lane_of(cluster, box);
+        flip(lane.snapshot(0, *lane.list().snapshots.at(0).rbegin()), page_bytes + 5);
+    }
+    for (const BoxId box : cluster.boxes()) {
+        ASSERT_TRUE(eventually([&] { return !read_holdings(cluster.data(box), 0).snapshot.empty(); }));
+    }
+    cluster.stop_all();
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 7);
+}
+
+TEST(Damage, AHostRefusesADataFolderInMemory) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3, .shards = 1});
+    const fs::path data = fs::path("/dev/shm") / cluster.folder().path().filename();
+    const support::Outcome outcome =
+        support::run_tandem({"host", "--config", cluster.folder().config("b0"), "--data", data});
+    EXPECT_TRUE(fs::remove(data));
+    EXPECT_EQ(outcome.status, 1);
+    EXPECT_THAT(outcome.err, HasSubstr("lies in memory"));
+}
+
+}  // namespace
+}  // namespace tandem::storage

@@ -1,0 +1,162 @@
+// A disk that has lost the end of a log says so, and one that has not never does.
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "base/page.hpp"
+#include "storage/store_fixture.hpp"
+
+namespace {
+
+// One page of one file gives this error to every read that includes it.
+struct BadSector {
+    std::atomic<ino_t> file = 0;
+    std::atomic<off_t> offset = 0;
+    std::atomic<int> error = 0;
+} bad_sector;
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved ones.
+extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+    struct stat status {};
+    const bool includes_it = offset <= bad_sector.offset && bad_sector.offset < offset + static_cast<off_t>(size);
+    if (includes_it && ::fstat(file, &status) == 0 && status.st_ino == bad_sector.file) {
+        errno = bad_sector.error;
+        return -1;
+    }
+    return ::syscall(SYS_pread64, file, bytes, size, offset);
+}
+
+namespace tandem::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+class HighWaterTest : public StoreFixture {
+protected:
+    ~HighWaterTest() override { bad_sector.file = 0; }
+
+    static void spoil(const fs::path& path, std::size_t page, int error = EIO) {
+        struct stat status {};
+        ASSERT_EQ(::stat(path.c_str(), &status), 0);
+        bad_sector.offset = static_cast<off_t>(page * page_bytes);
+        bad_sector.error = error;
+        bad_sector.file = status.st_ino;
+    }
+
+    // As `write_three_blocks`, but the power fails before the mark has caught up with any of them.
+    fs::path write_three_unmarked_blocks() {
+        store.reset();
+        fs::remove_all(options.folder);
+        reopen();
+        const std::string first_mark = os::read_file(folder().high_water(1));
+        const fs::path segment = write_three_blocks();
+        fs::remove(folder().high_water(0));
+        os::replace_file(folder().high_water(1), first_mark);
+        return segment;
+    }
+
+    bool may_lack_after_restart(ShardId shard) {
+        reopen();
+        return read(shard).may_lack_entries;
+    }
+};
+
+TEST_F(HighWaterTest, ADamagedLastBlockIsOwnedUpToUntilItIsWrittenAgain) {
+    append(2);
+    flip(write_three_blocks(), 5 * page_bytes);
+    for (int run = 0; run < 3; ++run) EXPECT_TRUE(may_lack_after_restart(1));
+    expect_complete(2);
+    last[1] = 4;
+    append(1);
+    settle();
+    EXPECT_TRUE(read(1).may_lack_entries);
+    append(1);
+    settle();
+    expect_complete(1);
+    EXPECT_FALSE(may_lack_after_restart(1));
+}
+
+TEST_F(HighWaterTest, ALossInTheMiddleIsOnlyAHole) {
+    flip(write_three_blocks(), 3 * page_bytes);
+    EXPECT_FALSE(may_lack_after_restart(1));
+    EXPECT_EQ(indexes(1), (Indexes{1, 2, 5, 6}));
+}
+
+TEST_F(HighWaterTest, ATornWriteIsNoLoss) {
+    flip(write_three_unmarked_blocks(), 5 * page_bytes);
+    EXPECT_FALSE(may_lack_after_restart(1));
+    EXPECT_EQ(indexes(1), range(1, 4));
+}
+
+TEST_F(HighWaterTest, ALossBeyondTheMarkPutsEveryShardInDoubtUntilALaterTerm) {
+    const std::vector<std::function<void(const fs::path&)>> losses{
+        [](const fs::path& segment) { fs::resize_file(segment, 4 * page_bytes); },
+        [](const fs::path& segment) { fs::remove(segment); },
+        [](const fs::path& segment) { flip(segment, 3 * page_bytes); },
+        [&](const fs::path& /*segment*/) { fs::remove(folder().high_water(1)); },
+        [](const fs::path& segment) { spoil(segment, 5); },
+    };
+    for (const auto& lose : losses) {
+        SCOPED_TRACE(&lose - losses.data());
+        lose(write_three_unmarked_blocks());
+        EXPECT_TRUE(may_lack_after_restart(1));
+        EXPECT_TRUE(may_lack_after_restart(2));
+        store->drop(2);
+        const Position later{Term{2}, LogIndex{1}};
+        appended = store->append(1, later, wire::encode(Entry{1, later}));
+        settle();
+        EXPECT_FALSE(may_lack_after_restart(1));
+        EXPECT_FALSE(read(2).may_lack_entries);
+        EXPECT_TRUE(read(3).may_lack_entries);
+    }
+}
+
+TEST_F(HighWaterTest, ASnapshotThatIsGoneIsOwnedUpTo) {
+    save(1, 5, "state");
+    settle();
+    store.reset();
+    fs::remove(snapshot_file(1));
+    EXPECT_TRUE(may_lack_after_restart(1));
+}
+
+TEST_F(HighWaterTest, EitherFileOfTheMarkMayBeDamaged) {
+    write_three_blocks();
+    for (const std::uint64_t turn : {0U, 1U}) {
+        flip(folder().high_water(turn), 20);
+        reopen();
+        expect_complete(1);
+        store.reset();
+    }
+}
+
+TEST_F(HighWaterTest, ASectorThatCannotBeReadCostsOnlyItsBlock) {
+    save(2, 5, std::string(10'000, 's'));
+    const fs::path segment = write_three_blocks();
+    spoil(segment, 3);
+    reopen();
+    EXPECT_EQ(indexes(1), (Indexes{1, 2, 5, 6}));
+
+    spoil(snapshot_file(2), 2, EBADMSG);
+    EXPECT_TRUE(may_lack_after_restart(2));
+    EXPECT_EQ(read(2).snapshot, "");
+
+    spoil(options.folder / "identity", 0);
+    reopen();
+    expect_complete(1);
+}
+
+TEST_F(HighWaterTest, AnErrorThatIsNotDamageNamesTheFileAndGivesNothingUp) {
+    spoil(write_three_blocks(), 3, ENOMEM);
+    reopen();
+    EXPECT_THAT([&] { read(1); }, testing::ThrowsMessage<std::system_error>(testing::HasSubstr("journal-0000000001")));
+    bad_sector.file = 0;
+    reopen();
+    expect_complete(1);
+}
+
+}  // namespace
+}  // namespace tandem::storage
