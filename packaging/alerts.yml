@@ -48,3 +48,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A handler of {{ $labels.type }} failed. See `tandem ps --parked`.
+      - alert: TandemBoxClockWrong
+        expr: max by (job, cluster, box) (abs(tandem_box_clock_error_seconds)) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.box }} differs from the cluster's.
+      - alert: TandemClusterClockWrong
+        expr: min by (job, cluster) (abs(tandem_clock_seconds - timestamp(tandem_clock_seconds))) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster's clock differs from Prometheus's by over a minute, so timers fire at the wrong time.

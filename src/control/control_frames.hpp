@@ -30,6 +30,14 @@ struct Search {
     BoxId sought = 0;
 };
 
-using Any = std::variant<ForAgent, ForSeats, Leaving, Search>;
+// To a box that the sender's map has removed. Answered by RanApart, if it did.
+struct Expelled {
+    ByteView map;
+};
+struct RanApart {
+    WallTime since;
+};
+
+using Any = std::variant<ForAgent, ForSeats, Leaving, Search, Expelled, RanApart>;
 
 }  // namespace tandem::control_frame

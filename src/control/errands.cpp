@@ -32,10 +32,11 @@ void Errands::on_newest_map(MapPtr map, WallTime now) {
     });
 }
 
-void Errands::report_progress(std::uint64_t map_version, etcd::MemberId seat) {
+void Errands::report_progress(std::uint64_t map_version, etcd::MemberId seat, Surroundings surroundings) {
     const std::lock_guard lock(own_mutex_);
     own_.map_version = map_version;
     own_.seat = seat;
+    own_.surroundings = std::move(surroundings);
 }
 
 void Errands::report(LaneId lane, LaneFigures figures) {

@@ -20,7 +20,7 @@ public:
     void stop();
 
     void on_newest_map(MapPtr map, WallTime now);
-    void report_progress(std::uint64_t map_version, etcd::MemberId seat);
+    void report_progress(std::uint64_t map_version, etcd::MemberId seat, Surroundings surroundings);
     void report(LaneId lane, LaneFigures figures);
     void report(LaneId lane, const ClientWaits& waits);
     void upload_module(std::string bytes, std::function<void(UploadResult)> done);

@@ -182,18 +182,38 @@ void Control::Plane::note(std::string_view line) {
 void Control::Plane::on_packet(Endpoint from, ByteView packet) {
     const Instant now = steady_now();
     if (from.box >= config_.founders) store_.seats().on_added_box_heard();
+    if (agent_.newest() && is_removed(*agent_.newest(), from.box)) return on_removed_box(from.box, packet, now);
     wire::for_each_frame<control_frame::Any>(
-        packet, wire::Overloaded{[&](const control_frame::ForAgent& inner) {
-                                     if (is_kin(from.box, inner.origin)) agent_.on_frame(from.box, inner.frame, now);
-                                 },
-                                 [&](const control_frame::ForSeats& inner) {
-                                     if (is_kin(from.box, inner.origin))
-                                         store_.seats().on_frame(from.box, inner.frame, now);
-                                 },
-                                 [&](const control_frame::Leaving& leaving) {
-                                     departure_.on_neighbour_leaving(from.box, leaving.incarnation);
-                                 },
-                                 [&](const control_frame::Search& search) { search_.on_frame(from.box, search); }});
+        packet,
+        wire::Overloaded{[&](const control_frame::ForAgent& inner) {
+                             if (is_kin(from.box, inner.origin)) agent_.on_frame(from.box, inner.frame, now);
+                         },
+                         [&](const control_frame::ForSeats& inner) {
+                             if (is_kin(from.box, inner.origin)) store_.seats().on_frame(from.box, inner.frame, now);
+                         },
+                         [&](const control_frame::Leaving& leaving) {
+                             departure_.on_neighbour_leaving(from.box, leaving.incarnation);
+                         },
+                         [&](const control_frame::Search& search) { search_.on_frame(from.box, search); },
+                         [&](const control_frame::Expelled& expelled) { on_expelled(from.box, expelled.map, now); },
+                         [](const control_frame::RanApart& /*stale*/) {}});
+}
+
+void Control::Plane::on_removed_box(BoxId box, ByteView packet, Instant now) {
+    const auto on_ran_apart = [&](const control_frame::RanApart& apart) { expulsions_.on_ran_apart(box, apart.since); };
+    wire::for_each_frame<control_frame::Any>(packet, wire::Overloaded{on_ran_apart, [](const auto& /*ignored*/) {}});
+    if (expulsions_.is_due(box, now)) links_.send(box, control_frame::Expelled{encode_map(*agent_.newest())});
+}
+
+// The agent refuses the map if this box's side has since founded a later etcd. The box stops serving all the same.
+void Control::Plane::on_expelled(BoxId by, ByteView map, Instant now) {
+    const MapPtr theirs = decode_map(map);
+    if (!theirs || !is_kin(by, wire::Fixed64{theirs->origin})) return;
+    if (agent_.newest()) expulsions_.on_map(*agent_.newest(), *theirs);
+    agent_.on_map(map, now);
+    if (const auto own = expulsions_.ran_apart().find(config_.self); own != expulsions_.ran_apart().end()) {
+        links_.send(by, control_frame::RanApart{own->second});
+    }
 }
 
 wire::Fixed64 Control::Plane::origin() const {
@@ -240,12 +260,13 @@ void Control::Plane::turn() {
     depart(now);
     const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
     clock_offset_ = agent_.clock_offset();
-    in_touch_until_ = agent_.may_serve(now) && !began_again_ ? now + ClusterTuning().out_of_touch : Instant();
+    const bool may_serve = agent_.may_serve(now) && !began_again_ && !expulsions_.is_expelled();
+    in_touch_until_ = may_serve ? now + ClusterTuning().out_of_touch : Instant();
     notice_newest_map();
     desk_.tick(now);
     links_.flush();
     hand_over_map();
-    errands_.report_progress(adopted_version_, store_.seats().live_member());
+    errands_.report_progress(adopted_version_, store_.seats().live_member(), surroundings(now));
     if (due >= timer_due_) return;
     timer_due_ = due;
     run_after(timer_, due - now, [this] {
@@ -266,6 +287,7 @@ void Control::Plane::notice_newest_map() {
     const MapPtr& map = agent_.newest();
     if (map == noticed_) return;
     if (!noticed_) require_agreement(config_, *map);
+    if (noticed_) expulsions_.on_map(*noticed_, *map);
     for (const BoxId box : box_ids(map->boxes.size())) {
         if (!noticed_ || box >= noticed_->boxes.size()) listener_.set_address(box, etcd::address_of(map->boxes[box]));
         // A box that was named as gone may have run on, and opened epochs above ours.
@@ -321,7 +343,8 @@ ClusterView Control::Plane::view() {
                      .in_touch = agent_.in_touch(moment) && !began_again_,
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
-                     .quorum = store_.seats().has_quorum(moment)};
+                     .quorum = store_.seats().has_quorum(moment),
+                     .ran_apart = expulsions_.ran_apart()};
     for (const BoxId box : box_ids(view.map->boxes.size())) view.heard.push_back(agent_.hears_of(box, moment));
     return view;
 }

@@ -9,6 +9,7 @@
 #include "control/change_desk.hpp"
 #include "control/departure.hpp"
 #include "control/errands.hpp"
+#include "control/expulsion.hpp"
 #include "control/map_journal.hpp"
 #include "control/surroundings.hpp"
 #include "control/thread_probe.hpp"
@@ -56,6 +57,8 @@ private:
     [[nodiscard]] wire::Fixed64 origin() const;
     // False if the sender's map descends from another first founding than ours.
     bool is_kin(BoxId sender, wire::Fixed64 its_origin);
+    void on_removed_box(BoxId box, ByteView packet, Instant now);
+    void on_expelled(BoxId by, ByteView map, Instant now);
     void leave_mark();
     void turn();
     void take_lane_reports(Instant now);
@@ -82,6 +85,7 @@ private:
     BoxSearch search_;
     ChangeDesk desk_;
     Departure departure_;
+    Expulsions expulsions_{config_.self};
     Errands errands_;
     boost::asio::steady_timer timer_{loop_.context()};
     Instant timer_due_ = Instant::max();

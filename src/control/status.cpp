@@ -7,6 +7,7 @@
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
+#include "control/site_advice.hpp"
 #include "io/config/founding_mark.hpp"
 
 namespace tandem {
@@ -42,7 +43,10 @@ json::value text_or_null(const std::string& text) {
 }
 
 json::object figures_json(const BoxFigures& box) {
-    json::object figures{{"uptime_ms", milliseconds(box.uptime)}, {"map_version", box.map_version}};
+    json::object figures{{"uptime_ms", milliseconds(box.uptime)},
+                         {"map_version", box.map_version},
+                         {"clock_error_ms", milliseconds(box.surroundings.clock_error)},
+                         {"log_lines_dropped", box.surroundings.log_lines_dropped}};
     for (const auto& [name, counter] : counters) {
         std::uint64_t sum = 0;
         for (const LaneFigures& lane : box.lanes) sum += lane.*counter;
@@ -84,8 +88,7 @@ public:
     Report(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census)
         : view_(view), map_(*view.map), figures_(figures), census_(census), mapped_(health_of(map_)) {
         for (const BoxId box : box_ids(map_.boxes.size())) {
-            const BoxState state = map_.boxes[box].state;
-            if (state != BoxState::removed && !is_heard(box)) unheard_.push_back(box);
+            if (map_.boxes[box].counts() && !is_heard(box)) unheard_.push_back(box);
             if (map_.boxes[box].serves() && !is_as_mapped(box)) doubted_.push_back(box);
             // A seat on a box that needs none must not hide that another box lacks its own.
             const auto is_its_seat = [&](const etcd::Seat& seat) { return seat.box == box && is_filled(seat); };
@@ -108,6 +111,7 @@ public:
                 {"in_touch", view_.in_touch},
                 {"map_version", view_.founded ? map_.version : 0},
                 {"coordinator", view_.coordinator ? name(*view_.coordinator) : json::value()},
+                {"history", map_.history},
                 {"module", text_or_null(map_.modules.current)},
                 {"deploying", text_or_null(map_.modules.deploying)},
                 {"can_lose", can_lose()},
@@ -171,7 +175,9 @@ private:
                                         : answer->second.seat == seat.member;
     }
     [[nodiscard]] bool is_current() const { return view_.in_touch && view_.quorum && doubted_.empty(); }
-    [[nodiscard]] bool has_all_seats() const { return seats_filled_ >= seats_wanted_; }
+    [[nodiscard]] bool has_all_seats() const {
+        return seats_filled_ >= seats_wanted_ && view_.roster.seats.size() <= etcd::most_seats;
+    }
     [[nodiscard]] std::size_t can_lose() const {
         const auto voters =
             static_cast<std::size_t>(std::ranges::count(view_.roster.seats, false, &etcd::Seat::learner));
@@ -199,6 +205,8 @@ private:
         const char* trouble =
             view_.founded ? "etcd has no quorum, so no box can fail over or return" : "This box has no map yet";
         if (!view_.founded && view_.has_run_before) return "This box has no map. " + advice_for_lost_disks(view_.mark);
+        const auto is_unfit = [](const auto& box) { return !box.second.surroundings.seat_trouble.empty(); };
+        if (unheard_.empty() && std::ranges::any_of(figures_, is_unfit)) return fmt::format("{}.", trouble);
         if (unheard_.empty()) return fmt::format("{}. Every box answers, so this should pass in seconds.", trouble);
         return fmt::format("{}. Start or reconnect {}. If they are gone for good, run `tandem recover`.", trouble,
                            fmt::join(names(unheard_), ", "));
@@ -220,6 +228,7 @@ private:
                             "leader reaches every box, and read etcd.log.",
                             seats_filled_, seats_wanted_));
         }
+        std::ranges::move(site_advice(view_, figures_), std::back_inserter(lines));
         if (!unanswered_.empty()) {
             lines.push_back(
                 fmt::format("{} shards have left requests unanswered for up to {} s. If no box is missing, read the "
@@ -284,6 +293,7 @@ private:
                               {"state", word_for(box.state)},
                               {"address", box.address},
                               {"port", box.port},
+                              {"zone", text_or_null(box.zone)},
                               {"since_ms", milliseconds(box.since.time_since_epoch())},
                               {"reachable", is_heard(id)},
                               {"primaries", mapped_.boxes[id].primaries},

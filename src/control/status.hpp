@@ -12,6 +12,7 @@
 
 #include "cluster/lane_report.hpp"
 #include "control/census_book.hpp"
+#include "control/surroundings.hpp"
 #include "control/timeline.hpp"
 #include "io/etcd/seat_frames.hpp"
 
@@ -31,6 +32,7 @@ struct BoxFigures {
     Duration oldest_request{};  // This and the next two are the ClientWaits of its gateways.
     Duration refusing_for{};
     std::vector<ShardWait> unanswered;
+    Surroundings surroundings;
 };
 
 // What the control thread knows at one moment.
@@ -47,6 +49,7 @@ struct ClusterView {
     std::optional<BoxId> coordinator;
     etcd::Roster roster;
     bool quorum = false;
+    std::map<BoxId, WallTime> ran_apart;  // As in Expulsions.
 };
 
 // `figures` has those of the boxes that answered.

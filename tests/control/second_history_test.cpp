@@ -178,5 +178,24 @@ TEST(NamedAsGone, BoxesThatReturnWithAQuorumOfTheOldEtcdAreFenced) {
     EXPECT_EQ(status_at(cluster, survivor).at("etcd").at("founding"), 2);
 }
 
+TEST(NamedAsGone, AMajorityThatRanOnIsLeftByClientsAndIsNamedWhenTheTwoMeet) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 7});
+    for (const BoxId box : {4, 5, 6}) {
+        cluster.kill(box);
+        cluster.wait_healthy();
+    }
+    cluster.send("tally/a", "Add", R"({"amount":1})");
+    for (BoxId box = 0; box < 4; ++box) cluster.freeze(box);
+    for (const BoxId box : {4, 5, 6}) cluster.start(box);
+    ASSERT_TRUE(comes_to_say(cluster, 4, "reconnect b0"));
+    ASSERT_THAT(cluster.tandem({"recover", "b0", "b1", "b2", "b3", "--yes"}), prints());
+    ASSERT_TRUE(eventually([&] { return status_at(cluster, 4).at("history") != 0; }));
+
+    for (BoxId box = 0; box < 4; ++box) cluster.thaw(box);
+    EXPECT_TRUE(comes_to_say(cluster, 4, "only cut off: b0, b1, b2, b3. They ran as a second cluster from 20"));
+    EXPECT_TRUE(comes_to_say(cluster, 0, "only cut off: b0."));
+    EXPECT_EQ(read_at(cluster, 0), 503);
+}
+
 }  // namespace
 }  // namespace tandem::support

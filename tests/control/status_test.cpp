@@ -14,7 +14,8 @@ class StatusTest : public testing::Test {
 protected:
     StatusTest() {
         for (BoxId box = 0; box < 5; ++box) {
-            map->boxes.push_back({.name = "b" + std::to_string(box), .incarnation = 1, .state = BoxState::up});
+            map->boxes.push_back(
+                {.name = "b" + std::to_string(box), .incarnation = 1, .state = BoxState::up, .enlisted = true});
             view.roster.seats.push_back({.box = box, .member = box + 1U});
             figures[box] = {.incarnation = 1, .map_version = 1, .seat = box + 1U};
         }
@@ -74,6 +75,18 @@ TEST_F(StatusTest, ASeatThatIsKeptForADeadBoxIsNotShown) {
     EXPECT_EQ(serialize(status().at("etcd").at("seats")), R"(["b0","b1","b2","b3"])");
     EXPECT_EQ(status().at("healthy"), true);
     EXPECT_EQ(status().at("can_lose"), 1);
+}
+
+TEST_F(StatusTest, WrongClocksAndADiskTooFullForEtcdAreNamed) {
+    view.quorum = false;
+    figures[0].surroundings.cluster_clock_behind = 1h;
+    figures[1].surroundings.clock_error = -90s;
+    figures[2].surroundings.seat_trouble = "the disk of /data has 50 MB free";
+    const std::string advice = serialize(status().at("advice"));
+    EXPECT_THAT(advice, HasSubstr("The cluster's clock is 3600 s before"));
+    EXPECT_THAT(advice, HasSubstr("The clock of b1 is 90 s behind"));
+    EXPECT_THAT(advice, HasSubstr("b2 cannot run etcd: the disk of /data has 50 MB free"));
+    EXPECT_THAT(advice, testing::Not(HasSubstr("should pass")));
 }
 
 TEST_F(StatusTest, WithoutAQuorumItNamesTheMissingBoxesAndTheWayOut) {

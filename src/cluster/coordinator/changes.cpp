@@ -30,9 +30,11 @@ Refusal make(Map& map, const change::AddBox& add) {
     if (add.name.empty() || add.address.empty() || std::max(add.name.size(), add.address.size()) > longest_text) {
         return fmt::format("a box needs a name and an address of 1 to {} bytes", longest_text);
     }
+    if (add.zone.size() > longest_text) return fmt::format("a zone's name has {} bytes at most", longest_text);
     if (const auto known = find_box(map, add.name)) {
         // A repeat is made like any change, so that it too is confirmed only once the map is saved.
-        if (map.boxes[*known].address == add.address && map.boxes[*known].port == add.port) return std::nullopt;
+        const Box& box = map.boxes[*known];
+        if (box.address == add.address && box.port == add.port && box.zone == add.zone) return std::nullopt;
         return fmt::format("there is already a box named {}", add.name);
     }
     if (map.boxes.size() >= std::numeric_limits<BoxId>::max()) return "the cluster has used up its box numbers";
@@ -43,7 +45,7 @@ Refusal make(Map& map, const change::AddBox& add) {
                                box.port + ports_per_box - 1);
         }
     }
-    map.boxes.push_back({.name = add.name, .address = add.address, .port = add.port});
+    map.boxes.push_back({.name = add.name, .address = add.address, .port = add.port, .zone = add.zone});
     return std::nullopt;
 }
 
@@ -81,6 +83,7 @@ Refusal make(Map& map, const change::Recover& recover) {
     }
     if (gone.empty() && map.lost.empty()) return "no shard is lost, and no box was named as gone";
     for (const BoxId box : gone) map.boxes[box].state = BoxState::removed;
+    if (!gone.empty()) map.history = map.version;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
         ShardPlan plan = map.shards[shard];
         const bool bereft = std::ranges::any_of(gone, [&](BoxId box) { return holds(plan, box); });

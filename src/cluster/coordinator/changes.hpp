@@ -17,6 +17,7 @@ struct AddBox {
     std::string name;
     std::string address;
     std::uint16_t port = 0;
+    std::string zone;
 };
 
 // Moves every copy off the box, which is then `drained` until its host restarts.

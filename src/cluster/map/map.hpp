@@ -111,6 +111,9 @@ struct Map {
     // Drawn at the very first founding. Founders that all lost their disks, and began again, have another.
     std::uint64_t origin = 0;
     std::uint8_t spares = 1;  // Members that a shard has beyond the three that a commit needs: 0 or 1.
+    // The version in which boxes were last named as gone. If they run on, they have a lower one, and clients leave
+    // them.
+    std::uint64_t history = 0;
 
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;

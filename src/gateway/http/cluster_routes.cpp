@@ -56,10 +56,17 @@ void get_shards(Exchange& exchange) {
 void add_box(Exchange& exchange) {
     change::AddBox box;
     std::uint64_t port = 0;
-    read_json_fields(exchange.body, {{"name", &box.name}, {"address", &box.address}, {"port", &port}});
+    read_json_fields(exchange.body,
+                     {{"name", &box.name}, {"address", &box.address}, {"port", &port}, {"zone", &box.zone, false}});
     constexpr std::uint64_t highest_port = std::numeric_limits<std::uint16_t>::max() - etcd_peer_port;
     if (port == 0 || port > highest_port) throw Refusal(fmt::format("port: expected 1 to {}", highest_port));
     box.port = static_cast<std::uint16_t>(port);
+    // Every box's configuration will list it, and one that is refused there would keep them all from starting.
+    try {
+        check_boxes({{box.name, box.address, box.port, box.zone}});
+    } catch (const std::runtime_error& error) {
+        throw Refusal(error.what());
+    }
     make_change(exchange, box, [name = box.name](const Map& map) {
         json::object added{{"status", "added"}};
         if (const auto id = find_box(map, name)) added["id"] = *id;

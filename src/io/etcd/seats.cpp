@@ -168,7 +168,8 @@ void Seats::offer_map(BoxId to, MapAge theirs) {
 
 void Seats::keep_seat(Instant now) {
     const bool founds_in_vain = seat_.member == 0 && now >= founding_until_;
-    if (seat_founding_ < latest_founding() || founds_in_vain) stop_seat();
+    const bool is_removed = config_.self < boxes().size() && boxes()[config_.self].state == BoxState::removed;
+    if (seat_founding_ < latest_founding() || founds_in_vain || is_removed) stop_seat();
     if (is_seated() || roster_.founding < latest_founding()) return;
     const auto mine = std::ranges::find(roster_.seats, config_.self, &Seat::box);
     if (mine == roster_.seats.end() || mine->invited != config_.incarnation || mine->member == seat_.member) return;

@@ -15,6 +15,7 @@ void deploy(Session& session, const std::filesystem::path& module);
 struct AddBoxOptions {
     std::string box;          // NAME=ADDRESS:PORT
     std::uint16_t nodes = 0;  // Zero: as on the other boxes.
+    std::string zone;
 };
 // Needs the folder that `tandem init` wrote around the cluster file. Safe to run again after a failure.
 void add_box(Session& session, const AddBoxOptions& options);

@@ -27,6 +27,7 @@ BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& bo
     config.self = number;
     config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box, number);
     config.cpus.clear();
+    config.listen.clear();
     if (nodes != 0) config.nodes = nodes;
     if (config.nodes < config.lanes) {
         throw std::runtime_error(
@@ -43,10 +44,22 @@ void tell_others_of(const ClusterFolder& folder, const BoxConfig& added) {
     }
 }
 
+// It may be stopped before that, but etcd would then bear one loss fewer until the seat was replaced.
+bool is_passing_seat_on(const json::value& status, const std::string& name) {
+    const auto has_seat = [&](const std::string& box) {
+        return std::ranges::count(list_at(field(status, "etcd"), "seats"), json::value(box)) > 0;
+    };
+    const auto can_take_it = [&](const json::value& box) {
+        return text_at(box, "state") == "up" && !has_seat(text_at(box, "name"));
+    };
+    return has_seat(name) && std::ranges::any_of(list_at(status, "boxes"), can_take_it);
+}
+
 }  // namespace
 
 void add_box(Session& session, const AddBoxOptions& options) {
-    const BoxAddress box = parse_box_address(options.box);
+    BoxAddress box = parse_box_address(options.box);
+    box.zone = options.zone;
     const ClusterFolder folder = folder_around(session);
     // A trial, so that the cluster never gains a box for which no keys can be made.
     config_with_new_keys(folder, box, 0, options.nodes);
@@ -54,7 +67,7 @@ void add_box(Session& session, const AddBoxOptions& options) {
     json::value status = session.status();
     if (find_box(status, box.name) && std::filesystem::exists(folder.config(box.name)))
         throw std::runtime_error(fmt::format("there is already a box named {}", box.name));
-    const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}};
+    const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}, {"zone", box.zone}};
     session.change({"POST", "/v1/boxes", json::serialize(body)});
     for (const Instant deadline = steady_now() + session.timeout(); !find_box(status, box.name);
          status = session.status()) {
@@ -98,6 +111,10 @@ void drain_box(Session& session, const std::string& name, bool wait) {
         if (steady_now() < deadline) continue;
         throw std::runtime_error(fmt::format("{} is still draining, with {} left; see `tandem status`", name,
                                              count_of(copies, "copy", "copies")));
+    }
+    for (const Instant deadline = steady_now() + 5s;
+         steady_now() < deadline && is_passing_seat_on(session.status(), name);) {
+        std::this_thread::sleep_for(50ms);
     }
     if (session.wants_json()) return say_json({{"status", "drained"}});
     say("{0} is drained and may be stopped. It serves again once restarted, unless you `tandem box remove {0}`.", name);

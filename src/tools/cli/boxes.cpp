@@ -9,7 +9,8 @@ namespace tandem::cli {
 namespace json = boost::json;
 
 BoxAddress address_of(const json::value& box) {
-    return {text_at(box, "name"), text_at(box, "address"), static_cast<std::uint16_t>(count_at(box, "port"))};
+    return {text_at(box, "name"), text_at(box, "address"), static_cast<std::uint16_t>(count_at(box, "port")),
+            field(box, "zone").is_string() ? text_at(box, "zone") : ""};
 }
 
 std::vector<std::string> endpoints_of(const std::vector<BoxAddress>& boxes) {

@@ -79,6 +79,13 @@ void print_parked(Session& session) {
 void print_verdict(const json::value& status) {
     say_line(verdict_of(status));
     for (const json::value& line : list_at(status, "advice")) say("  - {}", brief(line, std::string::npos));
+    const std::chrono::milliseconds cluster_time(count_at(status, "now_ms"));
+    const auto gap =
+        std::chrono::round<std::chrono::seconds>(cluster_time - std::chrono::system_clock::now().time_since_epoch());
+    if (std::chrono::abs(gap) > 1min) {
+        say("  - The cluster's clock is {} s {} this machine's.", std::abs(gap.count()),
+            gap > 0s ? "ahead of" : "behind");
+    }
     for (const json::value& alert : list_at(status, "alerts"))
         say("  ! {}: {}", text_at(alert, "box"), text_at(alert, "text"));
 }

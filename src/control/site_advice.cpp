@@ -1,0 +1,55 @@
+#include "control/site_advice.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+namespace tandem {
+namespace {
+
+constexpr std::chrono::seconds far_off{2};
+
+std::int64_t seconds(Duration length) {
+    return std::chrono::round<std::chrono::seconds>(std::chrono::abs(length)).count();
+}
+
+std::string second_cluster(const ClusterView& view) {
+    std::vector<std::string> names;
+    WallTime since = WallTime::max();
+    for (const auto& [box, apart_since] : view.ran_apart) {
+        names.push_back(view.map->boxes.at(box).name);
+        since = std::min(since, apart_since);
+    }
+    return fmt::format(
+        "Named as gone, but only cut off: {}. They ran as a second cluster from {:%F %T} UTC, and the inputs that they "
+        "acknowledged from then on are lost. Stop them, see those inputs with `tandem replay NAME --data PATH` there, "
+        "and have them sent again.",
+        fmt::join(names, ", "), fmt::gmtime(seconds(since.time_since_epoch())));
+}
+
+}  // namespace
+
+std::vector<std::string> site_advice(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures) {
+    std::vector<std::string> lines;
+    if (!view.ran_apart.empty()) lines.push_back(second_cluster(view));
+    for (const auto& [box, of_box] : figures) {
+        if (box >= view.map->boxes.size()) continue;
+        const std::string& name = view.map->boxes[box].name;
+        const Surroundings& around = of_box.surroundings;
+        if (!around.seat_trouble.empty())
+            lines.push_back(fmt::format("{} cannot run etcd: {}.", name, around.seat_trouble));
+        if (std::chrono::abs(around.clock_error) >= far_off) {
+            lines.push_back(fmt::format("The clock of {} is {} s {} the cluster's. Set it right.", name,
+                                        seconds(around.clock_error),
+                                        around.clock_error > Duration() ? "ahead of" : "behind"));
+        }
+        if (box == view.self && around.cluster_clock_behind >= far_off) {
+            lines.push_back(
+                fmt::format("The cluster's clock is {} s before a time that it has already recorded. Check the clocks "
+                            "of all boxes.",
+                            seconds(around.cluster_clock_behind)));
+        }
+    }
+    return lines;
+}
+
+}  // namespace tandem
