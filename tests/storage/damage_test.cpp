@@ -77,12 +77,13 @@ TEST_F(DamageTest, AnOldSegmentIsNotScannedAgainUnlessItsSortedCopyIsDamaged) {
 }
 
 TEST_F(DamageTest, AnOldSegmentIsReadWithoutRoomToSortIt) {
-    write_three_blocks();
-    reopen();
-    save(2, 1, "");  // By the end of this, the next segment has been made.
+    append(1, 300'000);
     settle();
-    const FullDisk full(page_bytes);
-    EXPECT_EQ(indexes(1), range(1, 6));
+    store.reset();
+    const FullDisk full(200'000);  // Enough for new segments.
+    options.journal_bytes = 1;
+    reopen();
+    EXPECT_EQ(indexes(1), range(1, 1));
     EXPECT_THAT(sorted_files(), testing::IsEmpty());
 }
 

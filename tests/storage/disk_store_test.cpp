@@ -131,14 +131,13 @@ TEST_F(DiskStoreTest, AnOldJournalIsNotKeptInMemory) {
     EXPECT_LT(heap_in_use(), before + 10 * entry_bytes);
 }
 
-TEST_F(DiskStoreTest, OldSegmentsAreSortedOnlyIfReadAndGoWithTheirSortedCopies) {
+TEST_F(DiskStoreTest, OldSegmentsAreSortedAndGoWithTheirSortedCopies) {
     stopped = {2};  // With a snapshot of its last entry, its read would rightly need no old segment.
     for (int round = 0; round < 20; ++round) write_round();
     reopen();
     save(1, 20, "joined");
     settle();
     EXPECT_THAT(indexes(1), IsEmpty());
-    EXPECT_THAT(sorted_files(), IsEmpty());
     expect_complete(2);
     EXPECT_THAT(sorted_files(), testing::Not(IsEmpty()));
     stopped.clear();

@@ -18,7 +18,7 @@ constexpr std::uint64_t smallest_segment = std::uint64_t{64} << 10U;
 constexpr std::uint64_t largest_segment = std::uint64_t{16} << 20U;
 constexpr std::uint64_t segments_in_journal = 16;
 // Of snapshots that are read together. After a blackout every shard is asked for, and they must not all be in memory.
-constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{64} << 20U;
+constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{16} << 20U;
 constexpr std::uint32_t first_format_with_high_water = 3;
 
 os::File open_folder(const Folder& folder) {

@@ -23,25 +23,36 @@ void EntryFinder::read_each(std::size_t count, const std::function<void(std::siz
 }
 
 Survey EntryFinder::inherit(std::span<const Extent> extents, const std::vector<SnapshotOutline>& snapshots) {
-    for (const SnapshotOutline& snapshot : snapshots) unsaved_.shards[snapshot.shard].after = snapshot.position;
-    Selection positions = unsaved_;
-    positions.with_entries = false;
-    std::vector<Scan> scans(extents.size());
-    read_each(extents.size(), [&](std::size_t place) {
-        // A host that was killed may have left a write that can be read but is not synced. Readers will rely on it.
-        if (const auto file = open_stored(folder_.segment(extents[place].serial))) file->sync();
-        scans[place] = scan_segment(folder_, extents[place], positions);
-    });
+    Selection unsaved{.other_shards = true};
+    for (const SnapshotOutline& snapshot : snapshots) unsaved.shards[snapshot.shard].after = snapshot.position;
+    std::uint64_t bytes = 0;
+    for (const Extent& extent : extents) bytes += extent.bytes;
+    // A cache must not take the room that the journal needs.
+    unsaved.with_entries = std::filesystem::space(folder_.path).available > 2 * bytes;
 
     Survey survey;
-    for (std::size_t place = 0; place < extents.size(); ++place) {
-        const Serial serial = extents[place].serial;
-        SurveyedSegment& segment = survey[serial] = {scans[place].condition};
-        inherited_bytes_ += segment.condition.end;
-        for (const auto& [shard, of_shard] : scans[place].found) segment.highest[shard] = of_shard.highest;
-        inherited_[serial].highest = segment.highest;
+    for (const Extent& extent : extents) {
+        survey.try_emplace(extent.serial);
+        inherited_.try_emplace(extent.serial);
     }
+    read_each(extents.size(),
+              [&](std::size_t place) { survey.at(extents[place].serial) = inherit_segment(extents[place], unsaved); });
     return survey;
+}
+
+// On several threads at once, each with another extent.
+SurveyedSegment EntryFinder::inherit_segment(Extent extent, const Selection& unsaved) {
+    // A host that was killed may have left a write that can be read but is not synced. Readers will rely on it.
+    if (const auto file = open_stored(folder_.segment(extent.serial))) file->sync();
+    const Scan scan = scan_segment(folder_, extent, unsaved);
+    auto& [highest, sorted] = inherited_.at(extent.serial);
+    for (const auto& [shard, found] : scan.found) highest[shard] = found.highest;
+    try {
+        if (unsaved.with_entries && !highest.empty()) sorted.emplace(folder_, scan.found);
+    } catch (const std::system_error& error) {
+        spdlog::warn("{}; the old journal is read the slow way", error.what());
+    }
+    return {scan.condition, highest};
 }
 
 ByShard<Position> EntryFinder::find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents,
@@ -74,7 +85,6 @@ ByShard<Found> EntryFinder::find_in(Extent extent, const Selection& selection) {
         };
         if (std::ranges::none_of(selection.shards, is_here)) return {};
         try {
-            if (!sorted && has_room_to_sort()) sorted.emplace(folder_, scan_segment(folder_, extent, unsaved_).found);
             if (auto found = sorted ? sorted->find(selection) : std::nullopt) return std::move(*found);
         } catch (const std::system_error& error) {
             spdlog::warn("{}; the old journal is read the slow way", error.what());
@@ -82,11 +92,6 @@ ByShard<Found> EntryFinder::find_in(Extent extent, const Selection& selection) {
         sorted.reset();
     }
     return scan_segment(folder_, extent, selection).found;
-}
-
-// Recovery writes the entries again, and a cache must not take the room for that.
-bool EntryFinder::has_room_to_sort() const {
-    return std::filesystem::space(folder_.path).available > 2 * inherited_bytes_;
 }
 
 }  // namespace tandem::storage

@@ -1,5 +1,5 @@
-// Finds shards' entries, and keeps none in memory. After a blackout every shard asks for its own, a few at a time, so a
-// segment of an earlier run of the host is sorted by shard when it is first read, and not scanned again.
+// Finds shards' entries, and keeps none in memory. After a restart every shard asks for its own, a few at a time, so
+// the segments of earlier runs of the host are sorted by shard as they are surveyed, and not scanned again.
 #pragma once
 
 #include <array>
@@ -34,11 +34,9 @@ private:
     // Calls `read` with each number below `count`, on several threads at once.
     void read_each(std::size_t count, const std::function<void(std::size_t)>& read);
     ByShard<Found> find_in(Extent extent, const Selection& selection);
-    [[nodiscard]] bool has_room_to_sort() const;
+    SurveyedSegment inherit_segment(Extent extent, const Selection& unsaved);
 
     const Folder folder_;
-    Selection unsaved_{.other_shards = true};  // What the snapshots did not cover at the start.
-    std::uint64_t inherited_bytes_ = 0;
     std::map<Serial, Inherited> inherited_;
     // Several, so that the disk is never idle. They last, since each new thread may get another heap, whose top stays.
     std::array<os::Worker, 4> scanners_{os::Worker("scan"), os::Worker("scan"), os::Worker("scan"), os::Worker("scan")};

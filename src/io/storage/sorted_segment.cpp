@@ -5,7 +5,7 @@
 namespace tandem::storage {
 
 SortedSegment::SortedSegment(const Folder& folder, const ByShard<Found>& entries)
-    : file_(direct(os::create_unnamed_file(folder.path / "sorted"))) {
+    : file_(os::create_unnamed_file(folder.path / "sorted")) {
     Pages plain;
     Pages packed;
     Pages unwritten;

@@ -1,5 +1,6 @@
 // A segment's entries, sorted by shard into a file without a name, so that one shard's can be read without the others'.
-// It is only a cache: when it fails, the segment is still there.
+// It is only a cache: when it fails, the segment is still there. It is usually read before it ever leaves the page
+// cache.
 #pragma once
 
 #include <optional>
