@@ -34,9 +34,7 @@ void check_box(const BoxAddress& box) {
         throw std::runtime_error(fmt::format("'{}' cannot name a zone: use up to {} letters, digits, '-', '_' and '.'",
                                              box.zone, longest_name));
     }
-    if (!is_ip_address(box.address) && !is_plain(box.address, "-.", longest_host_name)) {
-        throw std::runtime_error(fmt::format("box {}: '{}' is no IP address or host name", box.name, box.address));
-    }
+    check_host(box.address);
     if (box.address == "0.0.0.0" || box.address == "::") {
         throw std::runtime_error(fmt::format("box {}: give the address at which other boxes reach it", box.name));
     }
@@ -58,6 +56,11 @@ void check_apart(const BoxAddress& one, const BoxAddress& other) {
 bool is_ip_address(const std::string& address) {
     in6_addr parsed{};
     return inet_pton(AF_INET, address.c_str(), &parsed) == 1 || inet_pton(AF_INET6, address.c_str(), &parsed) == 1;
+}
+
+void check_host(const std::string& host) {
+    if (is_ip_address(host) || is_plain(host, "-.", longest_host_name)) return;
+    throw std::runtime_error(fmt::format("'{}' is no IP address or host name", host));
 }
 
 bool is_loopback(const std::string& address) {

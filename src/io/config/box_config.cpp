@@ -120,6 +120,10 @@ void read_ports(const Section& top, const std::filesystem::path& folder, BoxConf
                    "a box at a loopback address serves clients without TLS, so 'listen' must be loopback too");
         }
     }
+    if (top.has("names")) {
+        for (const toml::node& name : top.list("names")) config.names.push_back(name.value_or(std::string()));
+        top.check("names", [&] { std::ranges::for_each(config.names, check_host); });
+    }
     if (!top.has("client_certificate") && !top.has("client_key")) return;
     config.client_certificate = (folder / top.text("client_certificate")).lexically_normal();
     config.client_key = (folder / top.text("client_key")).lexically_normal();
@@ -163,6 +167,7 @@ std::string file_setting(std::string_view key, const std::filesystem::path& file
 std::string optional_settings(const BoxConfig& config, const std::filesystem::path& folder) {
     std::string text = fmt::format("journal_bytes = {}\n", config.journal_bytes);
     if (!config.cpus.empty()) text += fmt::format("cpus = [{}]\n", fmt::join(config.cpus, ", "));
+    if (!config.names.empty()) text += fmt::format("names = [\"{}\"]\n", fmt::join(config.names, "\", \""));
     if (!config.listen.empty()) text += fmt::format("listen = {}\n", in_quotes(config.listen));
     return text + file_setting("module", config.module, folder) +
            file_setting("client_certificate", config.client_certificate, folder) +
@@ -210,7 +215,7 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
                                              format->is_string() ? ", without quotes" : ""));
     }
     const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "listen",
-                              "client_certificate", "client_key", "cluster", "secrets"});
+                              "client_certificate", "client_key", "names", "cluster", "secrets"});
     BoxConfig config;
     read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);

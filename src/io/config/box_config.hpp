@@ -54,7 +54,8 @@ struct BoxConfig {
     std::filesystem::path
         client_certificate;  // With its key, the client port's own. Absolute once loaded; may be empty.
     std::filesystem::path client_key;
-    std::filesystem::path folder;  // Where a running host's file lies. Not itself a setting.
+    std::vector<std::string> names;  // More host names or IP addresses for each certificate that is made for this box.
+    std::filesystem::path folder;    // Where a running host's file lies. Not itself a setting.
     friend bool operator==(const BoxConfig&, const BoxConfig&) = default;
 };
 
@@ -79,6 +80,9 @@ void assign_zone(std::vector<BoxAddress>& boxes, std::string_view text);
 
 // Throws std::runtime_error if a name, a zone or an address is unusable, or if two boxes share a name or a port.
 void check_boxes(const std::vector<BoxAddress>& boxes);
+
+// Throws std::runtime_error unless this is an IP address or a host name.
+void check_host(const std::string& host);
 
 // "localhost", 127.0.0.0/8 or ::1. A box there serves clients over http, and anywhere else over https.
 bool is_loopback(const std::string& address);

@@ -37,7 +37,8 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
                      .nodes = spec.nodes,
                      .module = spec.module,
                      .admin_token = make_token(),
-                     .journal_bytes = spec.journal_bytes};
+                     .journal_bytes = spec.journal_bytes,
+                     .names = spec.names};
     if (config.nodes < config.lanes || config.shards < config.lanes) {
         throw std::runtime_error(
             fmt::format("{0} lanes need at least {0} nodes on a box and {0} shards", config.lanes));
@@ -83,7 +84,7 @@ NewCluster found_cluster(const ClusterSpec& spec) {
     cluster.cluster_file = {.token = config.admin_token, .ca = cluster.authority.certificate};
     for (const BoxAddress& box : spec.boxes) {
         config.self = static_cast<BoxId>(cluster.configs.size());
-        config.keys = issue_keys(cluster.authority, box, config.self);
+        config.keys = issue_keys(cluster.authority, box, config.self, config.names);
         cluster.configs.push_back(config);
         cluster.cluster_file.endpoints.push_back(endpoint_of(box));
     }

@@ -31,7 +31,7 @@ RotationStep rotate_keys(const ClusterFolder& folder) {
     for (BoxConfig& box : configs) {
         const std::string ca = trusts_next(box.keys.ca) ? box.keys.ca : box.keys.ca + "\n" + next.certificate;
         if (step == RotationStep::use_new && !uses_next(box))
-            box.keys = issue_keys(next, box.boxes[box.self], box.self);
+            box.keys = issue_keys(next, box.boxes[box.self], box.self, box.names);
         cluster.ca = box.keys.ca = step == RotationStep::drop_old ? next.certificate : ca;
         folder.save_config(box);
     }

@@ -122,10 +122,14 @@ private:
     X509* issuer_;
 };
 
-std::string alternative_names(const BoxAddress& box) {
-    std::string names = fmt::format("DNS:{},{}:{}", box.name, is_ip_address(box.address) ? "IP" : "DNS", box.address);
-    // etcd checks a peer's certificate against the address that it calls from, which on loopback is always this one.
-    if (is_loopback(box.address)) names += ",IP:127.0.0.1,IP:::1,DNS:localhost";
+std::string alternative_names(const BoxAddress& box, std::vector<std::string> hosts) {
+    hosts.insert(hosts.begin(), box.address);
+    if (is_loopback(box.address)) hosts.insert(hosts.end(), {"127.0.0.1", "::1", "localhost"});
+    std::string names = "DNS:" + box.name;
+    for (const std::string& host : hosts) {
+        check_host(host);
+        names += fmt::format(",{}:{}", is_ip_address(host) ? "IP" : "DNS", host);
+    }
     return names;
 }
 
@@ -143,7 +147,8 @@ Authority parse_authority(const std::string& pem) {
     return {to_pem(certificate.get()), to_pem(read_key(pem, "the authority's key is damaged").get())};
 }
 
-Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number) {
+Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number,
+                const std::vector<std::string>& more_names) {
     check_boxes({box});
     const Certificate issuer = read_certificate(authority.certificate, "the authority's certificate is damaged");
     const Key signer = read_key(authority.private_key, "the authority's key is damaged");
@@ -152,10 +157,9 @@ Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number)
     draft.add_to_subject(NID_serialNumber, std::to_string(number));
     draft.extend(NID_basic_constraints, "critical,CA:FALSE");
     draft.extend(NID_key_usage, "critical,digitalSignature");
-    // etcd's JSON gateway calls its own seat with this certificate, so it must serve for both ends.
     draft.extend(NID_ext_key_usage, "serverAuth,clientAuth");
     draft.extend(NID_authority_key_identifier, "keyid");
-    draft.extend(NID_subject_alt_name, alternative_names(box));
+    draft.extend(NID_subject_alt_name, alternative_names(box, more_names));
     return {authority.certificate, draft.signed_by(signer.get()), to_pem(draft.key())};
 }
 

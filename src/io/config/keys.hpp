@@ -18,7 +18,8 @@ Authority parse_authority(const std::string& pem);
 
 // The certificate's common name is the box's name. Its alternative names are that name and the box's address.
 // Its subject's serialNumber is the box's number, which unlike a name is never used again.
-Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number);
+Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number,
+                const std::vector<std::string>& more_names = {});
 
 // Throws std::runtime_error unless the three parts belong together and to this box.
 void check_keys(const Keys& keys, const BoxAddress& box);

@@ -25,7 +25,7 @@ BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& bo
     }
     BoxConfig config = folder.load_configs().front();
     config.self = number;
-    config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box, number);
+    config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box, number, config.names);
     config.cpus.clear();
     config.listen.clear();
     if (nodes != 0) config.nodes = nodes;

@@ -110,6 +110,11 @@ private:
         command
             .add_option("--lanes", spec.lanes, "Threads of each host, fixed for life; by default by nodes and cores")
             ->check(CLI::Range(1, +most_lanes));
+        command
+            .add_option_function<unsigned>(
+                "--spares", [&spec](unsigned count) { spec.spares = static_cast<std::uint8_t>(count); },
+                "Copies of each shard beyond three, fixed for life; by default 1")
+            ->check(CLI::Range(0, 1));
     }
 
     void add_local_commands() {
@@ -132,10 +137,14 @@ private:
 
         CLI::App& init = command(app_, "init", "Write the configuration and keys of a new cluster", [this] {
             for (const std::string& box : names_) up_.spec.boxes.push_back(parse_box_address(box));
+            for (const std::string& zone : zones_) assign_zone(up_.spec.boxes, zone);
             return cli::init(ClusterFolder(path_), up_.spec, session_.json);
         });
         add_shape(init);
         init.add_option("--box", names_, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
+        init.add_option("--zone", zones_, "Boxes that may fail together share a zone")->type_name("BOX=ZONE");
+        init.add_option("--name", up_.spec.names, "One more name for the boxes' certificates, such as a balancer's")
+            ->type_name("HOST");
 
         CLI::App& host = command(app_, "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once", [this] {
             BoxConfig config = load_box_config(path_);
@@ -240,6 +249,7 @@ private:
         CLI::App& add = remote(box, "add", "Make room for a new box and write its configuration",
                                [this](Session& session) { add_box(session, add_box_); });
         add.add_option("BOX,--box", add_box_.box, "NAME=ADDRESS:PORT")->required();
+        add.add_option("--zone", add_box_.zone, "Its zone");
         add.add_option("--nodes", add_box_.nodes, "Its nodes; by default as on the first box")
             ->check(CLI::Range(1, +most_nodes));
 
@@ -315,6 +325,7 @@ private:
     std::vector<int> cpus_;
     std::string name_;
     std::vector<std::string> names_;
+    std::vector<std::string> zones_;
     std::uint16_t box_count_ = 5;
     std::uint16_t first_port_ = 7400;
     bool wait_ = false;
