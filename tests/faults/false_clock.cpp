@@ -14,6 +14,9 @@ std::int64_t offset_seconds() {
     return dial.value();
 }
 
+// Before a node clears its environment.
+[[maybe_unused]] const auto first_reading = offset_seconds();
+
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved ones.

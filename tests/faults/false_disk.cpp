@@ -22,6 +22,9 @@ std::chrono::milliseconds delay() {
     return std::chrono::milliseconds(dial.value());
 }
 
+// Before a node clears its environment.
+[[maybe_unused]] const auto first_reading = delay();
+
 // Looks again and again, so that a stuck disk can come free.
 void await_disk() {
     const auto began = std::chrono::steady_clock::now();

@@ -7,6 +7,7 @@ from typing import Callable
 
 import disks
 import faults
+import surroundings
 from boxes import Box
 from faults import LONG_ENOUGH, dead
 from load import WALKERS
@@ -509,4 +510,5 @@ SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
     flapping, probation, three_left, few_seats, steward_links, healed_cuts, lone_learner, sick_boxes, lossy_joiner,
     lossy_box, lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits,
-    slow_reader, overload, bursts, long_idle, large_state, rebuild, confirmed_changes, slow_recovery]}
+    slow_reader, overload, bursts, long_idle, large_state, rebuild, confirmed_changes, slow_recovery,
+    surroundings.heal_then_two, surroundings.drain_then_two, surroundings.forgetful_firewall, surroundings.bad_boots]}
