@@ -41,6 +41,14 @@ struct Services {
     [[nodiscard]] const Map& map() const { return *dispatcher.map(); }
     [[nodiscard]] bool is_serving() const { return dispatcher.map() && control.in_touch(); }
 
+    [[nodiscard]] std::uint64_t history() const { return dispatcher.map() ? map().history : 0; }
+    // Throws a Refusal if the client has seen a later one.
+    void require_history(std::uint64_t seen) const {
+        if (seen <= history()) return;
+        throw Refusal("the cluster has been recovered, and this box has not heard of that: try another",
+                      Status::service_unavailable);
+    }
+
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>
     std::function<void(Result)> back_here(Continuation continuation) {

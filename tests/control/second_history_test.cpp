@@ -190,6 +190,13 @@ TEST(NamedAsGone, AMajorityThatRanOnIsLeftByClientsAndIsNamedWhenTheTwoMeet) {
     ASSERT_TRUE(comes_to_say(cluster, 4, "reconnect b0"));
     ASSERT_THAT(cluster.tandem({"recover", "b0", "b1", "b2", "b3", "--yes"}), prints());
     ASSERT_TRUE(eventually([&] { return status_at(cluster, 4).at("history") != 0; }));
+    const std::uint64_t history = std::stoull(cluster.call(4, {.target = "/v1/status"}).headers.at("tandem-history"));
+    const auto read_having_seen = [&](std::uint64_t seen) {
+        return cluster.call(4,
+                            {.target = "/v1/processes/tally/a", .headers = {{"Tandem-History", std::to_string(seen)}}});
+    };
+    EXPECT_TRUE(eventually([&] { return read_having_seen(history).status != 503; }));
+    EXPECT_THAT(read_having_seen(history + 1).body, HasSubstr("has been recovered"));
 
     for (BoxId box = 0; box < 4; ++box) cluster.thaw(box);
     EXPECT_TRUE(comes_to_say(cluster, 4, "only cut off: b0, b1, b2, b3. They ran as a second cluster from 20"));

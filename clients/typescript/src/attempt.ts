@@ -1,5 +1,6 @@
 // One request to one box. A dead box sends no reset, so each step of it has a deadline.
 import { errorOfStatus, type TandemError } from "./error.js";
+import type { History } from "./history.js";
 import type { Link } from "./link.js";
 import type { Pulse } from "./pulse.js";
 
@@ -23,6 +24,7 @@ export class Attempt {
         private readonly limitMs: (chars: number) => number,
         private readonly pulse: Pulse,
         private readonly link: Link,
+        private readonly history: History,
     ) {}
 
     /** The body of a success, as it arrives. Each piece is a sign of life. */
@@ -56,11 +58,12 @@ export class Attempt {
         const chars = body?.length ?? 0;
         const request = fetch(this.endpoint + path, {
             method: body === undefined ? "GET" : "POST",
-            headers: { Authorization: `Bearer ${this.token}` },
+            headers: { Authorization: `Bearer ${this.token}`, ...this.history.headers() },
             body,
             signal: this.aborter.signal,
         });
         const response = await this.inTime(request, chars);
+        this.history.note(response.headers);
         if (!response.ok) throw await this.inTime(failureOf(response));
         this.link.noteUpload(chars, performance.now() - began);
         return response;

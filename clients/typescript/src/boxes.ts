@@ -1,6 +1,7 @@
 // Talks to one box at a time, and leaves it when it fails or falls silent.
 import { Attempt } from "./attempt.js";
 import { TandemError } from "./error.js";
+import { History } from "./history.js";
 import { Link } from "./link.js";
 import { Pulse } from "./pulse.js";
 
@@ -34,6 +35,7 @@ export class Boxes {
     private readonly leftAt = new Map<string, number>();
     private departures = 0;
     private readonly link = new Link();
+    private readonly history = new History();
     private readonly attempts = new Set<Attempt>();
     private readonly pulses = new Map<string, Pulse>();
 
@@ -74,7 +76,8 @@ export class Boxes {
         const growth = 2 ** Math.max(failures - 1, 0);
         const forBoxMs = Math.max(silenceMs, Math.min(silenceMs * growth, longestWaitMs));
         const limitMs = (chars: number): number => forBoxMs + this.link.allowanceMs(chars);
-        const attempt = new Attempt(this.current, this.token, limitMs, this.pulseOf(this.current), this.link);
+        const pulse = this.pulseOf(this.current);
+        const attempt = new Attempt(this.current, this.token, limitMs, pulse, this.link, this.history);
         this.attempts.add(attempt);
         return attempt;
     }

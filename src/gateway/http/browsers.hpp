@@ -20,7 +20,7 @@ std::string token_cookie_header(std::string_view value, bool over_tls);
 constexpr std::string_view preflight_headers =
     "Access-Control-Allow-Methods: GET, POST, DELETE\r\n"
     "Access-Control-Allow-Headers: Authorization, Content-Type, Cache-Control, Last-Event-ID, Idempotency-Key, "
-    "Tandem-Producer, Tandem-Seq\r\n"
+    "Tandem-Producer, Tandem-Seq, Tandem-History\r\n"
     "Access-Control-Max-Age: 7200\r\n";
 
 // Each is empty if the header holds no token.

@@ -5,6 +5,7 @@
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <charconv>
 
 #include "gateway/http/browsers.hpp"
 #include "gateway/http/routes.hpp"
@@ -183,12 +184,28 @@ private:
         if (!route_->works_out_of_touch && !services_.is_serving()) {
             throw Refusal(std::string(not_serving), Status::service_unavailable);
         }
+        if (!route_->works_out_of_touch) check_history();
         auto& request = parser_->get();
         if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);
         std::string body = std::move(request.body());
         release_body();
         Exchange exchange{services_, token_, target_, request, body, reply()};
         route_->handle(exchange);
+    }
+
+    void check_history() const {
+        const std::string_view text = parser_->get()["Tandem-History"];
+        if (text.empty()) return;
+        std::uint64_t seen = 0;
+        const auto [end, error] = std::from_chars(text.begin(), text.end(), seen);
+        if (error != std::errc() || end != text.end()) throw Refusal("Tandem-History: expected a whole number");
+        services_.require_history(seen);
+    }
+
+    [[nodiscard]] std::string history_headers() const {
+        if (services_.history() == 0) return {};
+        return fmt::format("Tandem-History: {}\r\nAccess-Control-Expose-Headers: Tandem-History\r\n",
+                           services_.history());
     }
 
     void count_body(std::size_t bytes) {
@@ -222,8 +239,8 @@ private:
 
     [[nodiscard]] std::string head(Status status) const {
         return fmt::format(
-            "HTTP/1.1 {} {}\r\nDate: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}",
-            static_cast<int>(status), std::string_view(http::obsolete_reason(status)), http_date(),
+            "HTTP/1.1 {} {}\r\nDate: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}{}",
+            static_cast<int>(status), std::string_view(http::obsolete_reason(status)), http_date(), history_headers(),
             cross_origin_headers(parser_->get()[http::field::origin], services_.dispatcher.map().get()));
     }
 
