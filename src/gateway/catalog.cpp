@@ -77,7 +77,11 @@ void Catalog::convert_input(std::string_view process, Convert convert) {
         return convert(schema, *receiver);
     };
     const Problem problem = attempt(*current_);
-    if (problem && (deploying_ == nullptr || attempt(*deploying_))) throw Refusal(*problem);
+    if (problem && (deploying_ == nullptr || attempt(*deploying_))) {
+        const auto accepts = [&](const Known& known) { return &known.schema != current_ && !attempt(known.schema); };
+        if (std::ranges::any_of(known_, accepts)) throw OutdatedInput(*problem);
+        throw Refusal(*problem);
+    }
     check_size(converted_.size());
 }
 

@@ -10,6 +10,7 @@ namespace tandem::gateway::limits {
 constexpr std::size_t message_bytes = std::size_t{1} << 20U;
 constexpr std::size_t batch_bytes = std::size_t{16} << 20U;
 constexpr std::size_t batch_lines = 10'000;
+constexpr std::size_t batch_answer_bytes = std::size_t{256} << 20U;  // Beyond this, lines with large replies wait.
 constexpr std::size_t module_bytes = std::size_t{64} << 20U;
 constexpr std::size_t command_bytes = std::size_t{64} << 10U;  // The body of any other request.
 constexpr std::size_t header_bytes = std::size_t{16} << 10U;
@@ -28,6 +29,8 @@ constexpr std::size_t turn_bytes = std::size_t{128} << 10U;
 constexpr std::size_t unsent_bytes = std::size_t{256} << 10U;       // Beyond this its requests and records wait.
 constexpr std::size_t burst_bytes = std::size_t{2} << 20U;          // Records for one write, if it has kept up.
 constexpr std::size_t most_unsent_bytes = std::size_t{512} << 20U;  // Answers already asked for cannot wait.
+constexpr std::size_t unsent_reply_bytes = std::size_t{16} << 20U;  // Beyond this its large replies wait.
+constexpr std::size_t unread_bytes = 2 * header_bytes;              // Unless it has shown a token and is binary.
 constexpr std::size_t subscriptions = 100'000;
 constexpr std::size_t pending_reads = 1024;
 constexpr std::size_t described_bytes = std::size_t{4} << 20U;

@@ -20,4 +20,10 @@ private:
     Status status_;
 };
 
+// Of an input that an earlier module accepted. It may be a repeat of one that was applied, which only its shard knows.
+class OutdatedInput : public Refusal {
+public:
+    using Refusal::Refusal;
+};
+
 }  // namespace tandem::gateway

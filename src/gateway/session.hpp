@@ -37,6 +37,8 @@ public:
 
     // Consumes what it can use. Called again after each write, and not at all while too much is unsent.
     virtual void on_input(Buffer& input) = 0;
+    // The connection stops reading once this much is left unconsumed.
+    [[nodiscard]] virtual std::size_t most_unread_bytes() const { return limits::unread_bytes; }
     virtual void on_alarm() = 0;
     // The last chance to add to this turn's write.
     virtual void before_write() {}

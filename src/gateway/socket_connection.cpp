@@ -18,7 +18,6 @@ constexpr std::size_t first_chunk_bytes = 2048;
 constexpr std::size_t largest_chunk_bytes = std::size_t{128} << 10U;
 constexpr std::size_t small_write_bytes = std::size_t{16} << 10U;
 constexpr std::size_t kept_buffer_bytes = std::size_t{1} << 20U;
-constexpr std::size_t most_unread_bytes = max_client_batch_bytes + sizeof(BatchHeader);
 constexpr std::uint64_t bytes_per_key = std::uint64_t{1} << 30U;
 constexpr Duration linger_time = 2s;
 // Alarms are rounded to this, so that thousands of them cost few wake-ups.
@@ -59,7 +58,7 @@ void SocketConnection::on_handshake(error_code error) {
 }
 
 void SocketConnection::read() {
-    if (reading_ || input_ended_ || input_.size() >= most_unread_bytes) return;
+    if (reading_ || input_ended_ || (session_ && input_.size() >= session_->most_unread_bytes())) return;
     reading_ = true;
     if (tls_ && stage_ < Stage::lingering)
         return tls_->async_read_some(asio::buffer(chunk_), then(&SocketConnection::on_read));
@@ -181,7 +180,7 @@ void SocketConnection::finish() {
 void SocketConnection::linger() {
     stage_ = Stage::lingering;
     set_alarm(port_.services().now() + linger_time);
-    input_.clear();
+    input_ = Buffer();
     if (!tls_) return on_last_word({});
     SSL_set_shutdown(tls_->native_handle(), SSL_RECEIVED_SHUTDOWN);  // The client's need not be awaited.
     is_tls_read_spent_ = reading_;

@@ -30,11 +30,12 @@ enum class ProcessOrder : std::uint8_t { name, busiest, most_events };
 
 namespace request {
 
-// Answered by Saved, Duplicate, Gap, Refused or Busy. Only Saved applies the input and uses up its number.
+// Answered by Saved, Duplicate, Withheld, Reused, Gap, Refused, Full or Busy. Only the first three mean that the input
+// has been applied and has used up its number. Frames of input_note::Any may follow it in the payload.
 struct Input {
     ByteView process;
     ProducerId producer{};
-    std::uint64_t seq = 0;  // From 1. Zero means that `producer` is an idempotency key, which is kept for 24 hours.
+    std::uint64_t seq = 0;  // From 1. Zero means that `producer` is the hash of an idempotency key.
     ByteView message;       // If empty, the number is used up and nothing is applied.
 };
 
@@ -114,8 +115,26 @@ struct ReadPart {
     wire::Fixed64 checksum{};
 };
 
+// Never answered. The client has the replies to its inputs through that number.
+struct ReleaseReplies {
+    ByteView process;
+    ProducerId producer{};
+    std::uint64_t through = 0;
+};
+
+// Answered by Numbers. With a prefix it is for every shard.
+struct FindNumbers {
+    ByteView process;
+    bool is_prefix = false;
+    ProducerId producer{};
+    ByteView after;  // For paging: only names above this.
+};
+
+// For every shard. Answered by Producers.
+struct ListProducers {};
+
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Prepare,
-                         Switch, WhichModules, ReadPart>;
+                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers>;
 
 }  // namespace request
 
@@ -139,6 +158,13 @@ struct ProcessSummary {
     std::optional<Parking> parked;
 };
 
+struct ProducerSummary {
+    ProducerId id{};
+    std::string name;  // Empty if it is not known.
+    std::uint64_t processes = 0;
+    std::uint64_t bytes = 0;  // Of memory in one copy, for its numbers and kept replies.
+};
+
 namespace answer {
 
 struct Saved {
@@ -146,7 +172,7 @@ struct Saved {
 };
 
 struct Duplicate {
-    ByteView reply;  // Only for a producer's latest input, or a key.
+    ByteView reply;  // Empty once it is no longer kept.
 };
 
 struct Gap {
@@ -170,7 +196,8 @@ struct State {
     ByteView state;       // A positional body with no fingerprint; empty unless asked for.
 };
 
-// `records` follow `after`. If `after` is above the one asked for, those between are no longer kept: a gap.
+// `records` follow `after`. If `after` is above the one asked for, those between are no longer kept: a gap. If it
+// is below, the output ends there: a reset.
 struct Subscribed {
     RecordNumber after = 0;
     ByteView records;  // Messages, each encoded as a wire ByteView. They may be of any module the shard has run.
@@ -184,7 +211,7 @@ struct Records {
     ByteView records;  // As in Subscribed.
 };
 
-// From a new primary. A gateway that has not seen `latest` subscribes again.
+// From a new primary, or in place of a burst of records. A gateway that has not seen `latest` subscribes again.
 struct Reminder {
     RecordNumber latest = 0;
 };
@@ -215,8 +242,35 @@ struct StatePart {
     wire::Fixed64 checksum{};  // Of the whole.
 };
 
+// A different input, or command, has that number or key.
+struct Reused {
+    std::uint64_t next = 0;  // The producer's next number. Zero for a key.
+};
+
+// The input has been applied, but its reply must wait for other large answers. Send it again to get the reply.
+struct Withheld {};
+
+// As Busy, but for longer than a gateway should wait.
+struct Full {
+    ByteView detail;
+};
+
+struct Numbers {
+    struct Next {
+        std::string process;
+        std::uint64_t next = 0;
+    };
+    std::vector<Next> numbers;  // By name. Only for processes that know the producer.
+    bool more = false;
+};
+
+struct Producers {
+    std::vector<ProducerSummary> producers;  // The largest.
+    bool more = false;
+};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
-                         Renewed, Processes, Modules, StatePart>;
+                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers>;
 
 }  // namespace answer
 }  // namespace tandem

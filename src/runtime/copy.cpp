@@ -130,6 +130,10 @@ void Copy::report_as_primary(Buffer& out) {
         state_.digests.propose(workspace_.encoded);
         reports_.put(out, from_node::Propose{state_.id, generation_, workspace_.encoded.view()});
     }
+    if (const bool closed = state_.keys.should_be_closed(); closed != state_.keys.is_closed()) {
+        const std::string note = wire::encode(closed ? NoteKind::keys_closed : NoteKind::keys_open);
+        reports_.put(out, from_node::Propose{state_.id, generation_, note});
+    }
     // A census walks the parked processes, so one for each of thousands would hold up the shard.
     constexpr std::size_t few = 100;
     if (state_.parked.size() != parked_in_census_) {
@@ -156,6 +160,7 @@ void Copy::ask_for_tick(Buffer& out) {
     if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
         wanted = std::min(wanted, report + patience);
     }
+    if (state_.awaits_sweep()) wanted = std::min(wanted, state_.next_sweep + patience);
     const bool is_on_its_way = wanted == wake_ || std::max(wanted, wake_) <= state_.now;
     if (wanted == never || (is_on_its_way && !planner_.is_outdated(state_))) return;
     wake_ = wanted;

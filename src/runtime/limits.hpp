@@ -45,9 +45,24 @@ inline constexpr std::size_t state_part_bytes = 2 * mib;
 inline constexpr Duration state_part_patience = std::chrono::seconds(1);
 inline constexpr std::size_t read_state_bytes = 80 * mib;  // 64 MiB of data, with room for its encoding.
 inline constexpr std::uint32_t listed_processes = 10'000;
+inline constexpr std::ptrdiff_t listed_producers = 1000;
+// Once a node's answers pass this, large replies and pushed records wait for their gateways to ask again.
+inline constexpr std::size_t burst_bytes = 2 * mib;
 
 inline constexpr Duration key_age = std::chrono::hours(24);
+inline constexpr std::size_t key_bytes_of_process = 64 * mib;
+inline constexpr std::size_t key_bytes_of_shard = 128 * mib;
+
+inline constexpr std::size_t producers_per_process = 1'000'000;
+inline constexpr std::size_t producer_names = 100'000;  // In a shard. Further producers are listed by their hashes.
+inline constexpr Duration latest_reply_age = std::chrono::minutes(10);
+inline constexpr Duration earlier_reply_age = std::chrono::seconds(15);  // Longer than a gateway keeps resending.
+inline constexpr std::size_t kept_reply_bytes = 8 * mib;                 // Of one process for one producer.
+inline constexpr std::size_t large_reply_bytes = 4 * kib;
+
 inline constexpr Duration sweep_interval = std::chrono::seconds(30);
+// A shard with anything to expire logs an entry for each sweep, so in a longer silence it was not serving.
+inline constexpr Duration longest_served_silence = sweep_interval + std::chrono::seconds(5);
 
 // Back pressure. A process past a `press` limit takes no inputs or timers; past a `park` limit it does not run.
 inline constexpr Duration press_unconfirmed_age = std::chrono::seconds(1);

@@ -19,6 +19,7 @@ struct CallsTest : testing::Test {
         for (const SentRequest& request : rig.sent()) {
             numbers.push_back(request.as<request::Input>().seq);
             id_of[numbers.back()] = request.id;
+            follows[numbers.back()] = request.notes.follows;
         }
         return numbers;
     }
@@ -27,9 +28,10 @@ struct CallsTest : testing::Test {
         EXPECT_EQ(sent().size(), last);
     }
 
-    Rig rig{{.calls = 16}};
+    Rig rig{{.calls = 16, .standing_calls = 1}};
     std::shared_ptr<Outcomes> outcomes = std::make_shared<Outcomes>();
     std::map<std::uint64_t, RequestId> id_of;
+    std::map<std::uint64_t, bool> follows;
 };
 
 TEST_F(CallsTest, ANewPrimaryGetsTheUnansweredInputsInOrder) {
@@ -126,6 +128,55 @@ TEST_F(CallsTest, OneShardTakesOnlyItsShareOfTheLimit) {
     EXPECT_FALSE(send(5));
     rig.answer(id_of[1], answer::Saved{});
     EXPECT_TRUE(send(5));
+}
+
+TEST_F(CallsTest, NothingBehindAReusedNumberIsAcknowledgedOrSentOnItsOwn) {
+    send_through(3);
+    EXPECT_EQ(follows, (std::map<std::uint64_t, bool>{{1, false}, {2, true}, {3, true}}));
+    rig.answer(id_of[1], answer::Reused{4});
+    rig.answer(id_of[2], answer::Busy{});
+    EXPECT_TRUE(send(4));
+    rig.fail_over();
+    EXPECT_THAT(sent(), ElementsAre(3));
+    EXPECT_TRUE(follows[3]);
+    rig.answer(id_of[3], answer::Busy{});  // Its first attempt may have been applied.
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 reused", "2 reused", "4 reused", "3 unknown"));
+}
+
+TEST_F(CallsTest, ARepeatIsNotAcknowledgedAheadOfAnEarlierInputThatWasLost) {
+    send_through(2);
+    rig.answer(id_of[2], answer::Duplicate{});
+    rig.pass(30ms);
+    EXPECT_THAT(sent(), ElementsAre(1, 2));
+    EXPECT_THAT(outcomes->seen, IsEmpty());
+}
+
+TEST_F(CallsTest, AWithheldReplyIsFetchedOnceItsClientHasRoom) {
+    send_through(1);
+    outcomes->full = true;
+    rig.answer(id_of[1], answer::Withheld{});
+    rig.pass(3s);
+    EXPECT_THAT(sent(), IsEmpty());
+    outcomes->full = false;
+    rig.pass(30ms);
+    EXPECT_THAT(sent(), ElementsAre(1));
+    rig.answer(id_of[1], answer::Duplicate{"reply"});
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 saved"));
+}
+
+TEST_F(CallsTest, AShardThatStaysOverloadedIsOfferedNoNewInputsNorThoseBehindThem) {
+    EXPECT_TRUE(send(1));
+    for (int step = 0; step < 30; ++step) {
+        rig.pass(20ms);
+        if (!sent().empty()) rig.dispatcher.deliver(Rig::frame_of(to_gateway::Busy{id_of[1]}));
+    }
+    EXPECT_FALSE(send(2));
+    rig.pass(30ms);
+    EXPECT_THAT(sent(), ElementsAre(1));
+    rig.answer(id_of[1], answer::Saved{});
+    EXPECT_FALSE(send(3));
+    EXPECT_TRUE(send(2));
+    EXPECT_TRUE(send(3));
 }
 
 TEST_F(CallsTest, GivingUpTellsEveryClientUnknown) {

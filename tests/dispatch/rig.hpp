@@ -13,6 +13,7 @@ namespace tandem {
 struct SentRequest {
     RequestId id = 0;
     request::Any request;
+    InputNotes notes;
 
     template <class Kind>
     [[nodiscard]] bool is() const {
@@ -51,9 +52,9 @@ public:
         dispatcher.outbox().clear();
         std::vector<SentRequest> requests;
         wire::for_each_frame<from_gateway::Any>(frames, [&](const from_gateway::Request& frame) {
-            wire::for_each_frame<request::Any>(frame.payload, [&](const auto& kind) {
-                requests.push_back({frame.id, kind});
-            });
+            wire::Reader payload(frame.payload);
+            wire::read_frame<request::Any>(payload, [&](const auto& kind) { requests.push_back({frame.id, kind}); });
+            requests.back().notes.read(payload.rest());
         });
         return requests;
     }
@@ -91,13 +92,16 @@ public:
         note(tag,
              std::visit(wire::Overloaded{[](const answer::Saved&) { return "saved"; },
                                          [](const answer::Duplicate&) { return "duplicate"; },
+                                         [](const answer::Reused&) { return "reused"; },
                                          [](const answer::Gap&) { return "gap"; }, [](const auto&) { return "other"; }},
                         answer));
     }
     void on_failure(std::uint64_t tag, Failure failure) override {
         note(tag, failure == Failure::busy ? "busy" : "unknown");
     }
+    [[nodiscard]] bool is_full() const override { return full; }
 
+    bool full = false;
     std::vector<std::string> seen;
 
 private:

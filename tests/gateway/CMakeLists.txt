@@ -1,6 +1,6 @@
 tandem_test(gateway tandem_gateway tandem_test_cluster)
 
-foreach(version 1 2 3)
+foreach(version 1 2 3 4)
     tandem_add_module(tally${version} tally.cpp)
     target_compile_definitions(tally${version} PRIVATE TALLY_VERSION=${version})
     target_compile_definitions(gateway_test PRIVATE TALLY${version}_MODULE="$<TARGET_FILE:tally${version}>")

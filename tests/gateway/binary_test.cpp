@@ -112,6 +112,39 @@ TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {
     EXPECT_EQ(client.next<to_client::Saved>().reply, encode_message(Total{3}));
 }
 
+TEST_F(Binary, RefusesAReusedNumberAndAllThatFollowsIt) {
+    Speaker first_life(connect(), admin_token());
+    first_life.say(from_client::Input{1, "tally/a", 1, encode_message(Add{10})});
+    first_life.next<to_client::Saved>();
+
+    Speaker second_life(connect(), admin_token());
+    const std::string other = encode_message(Add{1000});
+    second_life.say(from_client::Input{1, "tally/a", 1, other}, from_client::Input{2, "tally/a", 2, other});
+    EXPECT_EQ(second_life.next<to_client::Failed>().fault, Fault::reused);
+    EXPECT_EQ(second_life.next<to_client::Failed>().fault, Fault::reused);
+    second_life.say(from_client::Input{2, "tally/a", 2, other});
+    EXPECT_EQ(second_life.next<to_client::Failed>().fault, Fault::reused);
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 10);
+
+    first_life.say(from_client::Received{"tally/a", 1}, from_client::Input{1, "tally/a", 1, encode_message(Add{10})});
+    EXPECT_EQ(first_life.next<to_client::Saved>().reply, "");
+}
+
+TEST_F(Binary, ChecksTheTokenBeforeItWaitsForALargeFirstBatch) {
+    const auto first_batch = [](ByteView token) {
+        const std::string large = encode_message(Add{1, std::string(900'000, 'x')});
+        return std::string(client_preamble) +
+               batch_of(frames_of(from_client::Hello{token, "p"}, from_client::Input{1, "tally/a", 1, large}));
+    };
+    Socket stranger = connect();
+    stranger.send(first_batch("wrong").substr(0, 20'000));
+    EXPECT_THAT(stranger.to_the_end(), testing::HasSubstr("the token is unknown"));
+
+    const Socket client = connect();
+    client.send(first_batch(admin_token()));
+    EXPECT_TRUE(support::eventually([&] { return get("/v1/processes/tally/a?state=false").ok(); }));
+}
+
 TEST_F(Binary, TurnsAwayWrongTokensAndDamagedBatches) {
     EXPECT_EQ(Speaker(connect(), "wrong").next<to_client::Goodbye>().fault, Fault::unauthorized);
 

@@ -3,6 +3,7 @@
 namespace tandem {
 namespace {
 
+using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::StartsWith;
@@ -34,6 +35,97 @@ TEST_F(Inputs, CountOnceWhicheverBoxTakesThem) {
 
     EXPECT_EQ(call("DELETE", "/v1/producers/p").status, 200);
     EXPECT_EQ(add(1, "{}").json().at("status"), "saved");
+}
+
+TEST_F(Inputs, ANumberOrKeyUsedForAnotherInputIsRefused) {
+    const auto batch = [&](std::string_view key, std::vector<int> amounts) {
+        std::string lines;
+        for (std::uint64_t seq = 1; seq <= amounts.size(); ++seq) {
+            lines += line(key, seq, fmt::format(R"({{"amount":{}}})", amounts[seq - 1])) + "\n";
+        }
+        return lines;
+    };
+    const auto post = [&](const std::string& lines) { return statuses(call("POST", "/v1/inputs", lines)); };
+    ASSERT_EQ(post(batch("a", {10, 20, 30})), std::vector<std::string>(3, "saved"));
+    EXPECT_THAT(post(batch("a", {1000, 2000, 3000, 4000}) + batch("b", {1})),
+                ElementsAre("refused", "refused", "refused", "refused", "saved"));
+    std::vector<int> many_turns(9000, 30);
+    EXPECT_EQ(post(batch("a", many_turns)), std::vector<std::string>(many_turns.size(), "refused"));
+    EXPECT_THAT(add(1, R"({"amount":1000})"), IsProblem(422, "different input"));
+    EXPECT_EQ(add(3, R"({"amount":3000})").json().at("next"), 4);
+    EXPECT_EQ(cluster.state("tally/a").at("total"), 60);
+    EXPECT_THAT(post(batch("a", {10, 20, 30, 40})), ElementsAre("duplicate", "duplicate", "duplicate", "saved"));
+    EXPECT_EQ(add(5, R"({"amount":5,"note":"é"})").json().at("status"), "saved");
+    EXPECT_EQ(add(5, R"( { "note": "\u00e9", "amount": 5 } )").json().at("status"), "duplicate");
+
+    const auto keyed = [&](const std::string& message, std::string body, Headers headers) {
+        return call("POST", "/v1/processes/tally/k/inputs/" + message, std::move(body), std::move(headers));
+    };
+    const Headers key{{"Idempotency-Key", "k"}};
+    const std::string other = "Bearer " + make_token("other", "send", "");
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/map", {{"Authorization", other}}).ok(); }));
+    EXPECT_EQ(keyed("Add", "{}", key).json().at("status"), "saved");
+    EXPECT_EQ(keyed("Add", "{}", {{"Idempotency-Key", R"("k")"}}).json().at("status"), "duplicate");
+    EXPECT_THAT(keyed("Add", R"({"amount":2})", key), IsProblem(422, "Idempotency-Key"));
+    EXPECT_THAT(keyed("Say", "{}", key), IsProblem(422, "Idempotency-Key"));
+    EXPECT_THAT(keyed("Add", "{}", {{"Idempotency-Key", "k"}, {"Authorization", other}}), IsProblem(422, "token"));
+    EXPECT_THAT(call("POST", "/v1/processes/tally/k/resume", "", key), IsProblem(409, "not parked"));
+    EXPECT_THAT(call("DELETE", "/v1/processes/tally/k", "", key), IsProblem(422, "different command"));
+}
+
+TEST_F(Inputs, ARetryAcrossADeployGetsTheFirstAnswer) {
+    const auto say = [&](std::uint64_t seq) {
+        return call("POST", "/v1/processes/tally/a/inputs/Echo", R"({"bytes":2,"remark":"dropped later"})",
+                    {{"Tandem-Producer", "p"}, {"Tandem-Seq", std::to_string(seq)}});
+    };
+    EXPECT_EQ(say(1).json().at("status"), "saved");
+    const support::Outcome deploy = cluster.tandem({"deploy", TALLY4_MODULE});
+    ASSERT_EQ(deploy.status, 0) << deploy;
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/schema").body.find("remark") == std::string::npos; }));
+    EXPECT_EQ(say(1).body, R"({"status":"duplicate","reply":{"text":"xx"},"reply_type":"Line"})"
+                           "\n");
+    EXPECT_THAT(say(2), IsProblem(400, "remark"));
+    EXPECT_EQ(add(2, "{}").json().at("status"), "saved");
+}
+
+TEST_F(Inputs, ProducersAreListedWithTheirNumbersAndBytes) {
+    const std::string large = R"({"to":"tally/c","type":"Echo","body":{"bytes":50000},"producer":"q","seq":1})";
+    ASSERT_TRUE(
+        call("POST", "/v1/inputs", line("a1", 1) + "\n" + line("a1", 2) + "\n" + line("b", 1) + "\n" + large).ok());
+    EXPECT_EQ(get("/v1/producers/p?process=tally/a1").body, "{\"next\":3}\n");
+    EXPECT_EQ(get("/v1/producers/p?process=tally/a").body, "{\"next\":1}\n");
+    EXPECT_EQ(get("/v1/producers/p?prefix=tally/a").body, "{\"process\":\"tally/a1\",\"next\":3}\n");
+    EXPECT_EQ(std::ranges::count(get("/v1/producers/p?prefix=tally/").body, '\n'), 2);
+    EXPECT_THAT(get("/v1/producers/p?process=tally"), IsProblem(400, "type/key"));
+
+    const auto producers = [&] { return get("/v1/producers").json().at("producers").as_array(); };
+    ASSERT_EQ(producers().size(), 2);
+    EXPECT_EQ(producers().at(0).at("name"), "q");
+    EXPECT_GT(producers().at(0).at("bytes").as_int64(), 50'000);
+    EXPECT_EQ(producers().at(1).at("processes"), 2);
+
+    const Headers long_name{{"Tandem-Producer", std::string(300, 'n')}, {"Tandem-Seq", "1"}};
+    ASSERT_TRUE(call("POST", "/v1/processes/tally/d/inputs/Echo", R"({"bytes":90000})", long_name).ok());
+    EXPECT_TRUE(call("DELETE", "/v1/producers/" + std::string(producers().at(0).at("name").as_string())).ok());
+    EXPECT_EQ(producers().size(), 2);
+}
+
+TEST_F(Inputs, ABatchGetsEveryLargeReply) {
+    for (const std::size_t processes : {1, 100}) {
+        std::string batch;
+        for (std::size_t nth = 0; nth < 100; ++nth) {
+            batch += fmt::format(
+                R"({{"to":"tally/{{g}}{}-{}","type":"Echo","body":{{"bytes":1000000}},"producer":"p","seq":{}}})"
+                "\n",
+                processes, nth % processes, nth / processes + 1);
+        }
+        const std::string answer =
+            R"({"status":"saved","reply":{"text":")" + std::string(1'000'000, 'x') + R"("},"reply_type":"Line"})";
+        std::istringstream lines(call("POST", "/v1/inputs", batch).body);
+        std::size_t whole = 0;
+        for (std::string line; std::getline(lines, line);) whole += line == answer ? 1 : 0;
+        EXPECT_EQ(whole, 100) << "from " << processes << " processes";
+    }
 }
 
 TEST_F(Inputs, InvalidOnesNameTheCauseAndUseNoNumber) {

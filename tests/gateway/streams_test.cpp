@@ -40,6 +40,15 @@ TEST_F(Streams, StartWhereTheReaderAsks) {
     EXPECT_THAT(get("/v1/processes/tally/a/output?after=-1"), IsProblem(400, "after"));
 }
 
+TEST_F(Streams, ABurstFromOneEventReachesReadersAtEveryBox) {
+    std::vector<Socket> readers;
+    for (gateway = 0; gateway < 3; ++gateway) readers.push_back(stream("a/output"));
+    cluster.send("tally/a", "Say", R"({"count":30,"bytes":1000000})");
+    for (Socket& reader : readers) {
+        for (int id = 0; id <= 30; ++id) ASSERT_TRUE(next_event(reader).starts_with(fmt::format("id: {}\n", id)));
+    }
+}
+
 TEST_F(Streams, AReaderThatStopsHoldsUpNobodyAndResumesExactly) {
     constexpr std::uint64_t rounds = 20;
     constexpr std::uint64_t lines = 40;

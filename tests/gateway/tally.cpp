@@ -1,7 +1,21 @@
-// Version 2 counts double and adds a field. Version 3 cannot read the state of either.
+// Version 2 counts double and adds a field. Version 3 cannot read the state of either. Version 4 is version 1
+// without a field of Echo.
 #include "tally.hpp"
 
 #include <stdexcept>
+
+// Replies with a Line of `bytes`.
+struct Echo {
+    std::uint32_t bytes = 0;
+#if TALLY_VERSION != 4
+    std::string remark;
+#endif
+};
+#if TALLY_VERSION == 4
+TANDEM_FIELDS(Echo, bytes)
+#else
+TANDEM_FIELDS(Echo, bytes, remark)
+#endif
 
 struct Tally {
     std::int64_t total = 0;
@@ -25,6 +39,9 @@ struct Tally {
     static void on(tandem::Context& ctx, const Say& say) {
         for (std::uint32_t line = 0; line < say.count; ++line) ctx.emit(Line{std::string(say.bytes, 'x')});
     }
+    static void on(tandem::Context& ctx, const Echo& echo) {
+        ctx.reply(Line{std::string(echo.bytes, 'x')});
+    }
     static void on(tandem::Context& /*ctx*/, const Throw& /*message*/) {
         throw std::runtime_error("as asked");
     }
@@ -36,5 +53,5 @@ TANDEM_FIELDS(Tally, total, note)
 #endif
 
 TANDEM_MODULE(types) {
-    types.process<Tally, Add, Say, Throw>("tally");
+    types.process<Tally, Add, Say, Throw, Echo>("tally");
 }

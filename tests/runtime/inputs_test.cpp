@@ -5,9 +5,24 @@ namespace {
 
 class Inputs : public Story {
 protected:
-    answer::Any submit(std::string_view producer, std::uint64_t seq, std::vector<Action> actions) {
-        return rig.ask(request::Input{a, producer_id(producer), seq, encode_message(Script{std::move(actions)})});
+    answer::Any submit(std::string_view producer, std::uint64_t seq, std::vector<Action> actions,
+                       const InputNotes& notes = {}) {
+        return rig.ask(request::Input{a, producer_id(producer), seq, encode_message(Script{std::move(actions)})},
+                       notes);
     }
+    // The reply that a repeat gets.
+    std::string repeat(std::string_view producer, std::uint64_t seq, std::vector<Action> actions) {
+        return std::string(std::get<answer::Duplicate>(submit(producer, seq, std::move(actions))).reply);
+    }
+    std::uint64_t bytes_of_producers() {
+        std::uint64_t bytes = 0;
+        const auto list = std::get<answer::Producers>(rig.ask(0, request::ListProducers{}));
+        for (const ProducerSummary& producer : list.producers) bytes += producer.bytes;
+        return bytes;
+    }
+
+    const std::vector<Action> asking{{add, 1}, {reply}};
+    const std::vector<Action> asking_for_much{{reply, 1'000'000}};
 };
 
 TEST_F(Inputs, ARepeatIsAcknowledgedAndNotApplied) {
@@ -28,32 +43,117 @@ TEST_F(Inputs, AGapNamesTheNumberExpectedAndStartsNothing) {
     EXPECT_EQ(std::get<answer::Gap>(submit("p", 3, {})).expected, 2);
 }
 
-TEST_F(Inputs, ARepeatOfTheLatestGetsTheSameReply) {
-    submit("p", 1, {{add, 1}});
-    const std::string first(std::get<answer::Saved>(submit("p", 2, {{add, 2}, {reply}})).reply);
-    EXPECT_EQ(decode_message<Report>(first), (Report{3, ""}));
+TEST_F(Inputs, ADifferentInputUnderTheFirstOrLatestNumberIsNotAcknowledged) {
+    for (const std::int64_t seq : {1, 2, 3}) submit("p", seq, {{add, 10 * seq}});
     restart_from_snapshots();
-    EXPECT_EQ(std::get<answer::Duplicate>(submit("p", 2, {})).reply, first);
-    EXPECT_EQ(std::get<answer::Duplicate>(submit("p", 1, {})).reply, "");
-    submit("p", 3, {});
-    EXPECT_EQ(std::get<answer::Duplicate>(submit("p", 3, {})).reply, "");
+    EXPECT_EQ(std::get<answer::Reused>(submit("p", 1, {{add, 1000}})).next, 4);
+    EXPECT_FALSE(rig.heard.back().acknowledges);
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Busy>(submit("p", 2, {{add, 2000}}, {.follows = true})));
+    EXPECT_TRUE(is<answer::Busy>(submit("p", 4, {{add, 4000}}, {.follows = true})));
+    EXPECT_TRUE(is<answer::Reused>(submit("p", 3, {{add, 3000}})));
+    EXPECT_EQ(rig.state(a).total, 60);
+
+    EXPECT_TRUE(is<answer::Saved>(submit("p", 4, {{add, 1}})));
+    EXPECT_TRUE(is<answer::Saved>(submit("p", 5, {{add, 1}}, {.follows = true})));
+    EXPECT_TRUE(is<answer::Duplicate>(submit("p", 1, {{add, 10}})));
+}
+
+TEST_F(Inputs, AnOutdatedInputIsAcknowledgedOnlyAsARepeat) {
+    submit("p", 1, asking, {.digest = 7});
+    const auto outdated = [&](std::uint64_t seq) {
+        return rig.ask(request::Input{a, producer_id("p"), seq}, {.digest = 7, .outdated = "no such field"});
+    };
+    EXPECT_NE(std::get<answer::Duplicate>(outdated(1)).reply, "");
+    EXPECT_EQ(refusal(outdated(2)), "no such field");
+    EXPECT_TRUE(is<answer::Saved>(submit("p", 2, {})));
+}
+
+TEST_F(Inputs, AnEarlierReplyIsKeptBrieflyAndTheLatestForMinutes) {
+    const std::string first(std::get<answer::Saved>(submit("p", 1, asking)).reply);
+    const std::string second(std::get<answer::Saved>(submit("p", 2, asking)).reply);
+    EXPECT_EQ(decode_message<Report>(second), (Report{2, ""}));
+    restart_from_snapshots();
+    rig.jump(25h);
+    EXPECT_EQ(repeat("p", 1, asking), first);
+    rig.serve(9min);
+    EXPECT_EQ(repeat("p", 1, asking), "");
+    EXPECT_EQ(repeat("p", 2, asking), second);
+    rig.serve(2min);
+    EXPECT_EQ(repeat("p", 2, asking), "");
+}
+
+TEST_F(Inputs, AReplyGoesOnceItsClientHasIt) {
+    submit("p", 1, asking_for_much);
+    EXPECT_GT(bytes_of_producers(), 1'000'000);
+    rig.ask(request::ReleaseReplies{a, producer_id("p"), 1});
+    EXPECT_LT(bytes_of_producers(), 200);
+}
+
+TEST_F(Inputs, OnlyTheReplyOfTheLastEventOutlivesAnExit) {
+    submit("export", 1, asking);
+    submit("closer", 1, {{reply}, {exit}});
+    EXPECT_EQ(repeat("export", 1, asking), "");
+    EXPECT_NE(repeat("closer", 1, {{reply}, {exit}}), "");
+}
+
+TEST_F(Inputs, NoLargeReplyIsPushedOutWhileItsGatewayMayLackIt) {
+    std::uint64_t seq = 1;
+    while (is<answer::Saved>(submit("p", seq, asking_for_much, {.follows = true}))) ASSERT_LT(++seq, 20);
+    EXPECT_GT(repeat("p", 1, asking_for_much).size(), 1'000'000);
+    EXPECT_TRUE(is<answer::Saved>(submit("p", seq, asking_for_much)));
+    EXPECT_LT(bytes_of_producers(), 2'000'000);
 }
 
 TEST_F(Inputs, AProducerOutlivesAnExitUntilItIsForgotten) {
     submit("p", 1, {{exit}});
-    EXPECT_TRUE(is<answer::Duplicate>(submit("p", 1, {})));
+    EXPECT_TRUE(is<answer::Duplicate>(submit("p", 1, {{exit}})));
     EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{a})));
     rig.ask(0, request::ForgetProducer{producer_id("p")});
     EXPECT_TRUE(is<answer::Saved>(submit("p", 1, {})));
 }
 
-TEST_F(Inputs, AKeyIsKeptForADay) {
-    submit("key", 0, {{add, 1}, {reply}});
-    rig.jump(23h);
+TEST_F(Inputs, AKeyIsKeptForADayInWhichItsShardServed) {
+    submit("key", 0, asking);
+    rig.jump(25h);
     restart_from_snapshots();
-    EXPECT_NE(std::get<answer::Duplicate>(submit("key", 0, {{add, 1}})).reply, "");
-    rig.jump(2h);
-    EXPECT_TRUE(is<answer::Saved>(submit("key", 0, {{add, 1}})));
+    rig.serve(23h + 55min);
+    EXPECT_NE(repeat("key", 0, asking), "");
+    rig.serve(10min);
+    const std::size_t entries = rig.shards[0].entries.size();
+    rig.serve(1h);
+    EXPECT_EQ(rig.shards[0].entries.size(), entries) << "with nothing left to expire, the shard should sleep";
+    EXPECT_TRUE(is<answer::Saved>(submit("key", 0, asking)));
+}
+
+TEST_F(Inputs, KeysDifferByAnyOf128Bits) {
+    const KeyId key{wire::Fixed64{1}, wire::Fixed64{2}};
+    EXPECT_TRUE(is<answer::Saved>(submit("k", 0, asking, {.key = key})));
+    EXPECT_TRUE(is<answer::Saved>(submit("k", 0, asking, {.key = {key.low, wire::Fixed64{3}}})));
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Duplicate>(submit("k", 0, asking, {.key = key})));
+    EXPECT_TRUE(is<answer::Reused>(submit("k", 0, {{add, 2}}, {.key = key})));
+}
+
+TEST_F(Inputs, AProcessFullOfKeysTakesNoNewOneAndKeepsTheOld) {
+    int keys = 0;
+    while (is<answer::Saved>(submit(std::to_string(keys), 0, asking_for_much))) ASSERT_LT(++keys, 100);
+    EXPECT_EQ(keys, 68);
+    EXPECT_THAT(std::string(std::get<answer::Full>(submit("new", 0, asking)).detail), HasSubstr("64 MiB"));
+    EXPECT_GT(repeat("0", 0, asking_for_much).size(), 1'000'000);
+    EXPECT_TRUE(is<answer::Saved>(submit("p", 1, asking)));
+    EXPECT_TRUE(is<answer::Saved>(rig.run(beside_a, asking)));
+    rig.serve(25h);
+    EXPECT_TRUE(is<answer::Saved>(submit("new", 0, asking)));
+}
+
+TEST_F(Inputs, AShardFullOfKeysTakesNoNewOneUntilSomeExpire) {
+    int keys = 0;
+    while (is<answer::Saved>(rig.run(name_on(0, keys % 4), asking_for_much))) ASSERT_LT(++keys, 200);
+    EXPECT_EQ(keys, 135);
+    EXPECT_THAT(std::string(std::get<answer::Full>(rig.run(name_on(0, 4), {})).detail), HasSubstr("shard"));
+    rig.serve(25h);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(name_on(0, 4), {})));
 }
 
 TEST_F(Inputs, ARefusalSaysWhyAndUsesUpNoNumber) {

@@ -63,13 +63,25 @@ TEST_F(Outputs, AStepOfTheClockEndsNoLease) {
 
 TEST_F(Outputs, FiveMinutesAndAThousandRecordsAreKept) {
     rig.run(a, {{emit, 3000}});
-    rig.jump(299s);
+    rig.jump(10min);  // A blackout, in which nobody could read.
     EXPECT_EQ(subscribe(0).after, 0);
-    rig.jump(24h);
+    rig.serve(299s);
+    EXPECT_EQ(subscribe(0).after, 0);
+    rig.serve(1min);
     const answer::Subscribed late = subscribe(0);
     EXPECT_GT(late.after, 1900);
     EXPECT_LE(late.after, 2000);
     EXPECT_EQ(late.after + reports_in(late.records).size(), 3000);
+}
+
+TEST_F(Outputs, ABurstIsLeftForItsReadersToFetch) {
+    subscribe(std::nullopt);
+    const std::uint64_t id = rig.last_id();
+    rig.run(a, {{emit, 40, std::string(1'000'000, 'x')}});
+    const std::vector<answer::Any> answers = rig.answers_to(id);
+    ASSERT_THAT(answers, SizeIs(5));
+    EXPECT_EQ(std::get<answer::Records>(answers[3]).first, 3);
+    EXPECT_EQ(std::get<answer::Reminder>(answers[4]).latest, 4);
 }
 
 TEST_F(Outputs, ALongBacklogComesInPages) {

@@ -127,7 +127,7 @@ TEST_F(Processes, MoreTimersThanOneTickCanFireAllFire) {
 }
 
 TEST_F(Processes, AnIdleShardAsksForNoTicks) {
-    rig.run(a, {{send, 0, b}});
+    rig.ask(request::Input{a, producer_id("p"), 1, encode_message(Script{{{send, 0, b}}})});  // A key would expire.
     rig.pass(5s);
     for (const Rig::Shard& shard : rig.shards) EXPECT_EQ(shard.wake, std::nullopt);
 }

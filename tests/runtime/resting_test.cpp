@@ -29,7 +29,8 @@ TEST_F(Crowd, StatesAndProducersOutlastRestAndSnapshots) {
     sit_out_a_sweep();
     restart_from_snapshots();
     for (int nth = 0; nth < size; ++nth) {
-        EXPECT_TRUE(is<answer::Duplicate>(pay(nth, 1, 5)));
+        EXPECT_TRUE(is<answer::Reused>(pay(nth, 1, -1)));
+        EXPECT_TRUE(is<answer::Duplicate>(pay(nth, 1, nth)));
         EXPECT_EQ(rig.state<v1::Account>(account(nth)).cents, nth % 2 == 0 ? nth + 1000 : nth);
         EXPECT_EQ(rig.summary(account(nth)).events, nth % 2 == 0 ? 2 : 1);
     }

@@ -6,8 +6,6 @@
 
 namespace tandem::rig {
 
-using namespace std::chrono_literals;
-
 std::string name_on(ShardId shard, int nth, std::string_view type) {
     for (int key = 0;; ++key) {
         std::string name = fmt::format("{}/{}", type, key);
@@ -188,9 +186,9 @@ void Rig::confirm(ShardId id) {
     log(id, confirmed);
 }
 
-void Rig::pass(Duration time) {
+void Rig::pass(Duration time, Duration step) {
     for (const WallTime end = now + time; now < end;) {
-        now = std::min(end, now + 100ms);
+        now = std::min(end, now + step);
         settle();
         for (ShardId id = 0; id < shard_count; ++id) {
             if (shards[id].needs_confirmation) confirm(id);
@@ -205,6 +203,13 @@ void Rig::work_off() {
          due = std::ranges::find_if(shards, is_due)) {
         tick(static_cast<ShardId>(due - shards.begin()));
     }
+}
+
+answer::Any Rig::ask(const request::Input& input, const InputNotes& notes) {
+    Buffer payload;
+    wire::put_frame<request::Any>(payload, input);
+    notes.put(payload);
+    return ask_encoded(shard_of(input.process, shard_count), payload.view());
 }
 
 answer::Any Rig::ask_encoded(ShardId shard, ByteView payload) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/heap_shelf.hpp"
+#include "protocol/input_notes.hpp"
 #include "runtime/workers.hpp"
 
 namespace tandem::rig {
@@ -53,6 +54,7 @@ public:
     answer::Any ask(const Request& request) {
         return ask(shard_of(request.process, shard_count), request);
     }
+    answer::Any ask(const request::Input& input, const InputNotes& notes);
     answer::Any ask_encoded(ShardId shard, ByteView payload);
 
     // Under a new idempotency key.
@@ -63,7 +65,7 @@ public:
     answer::Any run(std::string_view process, std::vector<Action> actions) {
         return input(process, Script{std::move(actions)});
     }
-    ProducerId fresh_key() { return ProducerId{++last_key_}; }
+    ProducerId fresh_key() { return producer_id(std::to_string(++last_key_)); }
 
     template <class State = Worker>
     State state(std::string_view process) {
@@ -79,8 +81,11 @@ public:
     [[nodiscard]] std::vector<answer::Any> answers_to(std::uint64_t id) const;
 
     // In steps of 100 ms, each with at most one tick for each shard.
-    void pass(Duration time);
+    void pass(Duration time, Duration step = std::chrono::milliseconds(100));
+    // With no entry, as in a blackout or a step of the clock.
     void jump(Duration time) { now += time; }
+    // As `pass`, but in steps as long as an idle shard's, so that a day is quick.
+    void serve(Duration time) { pass(time, std::chrono::seconds(31)); }
     void tick(ShardId shard) {
         shards[shard].wake.reset();
         log(shard, event::Tick{shards[shard].agenda});

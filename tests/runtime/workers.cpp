@@ -35,7 +35,7 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             context.send(action.text, Action{});
             break;
         case Verb::reply:
-            context.reply(Report{worker.total, ""});
+            context.reply(Report{worker.total, std::string(static_cast<std::size_t>(action.number), 'x')});
             break;
         case Verb::emit:
             for (std::int64_t i = 0; i < action.number; ++i) context.emit(Report{worker.total, action.text});

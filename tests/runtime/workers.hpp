@@ -12,7 +12,7 @@ enum class Verb : std::uint8_t {
     send,           // The rest of the script, to `text`.
     send_each,      // The rest of the script, to `text`, `number` times.
     send_unwanted,  // A message that no process accepts, to `text`.
-    reply,          // The total.
+    reply,          // The total, with `number` bytes of text.
     emit,           // `number` records of the total, with `text`.
     emit_context,   // The sender and the time.
     emit_random,

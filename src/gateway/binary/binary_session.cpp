@@ -39,10 +39,15 @@ public:
             if (!opened_ && !take_preamble(input)) return;
             while (!leaving_ && take_batch(input)) {
             }
+            if (!leaving_) await_rest_of_batch(input.view());
             if (token_ && !input.empty()) note_use();  // On a slow link one batch can take seconds.
         } catch (const Refusal& refusal) {
             leave(fault_of(refusal), refusal.what());
         }
+    }
+
+    [[nodiscard]] std::size_t most_unread_bytes() const override {
+        return has_shown_token_ ? max_client_batch_bytes + sizeof(BatchHeader) : Session::most_unread_bytes();
     }
 
     void on_alarm() override {
@@ -75,6 +80,10 @@ public:
 
     [[nodiscard]] bool is_idle() const override { return !token_; }
 
+    [[nodiscard]] bool is_full() const override {
+        return attached() && connection().unsent_bytes() > limits::unsent_reply_bytes;
+    }
+
     void on_answer(std::uint64_t id, const answer::Any& answer) override {
         std::visit(wire::Overloaded{
                        [&](const answer::Saved& saved) { send_saved(id, false, saved.reply); },
@@ -83,6 +92,8 @@ public:
                            send(to_client::Gap{id, gap.expected});
                        },
                        [&](const answer::Refused& refused) { fail(id, Fault::refused, refused.detail); },
+                       [&](const answer::Full& full) { fail(id, Fault::refused, full.detail); },
+                       [&](const answer::Reused& reused) { fail(id, Fault::reused, explain(reused)); },
                        [&](const answer::State& state) { send_state(id, state); },
                        [&](const answer::NotFound&) { fail(id, Fault::not_found, "the process is not running"); },
                        [&](const auto&) { fail(id, Fault::unknown, {}); },
@@ -174,6 +185,32 @@ private:
         return true;
     }
 
+    // Only a client with a token may make the gateway hold much, and only within the bound for all of them.
+    void await_rest_of_batch(ByteView start) {
+        const bool is_large = start.size() > limits::header_bytes;
+        set_arriving_bytes(is_large ? start.size() : 0);
+        if (!is_large) return;
+        if (!has_shown_token_) check_hello(start.substr(sizeof(BatchHeader), limits::header_bytes));
+        if (services_.arriving_body_bytes > limits::arriving_body_bytes && start.size() > limits::command_bytes) {
+            throw Refusal("too many large requests are arriving at once", Status::too_many_requests);
+        }
+    }
+
+    void check_hello(ByteView frames) {
+        wire::Reader reader(frames);
+        const bool is_hello = reader.varint() == wire::tag_of<from_client::Any, from_client::Hello>;
+        const auto hello = reader.get<from_client::Hello>();
+        if (!is_hello || !reader.ok()) {
+            throw Refusal(fmt::format("the first frame must be a Hello of at most {} bytes", limits::header_bytes));
+        }
+        std::ignore = services_.access.authenticate(hello.token);
+        has_shown_token_ = true;
+    }
+
+    void set_arriving_bytes(std::size_t bytes) {
+        services_.arriving_body_bytes += bytes - std::exchange(arriving_bytes_, bytes);
+    }
+
     template <class Frame>
     void take_frame(const Frame& frame) {
         if (token_.has_value() == std::is_same_v<Frame, from_client::Hello>) {
@@ -197,6 +234,8 @@ private:
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
         if (!services_.is_serving()) throw Refusal(std::string(not_serving), Status::service_unavailable);
         token_ = std::move(token);
+        has_shown_token_ = true;
+        producer_name_ = hello.producer;
         if (!hello.producer.empty()) producer_ = producer_id(hello.producer);
         read_caller_ = std::make_shared<ReadCaller>(weak_from_this());
         const BoxConfig& config = services_.config;
@@ -222,8 +261,18 @@ private:
         require_reach(*token_, input.to);
         if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
         if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
-        const ByteView message = message_to_log(input);
-        if (!services_.calls().send_input({input.to, *producer_, input.seq, message}, shared_from_this(), input.id)) {
+        try {
+            pass_on(input, message_to_log(input), {});
+        } catch (const OutdatedInput& refusal) {
+            pass_on(input, {}, {.outdated = refusal.what()});
+        }
+    }
+
+    void pass_on(const from_client::Input& input, ByteView message, InputNotes notes) {
+        if (message.data() != input.message.data()) notes.digest = digest_from(hash64(input.message));
+        if (input.seq == 1) notes.producer = producer_name_;
+        const request::Input request{input.to, *producer_, input.seq, message};
+        if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
             on_failure(input.id, Failure::busy);
         }
     }
@@ -238,7 +287,14 @@ private:
         return services_.catalog.input_from_binary(input.to, input.message, senders);
     }
 
-    void on_frame(const from_client::Received& /*received*/) { require_role(*token_, TokenRole::send); }
+    void on_frame(const from_client::Received& received) {
+        require_role(*token_, TokenRole::send);
+        require_reach(*token_, received.to);
+        checked_type_of(received.to);
+        if (!producer_) return;
+        Calls& calls = services_.calls();
+        calls.tell(calls.shard_of(received.to), request::ReleaseReplies{received.to, *producer_, received.seq});
+    }
 
     void on_frame(const from_client::Subscribe& subscribe) {
         require_reach(*token_, subscribe.process);
@@ -350,11 +406,14 @@ private:
     void on_detach() override {
         for (auto& [id, subscription] : subscriptions_) services_.feeds().remove(subscription);
         subscriptions_.clear();
+        set_arriving_bytes(0);
     }
 
     Services& services_;
     std::optional<Token> token_;
     std::optional<ProducerId> producer_;
+    std::string producer_name_;
+    std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.
     std::deque<Schema> clients_schemas_;
     boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
     std::size_t described_bytes_ = 0;
@@ -364,6 +423,7 @@ private:
     Buffer frames_;  // This turn's batch.
     Instant last_used_;
     bool opened_ = false;
+    bool has_shown_token_ = false;  // Perhaps in a batch that is still arriving.
     bool was_full_ = false;
     bool leaving_ = false;
 };

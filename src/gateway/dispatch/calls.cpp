@@ -1,5 +1,7 @@
 #include "gateway/dispatch/calls.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/rare.hpp"
@@ -17,6 +19,7 @@ constexpr std::uint32_t smallest_retry_window = 64;
 constexpr std::uint32_t largest_retry_window = 65536;
 constexpr Duration retry_interval = 20ms;
 constexpr Duration trim_interval = 1s;
+constexpr Duration turning_away_time = 1s;
 constexpr std::uint8_t most_doublings = 2;
 // While a shard is short of complete copies its acknowledgements are held on purpose.
 constexpr int repair_timeout_factor = 3;
@@ -27,6 +30,17 @@ void encode(Buffer& out, const request::Any& request) {
 }
 
 }  // namespace
+
+std::string explain(const answer::Reused& reused) {
+    if (reused.next == 0) {
+        return "this Idempotency-Key was already used for a different input or with another token, so this one was not "
+               "applied";
+    }
+    return fmt::format(
+        "the producer already used this number, or that of an input sent just before it, for a different input, so "
+        "this one was not applied: its next number for this process is {}",
+        reused.next);
+}
 
 Calls::Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits)
     : limits_(limits), slots_(first_id >> attempt_bits), shards_(shard_count) {}
@@ -39,18 +53,45 @@ std::optional<BoxId> Calls::primary(ShardId shard) const {
     return has_primary(shard) ? std::optional(map_->shards[shard].primary()) : std::nullopt;
 }
 
-bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag) {
-    const ShardId shard = shard_of(input.process);
-    const Queue& queue = shards_[shard];
-    if (pending() >= limits_.calls || bytes_ >= limits_.bytes || queue.calls * shard_share >= limits_.calls ||
-        queue.bytes * shard_share >= limits_.bytes) {
-        return false;
+bool Calls::has_room(Queue& queue) {
+    const bool has_standing_wait = now_ < queue.overloaded_until && queue.deferred >= limits_.standing_calls &&
+                                   now_ - slots_[queue.oldest].made >= limits_.standing_wait;
+    return !has_standing_wait && pending() < limits_.calls && bytes_ < limits_.bytes &&
+           queue.calls * shard_share < limits_.calls && queue.bytes * shard_share < limits_.bytes;
+}
+
+// An input behind one that was turned away here is turned away too. Sent on, it would be logged only to meet a gap.
+bool Calls::admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq) {
+    if (Caller::Setbacks* const setbacks = caller.setbacks_.get()) {
+        if (now_ >= setbacks->turned_away_until && !setbacks->turned_away.empty()) setbacks->turned_away = {};
+        if (const auto lowest = setbacks->turned_away.find(series); lowest != setbacks->turned_away.end()) {
+            if (seq > lowest->second) return false;
+            setbacks->turned_away.erase(lowest);
+        }
     }
+    if (has_room(queue)) return true;
+    Caller::Setbacks& setbacks = caller.setbacks();
+    if (now_ >= setbacks.turned_away_until) setbacks.turned_away_until = now_ + turning_away_time;
+    setbacks.turned_away.emplace(series, seq);
+    return false;
+}
+
+bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
+                       InputNotes notes) {
+    const ShardId shard = shard_of(input.process);
+    const std::uint64_t series = hash64(input.process, static_cast<std::uint64_t>(input.producer)) | 1U;
+    if (caller->setbacks_ && caller->setbacks_->reuses.contains(series)) {
+        caller->on_answer(tag, caller->setbacks_->reuses.at(series).answer);
+        return true;
+    }
+    if (!admits(shards_[shard], *caller, series, input.seq)) return false;
     payload_.clear();
     wire::put_frame<request::Any>(payload_, input);
+    notes.follows = input.seq != 0;
+    notes.put(payload_);
     const Slot slot = enqueue(shard, std::move(caller), tag);
     Call& call = slots_[slot];
-    call.series = hash64(input.process, static_cast<std::uint64_t>(input.producer)) | 1U;
+    call.series = series;
     call.seq = input.seq;
     join_series(slot);
     if (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred) {
@@ -86,6 +127,7 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.unanswered = 0;
     call.deferred = false;
     call.series = 0;
+    call.seq = 0;
     call.made = now_;
     call.caller = std::move(caller);
     call.tag = tag;
@@ -146,7 +188,8 @@ void Calls::transmit(Call& call) {
     ++call.unanswered;
     if (call.series != 0) call.attempt = (call.attempt + 1U) & attempt_mask;
     const RequestId id = call.number << attempt_bits | call.attempt;
-    const ByteView payload(call.payload.data(), call.payload.size());
+    ByteView payload(call.payload.data(), call.payload.size());
+    if (call.seq != 0 && call.in_series.earlier == no_slot && reuse_before(call) == nullptr) payload.remove_suffix(1);
     const bool is_input = wire::Reader(payload).varint() == wire::tag_of<request::Any, request::Input>;
     wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, id, payload, is_input});
 }
@@ -163,8 +206,7 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     queue.timeouts = 0;
     queue.answered = now_;
     if (slot == queue.oldest) queue.advanced_at = now_;
-    const auto* gap = std::get_if<answer::Gap>(&answer);
-    if ((gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap)) return true;
+    if (!std::holds_alternative<answer::Saved>(answer) && absorbs(slot, id, answer)) return true;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
     if (duplicate != nullptr && call.unanswered > 1) {
@@ -175,6 +217,49 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
         release(slot)->on_answer(tag, answer);
     }
     return true;
+}
+
+// For any answer but Saved. False if it is the caller's to hear as it is.
+bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
+    Call& call = slots_[slot];
+    if (std::holds_alternative<answer::Withheld>(answer)) {
+        call.caller->setbacks().withheld_at = now_;
+        defer_from(slot);
+        return true;
+    }
+    if (const answer::Reused* const reused = reuse_before(call)) {
+        end_after_reuse(slot, *reused);
+        return true;
+    }
+    if (const auto* reused = std::get_if<answer::Reused>(&answer); reused != nullptr && call.seq != 0) {
+        call.caller->setbacks().reuses.insert_or_assign(call.series, Caller::Setbacks::Reuse{call.number, *reused});
+        return false;
+    }
+    if (const Slot earlier = call.in_series.earlier; std::holds_alternative<answer::Duplicate>(answer)) {
+        // The shard knows few of the inputs behind its numbers, so this may be false if the earlier one proves reused.
+        if (earlier == no_slot || slots_[earlier].seq >= call.seq) return false;
+        defer_from(earlier);
+        defer_from(slot);
+        return true;
+    }
+    const auto* gap = std::get_if<answer::Gap>(&answer);
+    return (gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap);
+}
+
+// Null unless an earlier input of its caller and series was answered so.
+const answer::Reused* Calls::reuse_before(const Call& call) {
+    const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
+    if (setbacks == nullptr) return nullptr;
+    const auto found = setbacks->reuses.find(call.series);
+    return found != setbacks->reuses.end() && found->second.call < call.number ? &found->second.answer : nullptr;
+}
+
+// The call is refused only if no attempt at it can have been applied.
+void Calls::end_after_reuse(Slot slot, answer::Reused reused) {
+    const std::uint64_t tag = slots_[slot].tag;
+    const bool is_certain = slots_[slot].unanswered <= 1;
+    const std::shared_ptr<Caller> caller = release(slot);
+    is_certain ? caller->on_answer(tag, reused) : caller->on_failure(tag, Failure::unknown);
 }
 
 // `gap` is null for Busy. False if the refusal is the client's to hear.
@@ -196,6 +281,9 @@ bool Calls::absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap) {
 }
 
 void Calls::on_busy(RequestId id) {
+    if (const Slot slot = slots_.find(id >> attempt_bits); slot != no_slot) {
+        shards_[slots_[slot].shard].overloaded_until = now_ + 2 * retry_interval;
+    }
     on_answer(id, answer::Busy{});
 }
 
@@ -260,7 +348,10 @@ void Calls::expire(ShardId shard) {
     while (slot != no_slot && now_ - slots_[slot].made >= limits_.busy_patience) {
         const Call& call = slots_[slot];
         const Slot later = call.in_shard.later;
-        if ((call.deferred && call.unanswered == 0) || now_ - call.made >= limits_.patience) {
+        // Large replies come a few at a time, so the inputs behind them are not given up while more keep coming.
+        const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
+        const Duration waited = now_ - (setbacks == nullptr ? call.made : std::max(call.made, setbacks->withheld_at));
+        if (waited >= (call.deferred && call.unanswered == 0 ? limits_.busy_patience : limits_.patience)) {
             const std::uint64_t tag = call.tag;
             const Failure failure = call.deferred && call.unanswered == 0 ? Failure::busy : Failure::unknown;
             release(slot)->on_failure(tag, failure);
@@ -292,8 +383,8 @@ void Calls::retry_deferred(Queue& queue) {
                                     largest_retry_window);
     queue.retry_at = now_ + retry_interval;
     std::uint32_t left = std::min(queue.retry_window, queue.deferred);
-    for (Slot slot = queue.oldest; left > 0; slot = slots_[slot].in_shard.later) {
-        if (!slots_[slot].deferred) continue;
+    for (Slot slot = queue.oldest; left > 0 && slot != no_slot; slot = slots_[slot].in_shard.later) {
+        if (!slots_[slot].deferred || slots_[slot].caller->is_full()) continue;
         --left;
         ++resends_;
         transmit(slots_[slot]);

@@ -9,6 +9,7 @@
 
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/call_table.hpp"
+#include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem {
@@ -25,14 +26,38 @@ class Caller {
 public:
     virtual ~Caller() = default;
 
-    // Never answer::Busy. Views in the answer last until this returns.
+    // Never answer::Busy or Withheld. Views in the answer last until this returns.
     virtual void on_answer(std::uint64_t tag, const answer::Any& answer) = 0;
     virtual void on_failure(std::uint64_t tag, Failure failure) = 0;
     // For a state that came in parts, which a caller may keep without copying it.
     virtual void on_large_state(std::uint64_t tag, const std::shared_ptr<const answer::State>& state) {
         on_answer(tag, *state);
     }
+    // While this is true its deferred calls are not sent again, so the replies that shards withheld stay there.
+    [[nodiscard]] virtual bool is_full() const { return false; }
+
+private:
+    friend class Calls;
+
+    // What has befallen some of its inputs, and so bears on the later ones. The maps are by series.
+    struct Setbacks {
+        struct Reuse {
+            std::uint64_t call = 0;  // The number of the call that was answered so.
+            answer::Reused answer;
+        };
+        boost::unordered_flat_map<std::uint64_t, Reuse> reuses;
+        boost::unordered_flat_map<std::uint64_t, std::uint64_t> turned_away;  // The lowest such input's number.
+        Instant turned_away_until;
+        Instant withheld_at;
+    };
+
+    Setbacks& setbacks() { return *(setbacks_ ? setbacks_ : setbacks_ = std::make_unique<Setbacks>()); }
+
+    std::unique_ptr<Setbacks> setbacks_;
 };
+
+// In words for the client.
+std::string explain(const answer::Reused& reused);
 
 struct CallLimits {
     // One shard may take a quarter of either, so that a stopped shard holds up only those who talk to it.
@@ -41,6 +66,9 @@ struct CallLimits {
     Duration patience = std::chrono::seconds(10);      // Twice the longest failover.
     Duration busy_patience = std::chrono::seconds(2);  // For a call that has only ever been turned away.
     Duration first_timeout = std::chrono::seconds(1);  // Doubles while a shard stays silent.
+    // An overloaded shard is offered no new inputs while this many wait to be sent again, the oldest for this long.
+    std::uint32_t standing_calls = 256;
+    Duration standing_wait = std::chrono::milliseconds(500);
 };
 
 class Calls {
@@ -65,8 +93,10 @@ public:
         return slot == no_slot ? std::nullopt : std::optional(slots_[slot].made);
     }
 
-    // False, with nothing sent, if the limits are reached.
-    [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag);
+    // False, with nothing sent, if the limits are reached. Once an input has been answered Reused, so is every later
+    // one of that caller from that producer to that process, perhaps before this returns.
+    [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
+                                  InputNotes notes = {});
     // Not subject to the limits, so that overload cannot lock out readers and operators: the caller bounds these.
     RequestId call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag = 0);
     // Sent once, and never answered.
@@ -117,7 +147,7 @@ private:
         Instant sent;
         std::shared_ptr<Caller> caller;
         std::uint64_t tag = 0;
-        Payload payload;
+        Payload payload;  // A numbered input's ends in input_note::Follows, which is sent only if it is true.
     };
 
     struct alignas(64) Queue {
@@ -133,11 +163,17 @@ private:
         // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
         bool turned_away = false;  // Since the last retry.
         std::uint32_t retry_window = 4096;
-        Instant advanced_at;  // When the oldest call was last answered.
+        Instant advanced_at;       // When the oldest call was last answered.
+        Instant overloaded_until;  // Its primary has lately turned requests away unlogged.
         Instant retry_at;
         Instant waiting_since;  // No pending call is older.
     };
 
+    [[nodiscard]] bool has_room(Queue& queue);
+    [[nodiscard]] bool admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
+    [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
+    void end_after_reuse(Slot slot, answer::Reused reused);
+    bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
     void join_series(Slot slot);
     void leave_series(const Call& call);

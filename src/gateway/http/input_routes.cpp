@@ -1,6 +1,7 @@
 // Inputs over HTTP, singly and in batches.
 #include <fmt/format.h>
 
+#include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
@@ -8,25 +9,41 @@
 namespace tandem::gateway {
 namespace {
 
-ProducerId checked_producer(std::string_view name, std::string_view what) {
-    if (name.empty()) throw Refusal(fmt::format("{}: must not be empty", what));
-    return producer_id(name);
-}
+// An input on its way to a shard. Its views last until the catalog's next conversion.
+struct JsonInput {
+    request::Input input;
+    InputNotes notes;
+    std::string outdated;
 
-std::uint64_t checked_seq(std::uint64_t seq, std::string_view what) {
-    if (seq == 0) throw Refusal(fmt::format("{}: a producer numbers its inputs from 1", what));
-    return seq;
-}
+    void set_number(std::string_view producer, std::string_view producer_field, std::uint64_t seq,
+                    std::string_view seq_field) {
+        if (producer.empty()) throw Refusal(fmt::format("{}: must not be empty", producer_field));
+        if (seq == 0) throw Refusal(fmt::format("{}: a producer numbers its inputs from 1", seq_field));
+        input.producer = producer_id(producer);
+        input.seq = seq;
+        if (seq == 1) notes.producer = producer;
+    }
 
-void identify(const Exchange& exchange, request::Input& input) {
+    // A key is anybody's to guess, so only the token that used it may repeat it and get the reply.
+    void set_message(Catalog& catalog, const Token& token, std::string_view name, std::string_view json) {
+        try {
+            input.message = catalog.input_from_json(input.process, name, json);
+        } catch (const OutdatedInput& refusal) {
+            notes.outdated = outdated = refusal.what();
+        }
+        notes.digest = digest_of_json(name, json, input.seq == 0 ? token.hash : std::string_view());
+    }
+};
+
+void identify(const Exchange& exchange, JsonInput& into) {
     const auto producer = exchange.header("Tandem-Producer");
     const auto seq = exchange.header("Tandem-Seq");
     const auto key = exchange.header("Idempotency-Key");
     if (key && !producer && !seq) {
-        input.producer = checked_producer(*key, "Idempotency-Key");
+        into.input.producer = producer_id(*key);
+        into.notes.key = key_id(unquoted_key(*key));
     } else if (!key && producer && seq) {
-        input.producer = checked_producer(*producer, "Tandem-Producer");
-        input.seq = checked_seq(parse_count(*seq, "Tandem-Seq"), "Tandem-Seq");
+        into.set_number(*producer, "Tandem-Producer", parse_count(*seq, "Tandem-Seq"), "Tandem-Seq");
     } else {
         throw Refusal(
             "give either the headers Tandem-Producer and Tandem-Seq, or Idempotency-Key, so that a retry "
@@ -59,6 +76,13 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
     if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
         return reply.problem(Status::bad_request, refused->detail);
     }
+    if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
+        const std::string next = reused->next == 0 ? "" : fmt::format(R"(,"next":{})", reused->next);
+        return reply.problem(Status::unprocessable_entity, explain(*reused), next);
+    }
+    if (const auto* full = std::get_if<answer::Full>(&answer)) {
+        return reply.problem(Status::too_many_requests, full->detail);
+    }
     reply.failure(Failure::unknown);
 }
 
@@ -72,12 +96,19 @@ public:
         const std::size_t start = text_.size();
         if (append_applied(catalog_, answer, text_)) return answered(line, start);
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) return refuse(line, refused->detail);
+        if (const auto* full = std::get_if<answer::Full>(&answer)) return refuse(line, full->detail);
+        if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
+            return answer_with(line, fmt::format(R"({{"status":"refused","reused":true,"next":{},"detail":{}}})",
+                                                 reused->next, json_string(explain(*reused))));
+        }
         const auto* gap = std::get_if<answer::Gap>(&answer);
         if (gap == nullptr) return on_failure(line, Failure::unknown);
         answer_with(line, fmt::format(R"({{"status":"gap","expected":{}}})", gap->expected));
     }
 
     void on_failure(std::uint64_t line, Failure /*failure*/) override { answer_with(line, R"({"status":"unknown"})"); }
+
+    [[nodiscard]] bool is_full() const override { return text_.size() > limits::batch_answer_bytes; }
 
     void refuse(std::size_t line, std::string_view detail) {
         answer_with(line, fmt::format(R"({{"status":"refused","detail":{}}})", json_string(detail)));
@@ -134,7 +165,7 @@ struct BatchLine {
     std::string producer;
 
     // The input's views last until the next line is read.
-    request::Input read(std::string_view text, const Token& token, Catalog& catalog) {
+    void read(std::string_view text, const Token& token, Catalog& catalog, JsonInput& into) {
         if (text.starts_with('['))
             throw Refusal("a batch is JSON Lines: one object on each line, and no array around them");
         RawJson body;
@@ -142,8 +173,9 @@ struct BatchLine {
         read_json_fields(
             text, {{"to", &to}, {"type", &type}, {"body", &body, false}, {"producer", &producer}, {"seq", &seq}});
         require_reach(token, to);
-        return {to, checked_producer(producer, "producer"), checked_seq(seq, "seq"),
-                catalog.input_from_json(to, type, body.text)};
+        into.input.process = to;
+        into.set_number(producer, "producer", seq, "seq");
+        into.set_message(catalog, token, type, body.text);
     }
 };
 
@@ -170,8 +202,11 @@ public:
 private:
     void take(std::size_t place) {
         try {
-            const request::Input input = line_.read(lines_[place], token_, services_.catalog);
-            if (!services_.calls().send_input(input, batch_, place)) batch_->on_failure(place, Failure::busy);
+            JsonInput read;
+            line_.read(lines_[place], token_, services_.catalog, read);
+            if (!services_.calls().send_input(read.input, batch_, place, read.notes)) {
+                batch_->on_failure(place, Failure::busy);
+            }
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
             batch_->refuse(place, refusal.what());
@@ -192,13 +227,13 @@ private:
 void post_input(Exchange& exchange) {
     Catalog& catalog = exchange.services.catalog;
     const std::string process = exchange.process();
-    request::Input input{process};
-    identify(exchange, input);
-    input.message = catalog.input_from_json(process, exchange.target.segments().at(5), exchange.body);
+    JsonInput read{{process}};
+    identify(exchange, read);
+    read.set_message(catalog, exchange.token, exchange.target.segments().at(5), exchange.body);
     auto caller = caller_for(exchange.reply, [&catalog, reply = exchange.reply](const answer::Any& answer) {
         answer_single(catalog, reply, answer);
     });
-    if (exchange.services.calls().send_input(input, std::move(caller), 0)) return;
+    if (exchange.services.calls().send_input(read.input, std::move(caller), 0, read.notes)) return;
     throw Refusal("this box holds too many unanswered inputs, so this one was not taken: send it again later",
                   Status::too_many_requests);
 }

@@ -1,10 +1,10 @@
-// Reading and commanding one process, and forgetting a producer.
+// Reading and commanding one process.
 #include <fmt/format.h>
 
 #include <random>
 
-#include "gateway/dispatch/fan_out.hpp"
 #include "gateway/dispatch/state_reader.hpp"
+#include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/process_json.hpp"
 #include "gateway/http/routes.hpp"
@@ -16,7 +16,7 @@ namespace {
 
 // Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
 ProducerId once_for(const Exchange& exchange) {
-    if (const auto key = exchange.header("Idempotency-Key")) return producer_id(*key);
+    if (const auto key = exchange.header("Idempotency-Key")) return producer_id(unquoted_key(*key));
     std::random_device random;
     return ProducerId{std::uniform_int_distribution<std::uint64_t>()(random)};
 }
@@ -73,6 +73,9 @@ void reply_with_state(Services& services, const Reply& reply, const answer::Stat
 void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {
     exchange.ask(process, request, [reply = exchange.reply, process, done](const answer::Any& answer) {
         if (std::holds_alternative<answer::Done>(answer)) return reply.done(done);
+        if (std::holds_alternative<answer::Reused>(answer)) {
+            return reply.problem(Status::unprocessable_entity, "this Idempotency-Key was used for a different command");
+        }
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
             return reply.problem(Status::conflict, refused->detail);
         }
@@ -108,17 +111,6 @@ void resume_process(Exchange& exchange) {
     bool skip = false;
     read_json_fields(exchange.body, {{"skip", &skip, false}});
     command(exchange, process, request::Resume{process, skip, once_for(exchange)}, "resumed");
-}
-
-void forget_producer(Exchange& exchange) {
-    Calls& calls = exchange.services.calls();
-    ask_shards(
-        calls, every_shard(calls), request::ForgetProducer{producer_id(exchange.target.segments().at(2))},
-        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
-        [reply = exchange.reply](const std::vector<ShardId>& silent) {
-            if (!silent.empty()) return reply.failure(Failure::unknown);
-            reply.done("forgotten");
-        });
 }
 
 }  // namespace tandem::gateway

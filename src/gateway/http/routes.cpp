@@ -22,6 +22,8 @@ constexpr auto routes = std::to_array<Route>({
     even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after keepalive"}),
     {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},
     {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
+    {verb::get, "/v1/producers", list_producers, read, whole_cluster},
+    {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
     {verb::get, "/v1/schema", get_schema, read},
     even_out_of_touch({verb::post, "/v1/session", post_session, read}),
 

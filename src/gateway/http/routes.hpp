@@ -35,6 +35,8 @@ void post_outputs(Exchange& exchange);
 void list_processes(Exchange& exchange);
 void kill_process(Exchange& exchange);
 void resume_process(Exchange& exchange);
+void list_producers(Exchange& exchange);
+void get_producer(Exchange& exchange);
 void forget_producer(Exchange& exchange);
 void get_status(Exchange& exchange);
 void get_ping(Exchange& exchange);

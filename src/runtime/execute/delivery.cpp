@@ -5,6 +5,7 @@
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/handler.hpp"
+#include "runtime/execute/inputs.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/execute/watches.hpp"
@@ -53,6 +54,7 @@ namespace {
     turn.shard.digests.keep_name(process.name);
     turn.shard.timers.remove(process);
     process.timers.reset();
+    process.producers.drop_replies();
     process.events = 0;
     ++turn.lives_ended;
     process.rate = {};
@@ -186,17 +188,6 @@ bool receive_lone_message(Turn& turn) {
     return true;
 }
 
-// The client was told "saved" when its input was kept. A repeat can now get the reply as well.
-void remember_late_reply(Turn& turn, Process& process, const Mail& input) {
-    const ByteView reply = turn.workspace.reply.view();
-    if (input.seq != 0) {
-        const bool is_latest = process.producers.latest(input.producer).seq == input.seq;
-        if (is_latest) process.producers.record(input.producer, input.seq, reply);
-    } else if (std::string* const kept = turn.shard.keys.find(process.name, input.producer)) {
-        *kept = reply;
-    }
-}
-
 }  // namespace
 
 bool deliver(Turn& turn, Process& process, const Event& event) {
@@ -242,7 +233,9 @@ void handle_first_mail(Turn& turn, Process& process) {
     const Mail mail = take_mail(process);
     turn.workspace.reply.clear();
     run_or_park(turn, process, {mail.cause, mail.sender, mail.message, mail.producer, mail.seq});
-    if (mail.cause == Cause::input) remember_late_reply(turn, process, mail);
+    // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
+    const ByteView reply = turn.workspace.reply.view();
+    if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.producer, mail.seq, reply);
     reconsider(turn, process);
 }
 

@@ -72,7 +72,9 @@ public:
 
     void operator()(const event::Note& note) {
         wire::Reader reader(note.payload);
-        if (reader.get<NoteKind>() == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
+        const auto kind = reader.get<NoteKind>();
+        if (kind == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
+        if (kind != NoteKind::digests) return shard_.keys.set_closed(kind == NoteKind::keys_closed);
         if (const std::optional<Mismatch> mismatch = shard_.digests.check(reader.rest())) {
             if (!turn_.is_excused) throw std::runtime_error(describe(turn_, *mismatch));
             turn_.excused_difference = describe(turn_, *mismatch);
@@ -85,19 +87,37 @@ private:
     ShardState& shard_;
 };
 
-// Rides on whatever entry comes next, so that an idle shard never wakes for it.
+void excuse_silence(ShardState& shard, const Entry& entry) {
+    const Duration silence = entry.time - shard.now;
+    shard.subscriptions.excuse_silence(silence);
+    if (silence <= limits::longest_served_silence) return;
+    // 0.4.0 counted every silence, but the one in which it was replaced ends with a Begin of this version.
+    if (!shard.in_format_2 || wire::Reader(entry.events).varint() == wire::tag_of<event::Any, event::Begin>) {
+        shard.unserved += silence;
+    }
+}
+
+void expire(ShardState& shard, Process& process) {
+    process.producers.expire_replies(shard.served());
+    shard.has_expiring |= process.producers.has_replies();
+    if (!process.output) return;
+    const ProcessType* const type = shard.type_of(process.name);
+    const Retention retention = type == nullptr ? Retention{} : type->retention;
+    process.output->log.trim(shard.served(), retention);
+    shard.has_expiring |= process.output->log.has_expiring(retention);
+}
+
+// Rides on whatever entry comes next, so that an idle shard wakes for it only while something is to expire.
 void sweep(ShardState& shard) {
     shard.next_sweep = shard.now + limits::sweep_interval;
-    shard.keys.expire(shard.now);
+    shard.has_expiring = false;
+    shard.keys.expire(shard.served());
     shard.subscriptions.expire(shard.now, shard.processes);
     shard.endings.expire();
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
-        const Process* const process = shard.processes.awake_at(place);
-        if (process == nullptr || !process->output) continue;
-        const ProcessType* const type = shard.type_of(process->name);
-        process->output->log.trim(shard.now, type == nullptr ? Retention{} : type->retention);
+        if (Process* const process = shard.processes.awake_at(place)) expire(shard, *process);
     }
 }
 
@@ -118,7 +138,7 @@ void execute(Turn& turn, const Entry& entry) {
     ShardState& shard = turn.shard;
     turn.workspace.postbag.clear();  // An entry that failed leaves its letters behind.
     shard.position = entry.position;
-    shard.subscriptions.excuse_silence(entry.time - shard.now);
+    excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) {
         sweep(shard);

@@ -152,14 +152,20 @@ private:
 
     void do_emit(ByteView message) {
         auto& [log, subscribers] = ensure(process_.output);
-        const ByteView record = log.append(message, shard_.now, process_.instance.type().retention);
+        const Retention& retention = process_.instance.type().retention;
+        const ByteView record = log.append(message, shard_.served(), retention);
+        shard_.has_expiring |= log.has_expiring(retention);
         ++shard_.tallies[process_.tally].records;
-        if (turn_.outputs != nullptr) {
-            for (const Subscriber& subscriber : subscribers) {
-                turn_.answer(subscriber, answer::Records{log.latest(), record});
-            }
-        }
+        if (turn_.outputs != nullptr && !has_reminded_) push(subscribers, {log.latest(), record});
         observe(Effect::emitted, log.latest(), message);
+    }
+
+    // A burst is not copied for each gateway. Told that it is behind, each fetches the rest at its readers' pace.
+    void push(const std::vector<Subscriber>& subscribers, const answer::Records& records) {
+        has_reminded_ = turn_.outputs->size() > limits::burst_bytes;
+        for (const Subscriber& to : subscribers) {
+            has_reminded_ ? turn_.answer(to, answer::Reminder{records.first}) : turn_.answer(to, records);
+        }
     }
 
     void do_schedule(TimerKey key, ByteView message) {
@@ -253,6 +259,7 @@ private:
     std::size_t timer_count_ = 0;
     std::uint64_t last_timer_ = 0;
     std::optional<std::uint64_t> stream_;
+    bool has_reminded_ = false;
     std::unique_ptr<Later> later_;
 };
 

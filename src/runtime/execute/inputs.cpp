@@ -10,24 +10,6 @@
 namespace tandem::runtime {
 namespace {
 
-// Answers a repeat or a gap. True if the input is the one that is due.
-bool is_next(Turn& turn, Subscriber client, const request::Input& input, const Process* process) {
-    if (input.seq == 0) {
-        const std::string* const reply = turn.shard.keys.find(input.process, input.producer);
-        if (reply != nullptr) turn.answer(client, answer::Duplicate{*reply});
-        return reply == nullptr;
-    }
-    const Producers::Latest latest =
-        process == nullptr ? Producers::Latest{} : process->producers.latest(input.producer);
-    if (input.seq == latest.seq + 1) return true;
-    if (input.seq > latest.seq) {
-        turn.answer(client, answer::Gap{latest.seq + 1});
-    } else {
-        turn.answer(client, answer::Duplicate{input.seq == latest.seq ? latest.reply : ByteView{}});
-    }
-    return false;
-}
-
 // The gateway has seen a deploy go ahead before this shard has. Converting the input back would lose its new fields.
 bool must_await_switch(const ShardState& shard, const request::Input& input) {
     if (shard.prepared == nullptr || std::ranges::count(shard.ran, shard.prepared->hash()) != 0) return false;
@@ -52,42 +34,148 @@ bool is_ready_for(const Process* process, ByteView message) {
            message.size() <= limits::message_bytes && process->instance.type().find_accepted(message) != nullptr;
 }
 
-void use_up_number(Turn& turn, Subscriber client, const request::Input& blank) {
-    if (const schema::Problem problem = check_name(turn, blank.process))
-        return turn.answer(client, answer::Refused{*problem});
-    turn.shard.processes.find_or_add(blank.process).producers.record(blank.producer, blank.seq, {});
-    turn.answer(client, answer::Saved{});
-}
+class Arrival {
+public:
+    Arrival(Turn& turn, Subscriber client, const request::Input& input, const InputNotes& notes)
+        : turn_(turn),
+          shard_(turn.shard),
+          client_(client),
+          input_(input),
+          notes_(notes),
+          process_(shard_.processes.find(input.process)),
+          key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key) {
+        // 0.4.0 logged no digest of what the client sent, so nothing can be held against a repeat of its inputs.
+        if (!shard_.in_format_2) digest_ = notes.digest != 0 ? notes.digest : digest_from(hash64(input.message));
+    }
+
+    void take() {
+        if (!(input_.seq == 0 ? has_new_key() : has_next_number())) return;
+        if (!notes_.outdated.empty()) return answer(answer::Refused{notes_.outdated});
+        if (!shard_.in_format_2 && !finds_room()) return;
+        if (input_.message.empty() && input_.seq != 0) return take_blank();
+        if ((process_ != nullptr && process_->pressed) || must_await_switch(shard_, input_)) {
+            return answer(answer::Busy{});
+        }
+        if (!is_ready_for(process_, input_.message)) {
+            if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
+            process_ = &shard_.processes.find_or_add(input_.process);
+        }
+        apply();
+    }
+
+private:
+    void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
+    void acknowledge(const auto& acknowledgement) {
+        const bool must_wait = acknowledgement.reply.size() >= limits::large_reply_bytes && turn_.outputs != nullptr &&
+                               turn_.outputs->size() > limits::burst_bytes;
+        must_wait ? answer(answer::Withheld{}) : answer(acknowledgement);
+    }
+
+    // These three answer the input if they return false.
+    bool has_new_key() {
+        const Keys::Use* use = shard_.keys.find(input_.process, key_);
+        if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
+        if (use == nullptr) return true;
+        use->had_other_input(digest_) ? answer(answer::Reused{}) : acknowledge(answer::Duplicate{use->reply});
+        return false;
+    }
+
+    bool has_next_number() {
+        if (process_ == nullptr) {
+            if (input_.seq != 1) answer(answer::Gap{1});
+            return input_.seq == 1;
+        }
+        Producers& producers = process_->producers;
+        const Numbering numbering = producers.numbering(input_.producer);
+        // It may follow the input that reused a number, and then must not be applied. If it does not, it is sent again.
+        if (notes_.follows && producers.is_disputed(input_.producer)) {
+            answer(answer::Busy{});
+        } else if (input_.seq == numbering.seq + 1) {
+            return true;
+        } else if (input_.seq > numbering.seq) {
+            answer(answer::Gap{numbering.seq + 1});
+        } else if (numbering.had_other_input(input_.seq, digest_)) {
+            producers.set_disputed(input_.producer, true);
+            answer(answer::Reused{numbering.seq + 1});
+        } else {
+            producers.set_disputed(input_.producer, false);
+            acknowledge(answer::Duplicate{producers.reply(input_.producer, input_.seq)});
+        }
+        return false;
+    }
+
+    bool finds_room() {
+        if (input_.seq == 0) {
+            const std::optional<std::string> full = shard_.keys.explain_full(input_.process);
+            if (full) answer(answer::Full{*full});
+            return !full;
+        }
+        if (process_ == nullptr) return true;
+        if (input_.seq == 1 && process_->producers.size() >= limits::producers_per_process) {
+            answer(answer::Full{"the process knows too many producers: delete some with DELETE /v1/producers/NAME"});
+            return false;
+        }
+        if (!process_->producers.is_full_of_replies(input_.producer)) return true;
+        if (notes_.follows) {
+            answer(answer::Busy{});
+        } else {
+            process_->producers.drop_replies(input_.producer, input_.seq);  // The gateway has had them all.
+        }
+        return !notes_.follows;
+    }
+
+    void use_up_number() {
+        process_->producers.advance(input_.producer, digest_);
+        if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer);
+    }
+
+    void take_blank() {
+        if (const schema::Problem problem = check_name(turn_, input_.process)) return answer(answer::Refused{*problem});
+        process_ = &shard_.processes.find_or_add(input_.process);
+        use_up_number();
+        answer(answer::Saved{});
+    }
+
+    void apply() {
+        turn_.workspace.reply.clear();
+        if (!deliver(turn_, *process_, {Cause::input, {}, input_.message, key_.low, input_.seq})) {
+            return answer(answer::Refused{check_input(turn_, input_).value_or("the message is malformed")});
+        }
+        const ByteView reply = turn_.workspace.reply.view();
+        if (input_.seq == 0) {
+            shard_.keys.add(input_.process, key_, digest_, reply, shard_.served());
+        } else {
+            use_up_number();
+            if (!reply.empty()) keep_reply(turn_, *process_, input_.producer, input_.seq, reply);
+        }
+        acknowledge(answer::Saved{reply});
+        shard_.processes.tidy(*process_);
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+    Subscriber client_;
+    const request::Input& input_;
+    const InputNotes& notes_;
+    Process* process_;
+    KeyId key_;  // For a numbered input, the low half is its producer.
+    InputDigest digest_ = 0;
+};
 
 }  // namespace
 
-void take_input(Turn& turn, Subscriber client, const request::Input& input) {
-    ShardState& shard = turn.shard;
-    Process* process = shard.processes.find(input.process);
-    if (!is_next(turn, client, input, process)) return;
-    if (input.message.empty() && input.seq != 0) return use_up_number(turn, client, input);
-    if ((process != nullptr && process->pressed) || must_await_switch(shard, input)) {
-        return turn.answer(client, answer::Busy{});
-    }
-    if (!is_ready_for(process, input.message)) {
-        if (const schema::Problem problem = check_input(turn, input)) {
-            return turn.answer(client, answer::Refused{*problem});
-        }
-        process = &shard.processes.find_or_add(input.process);
-    }
+void take_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes) {
+    InputNotes read;
+    if (!notes.empty() && !read.read(notes)) return turn.answer(client, answer::Refused{"the request is malformed"});
+    Arrival(turn, client, input, read).take();
+}
 
-    turn.workspace.reply.clear();
-    if (!deliver(turn, *process, {Cause::input, {}, input.message, input.producer, input.seq})) {
-        return turn.answer(client, answer::Refused{check_input(turn, input).value_or("the message is malformed")});
-    }
-    const ByteView reply = turn.workspace.reply.view();
-    if (input.seq == 0) {
-        shard.keys.add(input.process, input.producer, reply, shard.now);
-    } else {
-        process->producers.record(input.producer, input.seq, reply);
-    }
-    turn.answer(client, answer::Saved{reply});
-    shard.processes.tidy(*process);
+void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
+    if (seq == 0) return turn.shard.keys.set_reply(process.name, producer, reply);
+    process.producers.keep_reply(producer, seq, reply, turn.shard.served());
+    turn.shard.has_expiring = true;
 }
 
 schema::Problem check_name(const Turn& turn, std::string_view name) {

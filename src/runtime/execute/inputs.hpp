@@ -1,11 +1,16 @@
-// Takes a client's input exactly once. Only an input that is answered Saved has any effect or uses up its number.
+// Takes a client's input exactly once. Only an input that is answered Saved or Withheld has any effect, and a repeat is
+// acknowledged only if nothing shows it to differ from the input that was applied.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
 
 namespace tandem::runtime {
 
-void take_input(Turn& turn, Subscriber client, const request::Input& input);
+// `notes` are frames of input_note::Any.
+void take_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes);
+
+// Lets a repeat of an input that has been taken get this reply. `producer` and `seq` are as in its Event.
+void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply);
 
 // Why no process of this shard can have that name, whatever the module.
 [[nodiscard]] schema::Problem check_name(const Turn& turn, std::string_view name);

@@ -9,7 +9,7 @@
 namespace tandem::runtime {
 
 // The first byte of an event::Note.
-enum class NoteKind : std::uint8_t { digests, pace };
+enum class NoteKind : std::uint8_t { digests, pace, keys_closed, keys_open };
 
 struct Turn {
     ShardState& shard;

@@ -9,15 +9,17 @@
 #include "runtime/execute/inputs.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/listing.hpp"
+#include "runtime/serve/producer_listing.hpp"
 
 namespace tandem::runtime {
 namespace {
 
 class Server {
 public:
-    Server(Turn& turn, Subscriber client) : turn_(turn), shard_(turn.shard), client_(client) {}
+    Server(Turn& turn, Subscriber client, const wire::Reader& payload)
+        : turn_(turn), shard_(turn.shard), client_(client), payload_(payload) {}
 
-    void operator()(const request::Input& input) { take_input(turn_, client_, input); }
+    void operator()(const request::Input& input) { take_input(turn_, client_, input, payload_.rest()); }
 
     void operator()(const request::Read& read) {
         if (turn_.outputs != nullptr) answer_read(read, limits::answer_bytes);
@@ -50,7 +52,21 @@ public:
 
     void operator()(const request::ForgetProducer& forget) {
         shard_.processes.forget_producer(forget.producer);
+        shard_.producer_names.forget(forget.producer);
         answer(answer::Done{});
+    }
+
+    void operator()(const request::ReleaseReplies& release) {
+        Process* const process = shard_.processes.find(release.process);
+        if (process != nullptr) process->producers.drop_replies(release.producer, release.through);
+    }
+
+    void operator()(const request::FindNumbers& query) {
+        if (turn_.outputs != nullptr) answer(find_numbers(shard_, query));
+    }
+
+    void operator()(const request::ListProducers& /*list*/) {
+        if (turn_.outputs != nullptr) answer(list_producers(shard_));
     }
 
     void operator()(const request::List& list) {
@@ -58,7 +74,7 @@ public:
     }
 
     void operator()(const request::Kill& kill) {
-        command(kill.process, kill.once, [&](Process& process) -> schema::Problem {
+        command(kill.process, kill.once, "kill", [&](Process& process) -> schema::Problem {
             end_process(turn_, process);
             if (process.ties) {
                 drop_mail(*process.ties);
@@ -69,7 +85,7 @@ public:
     }
 
     void operator()(const request::Resume& resume) {
-        command(resume.process, resume.once, [&](Process& process) -> schema::Problem {
+        command(resume.process, resume.once, resume.skip ? "skip" : "resume", [&](Process& process) -> schema::Problem {
             const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
             if (!parked) return "the process is not parked";
             if (parked->why == Parked::Why::quota) return parked->reason;
@@ -128,8 +144,10 @@ private:
 
     // A refusal is kept as a success is, or a late copy of a command that the operator saw fail could still take
     // effect.
-    void command(std::string_view name, ProducerId once, const auto& act) {
-        const ProducerId key{hash64("command", static_cast<std::uint64_t>(once))};  // Apart from the inputs' keys.
+    void command(std::string_view name, ProducerId once, std::string_view verb, const auto& act) {
+        // Apart from the inputs' keys.
+        const KeyId key{wire::Fixed64{hash64("command", static_cast<std::uint64_t>(once))}};
+        const InputDigest digest = digest_from(hash64(verb));
         if (shard_.keys.find(name, key) == nullptr) {
             Buffer outcome;
             if (Process* const process = shard_.processes.find(name); process == nullptr || !process->is_alive()) {
@@ -140,9 +158,11 @@ private:
                 shard_.processes.tidy(*process);
                 wire::put_frame<answer::Any>(outcome, answer::Done{});
             }
-            shard_.keys.add(name, key, outcome.view(), shard_.now);
+            shard_.keys.add(name, key, digest, outcome.view(), shard_.served());
         }
-        wire::for_each_frame<answer::Any>(*shard_.keys.find(name, key), [&](const auto& outcome) { answer(outcome); });
+        const Keys::Use& use = *shard_.keys.find(name, key);
+        if (use.had_other_input(digest)) return answer(answer::Reused{});
+        wire::for_each_frame<answer::Any>(use.reply, [&](const auto& outcome) { answer(outcome); });
     }
 
     void answer_deploy(const schema::Problem& problem) {
@@ -160,13 +180,14 @@ private:
     Turn& turn_;
     ShardState& shard_;
     Subscriber client_;
+    const wire::Reader& payload_;
 };
 
 }  // namespace
 
 void serve(Turn& turn, const event::Request& request) {
-    Server server(turn, {request.origin, request.id});
     wire::Reader reader(request.payload);
+    Server server(turn, {request.origin, request.id}, reader);
     if (!wire::read_frame<request::Any>(reader, server)) server.refuse("the request is malformed");
 }
 

@@ -188,7 +188,7 @@ void save_process(const ShardState& shard, const Process& process, Buffer& out) 
 
 void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, Workspace& workspace) {
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
-    process.producers.load(in);
+    format == 2 ? process.producers.load_format_2(in, shard.served()) : process.producers.load(in);
     if (in.get<bool>()) load_life(shard, process, in, format, workspace.programs);
     if (in.get<bool>()) ensure(process.output).log.load(in);
     if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
@@ -233,6 +233,19 @@ void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
     shard.local.charged = head.local_charged;
 }
 
+void save_inputs(const ShardState& shard, Buffer& out) {
+    wire::put(out, shard.unserved);
+    shard.keys.save(out);
+    shard.producer_names.save(out);
+}
+
+void load_inputs(ShardState& shard, wire::Reader& in, std::uint32_t format) {
+    if (format == 2) return shard.keys.load_format_2(in);
+    in.read(shard.unserved);
+    shard.keys.load(in);
+    shard.producer_names.load(in);
+}
+
 void load_draining(ShardState& shard, wire::Reader& in) {
     for (const ByteView name : in.get<std::vector<ByteView>>()) {
         Process& process = shard.processes.find_or_add(name);
@@ -268,7 +281,7 @@ void save_snapshot(ShardState& shard, Buffer& out) {
     save_head(shard, out);
     shard.digests.save(out);
     shard.outbox.save(out);
-    shard.keys.save(out);
+    save_inputs(shard, out);
     shard.endings.save(out);
     wire::put(out, shard.caution);
     wire::put(out, shard.processes.size());
@@ -292,7 +305,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     load_head(shard, in, workspace.programs);
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
-    shard.keys.load(in);
+    load_inputs(shard, in, format);
     if (format != 2) {
         shard.endings.load(in);
         in.read(shard.caution);

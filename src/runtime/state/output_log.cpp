@@ -32,7 +32,7 @@ void OutputLog::trim(WallTime now, const Retention& retention) {
     while (blocks_.size() > 1) {
         const Block& oldest = blocks_[0];
         const Block& next = blocks_[1];
-        const bool expired = now - oldest.last_written > retention.age && latest_ + 1 - next.first >= retention.records;
+        const bool expired = now - oldest.last_written > retention.age && has_expiring(retention);
         if (!expired && records_.size() <= limits::output_bytes) break;
         dropped += next.offset - oldest.offset;
         records_.consume(next.offset - oldest.offset);

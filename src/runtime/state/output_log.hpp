@@ -1,5 +1,5 @@
 // A process's numbered output. It keeps at least what its retention asks for, in the very encoding that readers get,
-// and drops old records a block at a time.
+// and drops old records a block at a time. Times here are served times: see ShardState::served.
 #pragma once
 
 #include <vector>
@@ -22,6 +22,10 @@ public:
     // Returns the record as it is kept, valid until the next change.
     ByteView append(ByteView message, WallTime now, const Retention& retention);
     void trim(WallTime now, const Retention& retention);
+    // Whether time alone will let `trim` drop something.
+    [[nodiscard]] bool has_expiring(const Retention& retention) const {
+        return blocks_.size() > 1 && latest_ + 1 - blocks_[1].first >= retention.records;
+    }
     // As many of the records that follow `after` as fit in one answer.
     [[nodiscard]] answer::Subscribed read(RecordNumber after) const;
 

@@ -45,7 +45,7 @@ void ProcessTable::replace(Record old, Record fresh) {
 void ProcessTable::forget_producer(ProducerId producer) {
     for (std::size_t place = size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
         bool knows_it = false;
-        peek(place, [&](const Process& process) { knows_it = process.producers.latest(producer).seq != 0; });
+        peek(place, [&](const Process& process) { knows_it = process.producers.numbering(producer).seq != 0; });
         if (knows_it) change(place, [&](Process& process) { process.producers.forget(producer); });
         if (Process* const process = awake_at(place)) tidy(*process);
     }

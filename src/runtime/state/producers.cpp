@@ -1,91 +1,163 @@
 #include "runtime/state/producers.hpp"
 
+#include <algorithm>
+
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
-namespace {
 
-struct SavedProducer {
-    ProducerId producer{};
-    std::uint64_t seq = 0;
-    ByteView reply;
-};
-
-wire::Fixed64 hash_of(std::string_view process, ProducerId key) {
-    return wire::Fixed64{hash64(process, static_cast<std::uint64_t>(key))};
+void Producers::Other::add(Reply reply) {
+    reply_bytes += sizeof reply + reply.message.size();
+    replies.push_back(std::move(reply));
 }
 
-}  // namespace
-
-Producers::Latest Producers::latest_of_others(ProducerId producer) const {
-    const auto found = others_->find(producer);
-    return found == others_->end() ? Latest{} : Latest{found->second.seq, found->second.reply};
-}
-
-void Producers::record_new_or_replied(ProducerId producer, std::uint64_t seq, ByteView reply) {
-    if (empty() && reply.empty()) {
-        first_ = producer;
-        first_seq_ = seq;
-        return;
+void Producers::Other::drop_while(const auto& is_unwanted) {
+    while (!replies.empty() && is_unwanted(replies.front())) {
+        const Reply dropped = std::move(replies.front());  // A Fifo would hold on to its memory.
+        reply_bytes -= sizeof dropped + dropped.message.size();
+        replies.pop_front();
     }
-    if (producer == first_) first_seq_ = 0;
+}
+
+bool Producers::Other::has_expired(const Reply& reply, WallTime now) const {
+    return now - reply.made > (reply.seq == numbering.seq ? limits::latest_reply_age : limits::earlier_reply_age);
+}
+
+bool Producers::is_full(const Other* other) {
+    return other != nullptr && other->reply_bytes >= limits::kept_reply_bytes &&
+           other->replies.back().message.size() >= limits::large_reply_bytes;
+}
+
+std::size_t Producers::bytes_of(const Other& other) {
+    constexpr std::size_t tree_node = 48;
+    return tree_node + sizeof other + other.reply_bytes;
+}
+
+Producers::Other& Producers::move_to_others(ProducerId producer) {
     if (!others_) others_ = std::make_unique<std::map<ProducerId, Other>>();
     Other& other = (*others_)[producer];
-    other.seq = seq;
-    other.reply = reply;
+    if (is_first(producer)) other.numbering = std::exchange(first_numbering_, {});
+    return other;
+}
+
+void Producers::advance_other(ProducerId producer, InputDigest digest) {
+    if (empty()) {
+        first_ = producer;
+        return first_numbering_.advance(digest);
+    }
+    Other& other = move_to_others(producer);
+    other.numbering.advance(digest);
+    other.disputed = false;
+}
+
+void Producers::return_to_usual_case() {
+    if (!others_ || size() != 1) return;
+    const auto& [producer, other] = *others_->begin();
+    if (!other.disputed && other.replies.empty()) *this = Producers(producer, other.numbering);
 }
 
 void Producers::forget(ProducerId producer) {
-    if (producer == first_) first_seq_ = 0;
+    if (producer == first_) first_numbering_ = {};
     if (others_ && others_->erase(producer) != 0 && others_->empty()) others_.reset();
 }
 
+void Producers::set_disputed(ProducerId producer, bool disputed) {
+    if (disputed != is_disputed(producer)) move_to_others(producer).disputed = disputed;
+}
+
+ByteView Producers::reply(ProducerId producer, std::uint64_t seq) const {
+    const Other* const other = find(producer);
+    if (other == nullptr) return {};
+    const auto found = std::ranges::lower_bound(other->replies, seq, {}, &Reply::seq);
+    return found != other->replies.end() && found->seq == seq ? found->message : ByteView{};
+}
+
+void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
+    if (seq > numbering(producer).seq) return;
+    Other& other = move_to_others(producer);
+    if (!other.replies.empty() && other.replies.back().seq >= seq) return;
+    other.drop_while(
+        [&](const Reply& old) { return other.has_expired(old, now) || other.reply_bytes >= limits::kept_reply_bytes; });
+    other.add({seq, now, std::string(reply)});
+}
+
+void Producers::drop_replies(ProducerId producer, std::uint64_t through) {
+    if (Other* const other = find(producer)) other->drop_while([&](const Reply& old) { return old.seq <= through; });
+}
+
+void Producers::drop_replies() {
+    if (!others_) return;
+    for (auto& [producer, other] : *others_) {
+        other.replies = {};
+        other.reply_bytes = 0;
+    }
+    return_to_usual_case();
+}
+
+void Producers::expire_replies(WallTime now) {
+    if (!others_) return;
+    for (auto& entry : *others_) {
+        Other& other = entry.second;
+        other.drop_while([&](const Reply& old) { return other.has_expired(old, now); });
+        if (other.replies.empty()) other.replies = {};
+    }
+    return_to_usual_case();
+}
+
+bool Producers::has_replies() const {
+    return others_ && std::ranges::any_of(*others_, [](const auto& entry) { return !entry.second.replies.empty(); });
+}
+
 void Producers::save(Buffer& out) const {
-    wire::put(out, first_seq_);
-    if (first_seq_ != 0) wire::put(out, first_);
+    wire::put(out, first_numbering_);
+    if (first_numbering_.seq != 0) wire::put(out, first_);
     wire::put(out, others_ ? others_->size() : 0);
     if (!others_) return;
-    for (const auto& [producer, other] : *others_) wire::put(out, SavedProducer{producer, other.seq, other.reply});
+    for (const auto& [producer, other] : *others_) {
+        wire::put(out, producer, other.numbering, other.disputed, other.replies.size());
+        for (const Reply& reply : other.replies) wire::put(out, reply);
+    }
 }
 
 void Producers::load(wire::Reader& in) {
-    in.read(first_seq_);
-    if (first_seq_ != 0) in.read(first_);
-    for (const SavedProducer& saved : in.get<std::vector<SavedProducer>>()) {
-        if (!others_) others_ = std::make_unique<std::map<ProducerId, Other>>();
-        others_->emplace(saved.producer, Other{saved.seq, std::string(saved.reply)});
-    }
-}
-
-std::string* Keys::find(std::string_view process, ProducerId key) {
-    const auto found = replies_.find(hash_of(process, key));
-    return found == replies_.end() ? nullptr : &found->second;
-}
-
-void Keys::add(std::string_view process, ProducerId key, ByteView reply, WallTime now) {
-    const wire::Fixed64 hash = hash_of(process, key);
-    if (replies_.emplace(hash, reply).second) oldest_first_.push_back({hash, now});
-}
-
-void Keys::expire(WallTime now) {
-    while (!oldest_first_.empty() && now - oldest_first_.front().time > limits::key_age) {
-        replies_.erase(oldest_first_.front().hash);
-        oldest_first_.pop_front();
-    }
-}
-
-void Keys::save(Buffer& out) const {
-    wire::put(out, oldest_first_.size());
-    for (const Use& use : oldest_first_) {
-        wire::put(out, use);
-        wire::put(out, replies_.at(use.hash));
-    }
-}
-
-void Keys::load(wire::Reader& in) {
+    in.read(first_numbering_);
+    if (first_numbering_.seq != 0) in.read(first_);
     for (auto left = in.varint(); left != 0 && in.ok(); --left) {
-        const auto use = in.get<Use>();
-        if (replies_.emplace(use.hash, in.get<ByteView>()).second) oldest_first_.push_back(use);
+        Other& other = move_to_others(in.get<ProducerId>());
+        in.read(other.numbering);
+        in.read(other.disputed);
+        for (Reply& reply : in.get<std::vector<Reply>>()) other.add(std::move(reply));
+    }
+}
+
+void Producers::load_format_2(wire::Reader& in, WallTime now) {
+    in.read(first_numbering_.seq);
+    if (first_numbering_.seq != 0) in.read(first_);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        Other& other = move_to_others(in.get<ProducerId>());
+        in.read(other.numbering.seq);
+        if (auto reply = in.get<std::string>(); !reply.empty()) other.add({other.numbering.seq, now, std::move(reply)});
+    }
+}
+
+void ProducerNames::add(ProducerId producer, std::string_view name) {
+    if (names_.size() < limits::producer_names) names_.try_emplace(producer, name);
+}
+
+std::string_view ProducerNames::of(ProducerId producer) const {
+    const auto found = names_.find(producer);
+    return found == names_.end() ? std::string_view() : found->second;
+}
+
+void ProducerNames::save(Buffer& out) const {
+    wire::put(out, names_.size());
+    for (const auto& [producer, name] : names_) wire::put(out, producer, name);
+}
+
+void ProducerNames::load(wire::Reader& in) {
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        const auto producer = in.get<ProducerId>();
+        names_.emplace(producer, in.get<ByteView>());
     }
 }
 

@@ -1,83 +1,141 @@
-// What makes inputs exactly-once: the latest number and reply of each producer, and the idempotency keys.
+// What makes numbered inputs exactly-once: how far each producer has come, and the replies that it may yet ask for.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "base/fifo.hpp"
+#include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem::runtime {
 
+struct Numbering {
+    std::uint64_t seq = 0;  // Of the latest input. Zero for an unknown producer.
+    InputDigest first_digest = 0;
+    InputDigest latest_digest = 0;
+
+    // False also if nothing is known of the input that had this number.
+    [[nodiscard]] bool had_other_input(std::uint64_t number, InputDigest digest) const {
+        if (number != seq && number != 1) return false;
+        const InputDigest known = number == seq ? latest_digest : first_digest;
+        return known != 0 && known != digest;
+    }
+
+    void advance(InputDigest digest) {
+        if (++seq == 1) first_digest = digest;
+        latest_digest = digest;
+    }
+};
+
 // One process's producers. The usual case, one producer and no reply, takes no memory beyond this object.
+// Times here are served times: see ShardState::served.
 class Producers {
 public:
-    struct Latest {
-        std::uint64_t seq = 0;  // Zero for an unknown producer.
-        ByteView reply;
-    };
+    Producers() = default;
+    Producers(ProducerId producer, Numbering numbering) : first_(producer), first_numbering_(numbering) {}
 
-    [[nodiscard]] bool empty() const { return first_seq_ == 0 && !others_; }
-
-    [[nodiscard]] Latest latest(ProducerId producer) const {
-        if (first_seq_ != 0 && producer == first_) return {first_seq_, {}};
-        return others_ ? latest_of_others(producer) : Latest{};
+    [[nodiscard]] bool empty() const { return first_numbering_.seq == 0 && !others_; }
+    [[nodiscard]] std::size_t size() const {
+        return (first_numbering_.seq == 0 ? 0 : 1) + (others_ ? others_->size() : 0);
     }
 
-    void record(ProducerId producer, std::uint64_t seq, ByteView reply) {
-        if (first_seq_ != 0 && producer == first_ && reply.empty()) {
-            first_seq_ = seq;
-        } else {
-            record_new_or_replied(producer, seq, reply);
-        }
+    [[nodiscard]] Numbering numbering(ProducerId producer) const {
+        if (is_first(producer)) return first_numbering_;
+        const Other* const other = find(producer);
+        return other == nullptr ? Numbering{} : other->numbering;
     }
-
+    // Uses up the producer's next number.
+    void advance(ProducerId producer, InputDigest digest) {
+        is_first(producer) ? first_numbering_.advance(digest) : advance_other(producer, digest);
+    }
     void forget(ProducerId producer);
+
+    // A producer is disputed from when it reuses a number until it sends an input that follows no other.
+    [[nodiscard]] bool is_disputed(ProducerId producer) const {
+        const Other* const other = find(producer);
+        return other != nullptr && other->disputed;
+    }
+    void set_disputed(ProducerId producer, bool disputed);
+
+    // Empty if there was none, or it is no longer kept.
+    [[nodiscard]] ByteView reply(ProducerId producer, std::uint64_t seq) const;
+    // Does nothing unless `seq` is used up, and above that of every reply kept.
+    void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
+    // One more large reply would push out one that may still be on its way.
+    [[nodiscard]] bool is_full_of_replies(ProducerId producer) const { return others_ && is_full(find(producer)); }
+    void drop_replies(ProducerId producer, std::uint64_t through);
+    void drop_replies();
+    void expire_replies(WallTime now);
+    [[nodiscard]] bool has_replies() const;
+    // `expire_replies` would change nothing, whenever it was called.
+    [[nodiscard]] bool is_settled() const { return !others_ || (size() > 1 && !has_replies()); }
 
     // Empty unless this is the usual case.
     [[nodiscard]] std::optional<ProducerId> only_one() const {
-        return first_seq_ != 0 && !others_ ? std::optional(first_) : std::nullopt;
+        return first_numbering_.seq != 0 && !others_ ? std::optional(first_) : std::nullopt;
+    }
+    // Calls `visit(producer, bytes)` with about how much memory each takes.
+    void for_each(const auto& visit) const {
+        if (first_numbering_.seq != 0) visit(first_, sizeof first_ + sizeof first_numbering_);
+        if (!others_) return;
+        for (const auto& [producer, other] : *others_) visit(producer, bytes_of(other));
     }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
+    void load_format_2(wire::Reader& in, WallTime now);
 
 private:
-    struct Other {
+    struct Reply {
         std::uint64_t seq = 0;
-        std::string reply;
+        WallTime made;
+        std::string message;
     };
 
-    [[nodiscard]] Latest latest_of_others(ProducerId producer) const;
-    void record_new_or_replied(ProducerId producer, std::uint64_t seq, ByteView reply);
+    struct Other {
+        Numbering numbering;
+        bool disputed = false;
+        Fifo<Reply> replies;  // By number.
+        std::size_t reply_bytes = 0;
+
+        void add(Reply reply);
+        void drop_while(const auto& is_unwanted);
+        [[nodiscard]] bool has_expired(const Reply& reply, WallTime now) const;
+    };
+
+    [[nodiscard]] bool is_first(ProducerId producer) const { return first_numbering_.seq != 0 && producer == first_; }
+    [[nodiscard]] Other* find(ProducerId producer) const {
+        if (!others_) return nullptr;
+        const auto found = others_->find(producer);
+        return found == others_->end() ? nullptr : &found->second;
+    }
+    static bool is_full(const Other* other);
+    static std::size_t bytes_of(const Other& other);
+    Other& move_to_others(ProducerId producer);
+    void advance_other(ProducerId producer, InputDigest digest);
+    void return_to_usual_case();
 
     ProducerId first_{};
-    std::uint64_t first_seq_ = 0;
+    Numbering first_numbering_;
     std::unique_ptr<std::map<ProducerId, Other>> others_;  // Never empty, and never holds `first_`.
 };
 
-// A shard's idempotency keys, each with its reply.
-class Keys {
+// The names behind a shard's ProducerIds, for listing only.
+class ProducerNames {
 public:
-    // Null if the key is unused.
-    [[nodiscard]] std::string* find(std::string_view process, ProducerId key);
-    void add(std::string_view process, ProducerId key, ByteView reply, WallTime now);
-    void expire(WallTime now);
+    void add(ProducerId producer, std::string_view name);
+    void forget(ProducerId producer) { names_.erase(producer); }
+    // Empty if it is not known.
+    [[nodiscard]] std::string_view of(ProducerId producer) const;
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
 
 private:
-    struct Use {
-        wire::Fixed64 hash{};  // Of the process and the key.
-        WallTime time;
-    };
-
-    boost::unordered_flat_map<wire::Fixed64, std::string> replies_;
-    Fifo<Use> oldest_first_;
+    std::map<ProducerId, std::string> names_;
 };
 
 }  // namespace tandem::runtime

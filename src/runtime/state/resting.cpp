@@ -20,6 +20,7 @@ bool can_rest(const Process& process) {
     const bool has_timers = process.timers && !process.timers->is_unused();
     const bool may_be_small = process.audited_size < largest_block && !process.outgrew_rest;
     if (!process.instance || !may_be_small || has_timers || process.ties || process.output) return false;
+    if (!process.producers.is_settled()) return false;  // A sweep must be able to reach it.
     const ProcessType& type = process.instance.type();
     return !type.chores->distrusts(type.destroying());  // Each rest would leak.
 }
@@ -45,7 +46,7 @@ std::unique_ptr<Resting> Resting::pack(Process& process, Habits& habits, Buffer&
     wire::put(scratch, Head{process.name, habit, process.events, process.audited_size, process.audit_shift});
     process.rate.save(scratch);
     if (const std::optional<ProducerId>& producer = habits[habit].only_producer) {
-        wire::put(scratch, process.producers.latest(*producer).seq);
+        wire::put(scratch, process.producers.numbering(*producer));
     } else {
         process.producers.save(scratch);
     }
@@ -74,7 +75,7 @@ Instance::Saved Resting::unpack(const Habits& habits, Process& process) const {
     process.audit_shift = head.audit_shift;
     process.rate.load(in);
     if (habit.only_producer) {
-        process.producers.record(*habit.only_producer, in.varint(), {});
+        process.producers = Producers(*habit.only_producer, in.get<Numbering>());
     } else {
         process.producers.load(in);
     }

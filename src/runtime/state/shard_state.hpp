@@ -7,6 +7,7 @@
 #include "runtime/state/caution.hpp"
 #include "runtime/state/channels.hpp"
 #include "runtime/state/endings.hpp"
+#include "runtime/state/keys.hpp"
 #include "runtime/state/process_table.hpp"
 #include "runtime/state/subscriptions.hpp"
 
@@ -29,10 +30,12 @@ struct ShardState {
     Position position;
     WallTime now;
     WallTime next_sweep;
+    Duration unserved{};
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
     bool in_format_2 = false;           // It is replaying a log of 0.4.0, and must yield what that did.
     Caution caution;
+    bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
     Digests digests;
     LocalLetters local;
     Outbox outbox;
@@ -48,6 +51,7 @@ struct ShardState {
     WallTime next_sampled_audit;
     Endings endings;
     Keys keys;
+    ProducerNames producer_names;
     Subscriptions subscriptions;
     std::vector<ModuleHash> ran;  // Every module that has been `program`.
     request::Prepare latest_deploy;
@@ -57,6 +61,9 @@ struct ShardState {
     WallTime next_slices;
     Fifo<Process*> draining;  // Those that have mail to work off.
 
+    // The clock by which keys, replies and records expire. It stands still while no client could have used them.
+    [[nodiscard]] WallTime served() const { return now - unserved; }
+    [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     // Null if the running module has no such type.
     [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);

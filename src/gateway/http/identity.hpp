@@ -1,0 +1,19 @@
+// What tells one HTTP request's input from another's. Shards store these hashes, so they can never change.
+#pragma once
+
+#include <string_view>
+
+#include "protocol/input_notes.hpp"
+
+namespace tandem::gateway {
+
+// Of a message's name and its JSON value, whatever the spacing, escapes and order of members, and whatever the module.
+// `sender` is mixed in if it is not empty. Throws a Refusal unless the text is JSON, or blank.
+InputDigest digest_of_json(std::string_view message_name, std::string_view json, std::string_view sender = {});
+
+// The header Idempotency-Key is a string of RFC 8941, but is often written without the quotes. Throws a Refusal if it
+// is empty.
+std::string unquoted_key(std::string_view header);
+KeyId key_id(std::string_view key);
+
+}  // namespace tandem::gateway

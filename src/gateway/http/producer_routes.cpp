@@ -1,0 +1,176 @@
+// Listing producers, finding their next numbers, and forgetting them.
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "gateway/dispatch/fan_out.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+constexpr std::size_t hash_digits = 16;
+
+// For a producer whose name the shards do not have.
+std::string name_by_hash(ProducerId producer) {
+    return fmt::format("~{:0{}x}", static_cast<std::uint64_t>(producer), hash_digits);
+}
+
+ProducerId producer_in_path(const Exchange& exchange) {
+    const std::string& name = exchange.target.segments().at(2);
+    std::uint64_t hash = 0;
+    if (name.size() == 1 + hash_digits) std::from_chars(name.data() + 1, name.data() + name.size(), hash, 16);
+    return name == name_by_hash(ProducerId{hash}) ? ProducerId{hash} : producer_id(name);
+}
+
+// Counts among the gateway's listings for as long as it lives.
+class ListingTurn {
+public:
+    explicit ListingTurn(Services& services) : count_(services.listings) {
+        if (count_ >= limits::listings) {
+            throw Refusal("too many listings are under way: ask again shortly", Status::too_many_requests);
+        }
+        ++count_;
+    }
+    ListingTurn(const ListingTurn&) = delete;
+    ListingTurn& operator=(const ListingTurn&) = delete;
+    ~ListingTurn() { --count_; }
+
+private:
+    std::size_t& count_;
+};
+
+void reply_that_a_shard_is_silent(const Reply& reply) {
+    reply.problem(Status::service_unavailable, "a shard did not answer, so the list would be incomplete: ask again");
+}
+
+// Pages through every shard. The tag of a call is its shard.
+class NumbersListing final : public Caller, public std::enable_shared_from_this<NumbersListing> {
+public:
+    NumbersListing(const Exchange& exchange, std::string prefix)
+        : turn_(exchange.services),
+          calls_(exchange.services.calls()),
+          reply_(exchange.reply),
+          producer_(producer_in_path(exchange)),
+          prefix_(std::move(prefix)) {}
+
+    void ask(ShardId shard, ByteView after) {
+        ++waiting_;
+        calls_.call(shard, request::FindNumbers{prefix_, true, producer_, after}, shared_from_this(), shard);
+    }
+
+    void on_answer(std::uint64_t shard, const answer::Any& answer) override {
+        const auto* page = std::get_if<answer::Numbers>(&answer);
+        if (page == nullptr) return on_failure(shard, Failure::unknown);
+        for (const auto& [process, next] : page->numbers) {
+            lines_.append(fmt::format("{{\"process\":{},\"next\":{}}}\n", json_string(process), next));
+        }
+        if (page->more) ask(static_cast<ShardId>(shard), page->numbers.back().process);
+        count_one();
+    }
+
+    void on_failure(std::uint64_t /*shard*/, Failure /*failure*/) override {
+        is_whole_ = false;
+        count_one();
+    }
+
+private:
+    void count_one() {
+        if (--waiting_ != 0) return;
+        if (!is_whole_) return reply_that_a_shard_is_silent(reply_);
+        reply_.send({.body = lines_.view(), .content_type = "application/x-ndjson"});
+    }
+
+    ListingTurn turn_;
+    Calls& calls_;
+    Reply reply_;
+    ProducerId producer_;
+    std::string prefix_;
+    Buffer lines_;
+    std::size_t waiting_ = 0;
+    bool is_whole_ = true;
+};
+
+class ProducerTotals {
+public:
+    explicit ProducerTotals(Services& services) : turn_(services) {}
+
+    void add(const answer::Producers& of_shard) {
+        more_ = more_ || of_shard.more;
+        for (const ProducerSummary& part : of_shard.producers) {
+            ProducerSummary& total = totals_[part.id];
+            total.id = part.id;
+            if (total.name.empty()) total.name = part.name;
+            total.processes += part.processes;
+            total.bytes += part.bytes;
+        }
+    }
+
+    [[nodiscard]] std::string json() const {
+        std::vector<const ProducerSummary*> largest_first;
+        for (const auto& [id, total] : totals_) largest_first.push_back(&total);
+        std::ranges::stable_sort(largest_first, std::greater(), &ProducerSummary::bytes);
+        std::vector<std::string> items;
+        for (const ProducerSummary* const total : largest_first) {
+            items.push_back(fmt::format(R"({{"name":{},"processes":{},"bytes":{}}})",
+                                        json_string(total->name.empty() ? name_by_hash(total->id) : total->name),
+                                        total->processes, total->bytes));
+        }
+        return fmt::format(R"({{"producers":[{}],"more":{}}})", fmt::join(items, ","), more_);
+    }
+
+private:
+    ListingTurn turn_;
+    std::map<ProducerId, ProducerSummary> totals_;
+    bool more_ = false;
+};
+
+}  // namespace
+
+void list_producers(Exchange& exchange) {
+    Calls& calls = exchange.services.calls();
+    const auto totals = std::make_shared<ProducerTotals>(exchange.services);
+    ask_shards(
+        calls, every_shard(calls), request::ListProducers{},
+        [totals](ShardId /*shard*/, const answer::Any& answer) {
+            if (const auto* producers = std::get_if<answer::Producers>(&answer)) totals->add(*producers);
+        },
+        [totals, reply = exchange.reply](const std::vector<ShardId>& silent) {
+            silent.empty() ? reply.json(totals->json()) : reply_that_a_shard_is_silent(reply);
+        });
+}
+
+void get_producer(Exchange& exchange) {
+    const std::optional<std::string> process = exchange.target.text("process");
+    const std::optional<std::string> prefix = exchange.target.text("prefix");
+    if (process && prefix) throw Refusal("give either process or prefix, not both");
+    if (!process) {
+        const std::string wanted = prefix.value_or(exchange.token.prefix);
+        require_reach(exchange.token, wanted);
+        const auto listing = std::make_shared<NumbersListing>(exchange, wanted);
+        for (const ShardId shard : every_shard(exchange.services.calls())) listing->ask(shard, {});
+        return;
+    }
+    checked_type_of(*process);
+    require_reach(exchange.token, *process);
+    const request::FindNumbers request{*process, false, producer_in_path(exchange)};
+    exchange.ask(*process, request, [reply = exchange.reply](const answer::Any& answer) {
+        const auto* found = std::get_if<answer::Numbers>(&answer);
+        if (found == nullptr) return reply.failure(Failure::unknown);
+        reply.json(fmt::format(R"({{"next":{}}})", found->numbers.empty() ? 1 : found->numbers.front().next));
+    });
+}
+
+void forget_producer(Exchange& exchange) {
+    Calls& calls = exchange.services.calls();
+    ask_shards(
+        calls, every_shard(calls), request::ForgetProducer{producer_in_path(exchange)},
+        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
+        [reply = exchange.reply](const std::vector<ShardId>& silent) {
+            if (!silent.empty()) return reply.failure(Failure::unknown);
+            reply.done("forgotten");
+        });
+}
+
+}  // namespace tandem::gateway

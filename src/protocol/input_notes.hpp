@@ -1,0 +1,88 @@
+// What may follow a request::Input in its payload. Most inputs need none of these, and so pay no byte for them.
+#pragma once
+
+#include <variant>
+
+#include "base/hash.hpp"
+#include "base/wire.hpp"
+
+namespace tandem {
+
+// Tells a repeat of an input from a different input under the same number or key. Zero stands for "not known".
+using InputDigest = std::uint32_t;
+
+inline InputDigest digest_from(std::uint64_t hash) {
+    const auto digest = static_cast<InputDigest>(hash);
+    return digest == 0 ? 1 : digest;
+}
+
+// 128 bits of an idempotency key's hash.
+struct KeyId {
+    wire::Fixed64 low{};
+    wire::Fixed64 high{};
+    friend bool operator==(const KeyId&, const KeyId&) = default;
+};
+
+namespace input_note {
+
+// Of what the client sent, which no deploy changes. Without this note, that is the message itself.
+struct Digest {
+    InputDigest digest = 0;
+};
+
+// With a producer's first input to a process, so that producers can be listed by name.
+struct Producer {
+    ByteView name;
+};
+
+// With an input under an idempotency key.
+struct Key {
+    KeyId id;
+};
+
+// The input has no message, because only an earlier module accepts it. Unless it is a repeat, it is refused.
+struct Outdated {
+    ByteView problem;
+};
+
+// The gateway sent it before an earlier input of this producer to this process was answered.
+struct Follows {};
+
+using Any = std::variant<Digest, Producer, Key, Outdated, Follows>;
+
+}  // namespace input_note
+
+// The longest name of a producer that is logged. One with a longer name is listed by its hash.
+inline constexpr std::size_t longest_listed_producer = 200;
+
+// All the notes of one input, as plain values. Each is absent if it has its default.
+struct InputNotes {
+    InputDigest digest = 0;
+    ByteView producer;
+    KeyId key;
+    ByteView outdated;
+    bool follows = false;
+
+    void put(Buffer& out) const {
+        const auto put_if = [&](bool present, const auto& note) {
+            if (present) wire::put_frame<input_note::Any>(out, note);
+        };
+        put_if(digest != 0, input_note::Digest{digest});
+        put_if(!producer.empty() && producer.size() <= longest_listed_producer, input_note::Producer{producer});
+        put_if(key != KeyId{}, input_note::Key{key});
+        put_if(!outdated.empty(), input_note::Outdated{outdated});
+        put_if(follows, input_note::Follows{});
+    }
+
+    // False if they are malformed.
+    bool read(ByteView notes) {
+        const wire::Overloaded take{[&](const input_note::Digest& note) { digest = note.digest; },
+                                    [&](const input_note::Producer& note) { producer = note.name; },
+                                    [&](const input_note::Key& note) { key = note.id; },
+                                    [&](const input_note::Outdated& note) { outdated = note.problem; },
+                                    [&](const input_note::Follows& /*note*/) { follows = true; }};
+        return wire::for_each_frame<input_note::Any>(notes, take).empty();
+    }
+};
+
+}  // namespace tandem

@@ -1,0 +1,98 @@
+#include "runtime/state/keys.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "runtime/limits.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+wire::Fixed64 mix(std::string_view process, wire::Fixed64 low) {
+    return wire::Fixed64{hash64(process, static_cast<std::uint64_t>(low))};
+}
+
+}  // namespace
+
+const Keys::Use* Keys::find(std::string_view process, KeyId key) const {
+    const auto found = uses_.find(KeyId{mix(process, key.low), key.high});
+    return found == uses_.end() ? nullptr : &found->second;
+}
+
+void Keys::add(std::string_view process, KeyId key, InputDigest digest, ByteView reply, WallTime now) {
+    insert({{mix(process, key.low), key.high}, now}, {digest, wire::Fixed64{hash64(process)}, std::string(reply)});
+}
+
+void Keys::insert(const Age& age, Use use) {
+    const auto [added, is_new] = uses_.emplace(age.id, std::move(use));
+    if (!is_new) return;
+    oldest_first_.push_back(age);
+    count(added->second, 1);
+}
+
+void Keys::count(const Use& use, std::int64_t times) {
+    constexpr std::int64_t bookkeeping = 128;
+    const std::int64_t change = times * (bookkeeping + std::ssize(use.reply));
+    bytes_ += change;
+    if ((bytes_by_process_[use.process] += change) == 0) bytes_by_process_.erase(use.process);
+}
+
+void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply) {
+    const auto found = uses_.find(mix(process, low));
+    if (found == uses_.end()) return;
+    count(found->second, -1);
+    found->second.reply = reply;
+    count(found->second, 1);
+}
+
+void Keys::expire(WallTime now) {
+    while (!empty() && now - oldest_first_.front().since > limits::key_age) {
+        const auto found = uses_.find(oldest_first_.front().id);
+        count(found->second, -1);
+        uses_.erase(found);
+        oldest_first_.pop_front();
+    }
+    if (empty()) uses_ = decltype(uses_)();  // Gives its memory back.
+}
+
+std::optional<std::string> Keys::explain_full(std::string_view process) const {
+    const auto explain = [](std::string_view whose, std::size_t limit) {
+        return fmt::format(
+            "{} keeps {} MiB of idempotency keys and their replies, and takes no new key until some are a day old: "
+            "number the inputs with Tandem-Producer and Tandem-Seq instead",
+            whose, limit / limits::mib);
+    };
+    const auto own = bytes_by_process_.find(wire::Fixed64{hash64(process)});
+    if (own != bytes_by_process_.end() && std::cmp_greater_equal(own->second, limits::key_bytes_of_process)) {
+        return explain(process, limits::key_bytes_of_process);
+    }
+    if (!is_closed_) return std::nullopt;
+    return explain("the process's shard", limits::key_bytes_of_shard);
+}
+
+bool Keys::should_be_closed() const {
+    return std::cmp_greater_equal(bytes_, limits::key_bytes_of_shard);
+}
+
+void Keys::save(Buffer& out) const {
+    wire::put(out, is_closed_, oldest_first_.size());
+    for (const Age& age : oldest_first_) wire::put(out, age, uses_.at(age.id));
+}
+
+void Keys::load(wire::Reader& in) {
+    in.read(is_closed_);
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        const auto age = in.get<Age>();
+        insert(age, in.get<Use>());
+    }
+}
+
+void Keys::load_format_2(wire::Reader& in) {
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        const Age age{{in.get<wire::Fixed64>()}, in.get<WallTime>()};
+        insert(age, {.reply = in.get<std::string>()});
+    }
+}
+
+}  // namespace tandem::runtime

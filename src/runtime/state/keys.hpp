@@ -1,0 +1,70 @@
+// A shard's idempotency keys, each with its reply. None goes before its time, so a full table takes no new ones.
+// Times here are served times: see ShardState::served.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <string>
+
+#include "base/fifo.hpp"
+#include "protocol/input_notes.hpp"
+#include "protocol/requests.hpp"
+
+namespace tandem::runtime {
+
+class Keys {
+public:
+    struct Use {
+        InputDigest digest = 0;
+        wire::Fixed64 process{};  // The hash of its name.
+        std::string reply;
+
+        [[nodiscard]] bool had_other_input(InputDigest other) const { return digest != 0 && digest != other; }
+    };
+
+    // Null if the key is unused.
+    [[nodiscard]] const Use* find(std::string_view process, KeyId key) const;
+    void add(std::string_view process, KeyId key, InputDigest digest, ByteView reply, WallTime now);
+    // For an input that waited as mail, where only the low half of its key is kept.
+    void set_reply(std::string_view process, wire::Fixed64 low, ByteView reply);
+    void expire(WallTime now);
+    [[nodiscard]] bool empty() const { return oldest_first_.empty(); }
+    // Why the process can be given no new key, if that is so.
+    [[nodiscard]] std::optional<std::string> explain_full(std::string_view process) const;
+
+    // The whole table closes only on the primary's logged word. Its size depends on every process's replies, so a
+    // handler that is not deterministic could otherwise make the copies disagree about a neighbour's input.
+    [[nodiscard]] bool should_be_closed() const;
+    [[nodiscard]] bool is_closed() const { return is_closed_; }
+    void set_closed(bool closed) { is_closed_ = closed; }
+
+    void save(Buffer& out) const;
+    void load(wire::Reader& in);
+    void load_format_2(wire::Reader& in);
+
+private:
+    // The low half of an id here has the process mixed in, and is enough to find a place in the table.
+    struct ByLowHalf {
+        using is_transparent = void;
+        std::size_t operator()(wire::Fixed64 low) const { return static_cast<std::size_t>(low); }
+        std::size_t operator()(KeyId id) const { return (*this)(id.low); }
+        bool operator()(KeyId one, KeyId other) const { return one == other; }
+        bool operator()(wire::Fixed64 low, KeyId id) const { return low == id.low; }
+    };
+
+    struct Age {
+        KeyId id;
+        WallTime since;
+    };
+
+    void insert(const Age& age, Use use);
+    void count(const Use& use, std::int64_t times);
+
+    boost::unordered_flat_map<KeyId, Use, ByLowHalf, ByLowHalf> uses_;
+    Fifo<Age> oldest_first_;
+    std::int64_t bytes_ = 0;
+    bool is_closed_ = false;
+    boost::unordered_flat_map<wire::Fixed64, std::int64_t> bytes_by_process_;
+};
+
+}  // namespace tandem::runtime
