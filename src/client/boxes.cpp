@@ -9,7 +9,14 @@ namespace {
 
 constexpr Duration pause_between_attempts = std::chrono::milliseconds(50);  // On one box.
 constexpr Duration pause_between_standbys = std::chrono::milliseconds(500);
+constexpr Duration time_for_names = std::chrono::milliseconds(250);
 constexpr Duration look_interval_in_doubt = std::chrono::milliseconds(5);
+
+// Keeps the old address if the name server has none. With neither, the connection reports the cause.
+void find_address(Target& target) {
+    std::string failure;
+    if (auto address = look_up(target, failure)) target.address = std::move(address);
+}
 
 }  // namespace
 
@@ -24,6 +31,11 @@ Boxes::Boxes(const Access& access, const ClientOptions& options, std::string pro
         std::iter_swap(order_.begin(), std::ranges::find(order_, *options.first_endpoint % order_.size()));
     }
     current_.box = order_.front();
+    // Addresses are found now, because a name server that goes silent later must not hold up a client that has a box.
+    const Instant deadline = steady_now() + time_for_names;
+    for (const std::size_t box : order_) {
+        if (steady_now() < deadline) find_address(boxes_[box].target);
+    }
 }
 
 Boxes::Change Boxes::tend(Instant now, bool is_awaited) {
@@ -120,7 +132,8 @@ void Boxes::start_attempt(Instant now, Change& change) {
         order_.push_back(box);
         if (now < boxes_[box].next_attempt || std::ranges::count(attempts_, box, &Attempt::box) != 0) continue;
         // In a search a new connection to the same box may help, if it is the old one that is broken.
-        if (!is_searching_ && box == current_.box) continue;
+        if (!is_searching_ && (box == current_.box || !boxes_[box].target.address)) continue;
+        if (is_searching_ && std::exchange(boxes_[box].may_have_moved, false)) find_address(boxes_[box].target);
         Attempt attempt{box, std::make_unique<Connection>(boxes_[box].target, from_client::Hello{token_, producer_},
                                                           silence_, now)};
         attempt.connection->send();
@@ -133,6 +146,7 @@ std::unique_ptr<Connection> Boxes::give_up(Attempt& attempt, Instant now, Change
     std::unique_ptr<Connection> connection = std::move(attempt.connection);
     Box& box = boxes_[attempt.box];
     box.next_attempt = now + pause_between_attempts;
+    box.may_have_moved = true;
     trouble_ =
         fmt::format("{}: {}", box.target.url, connection->failure().empty() ? fell_silent : connection->failure());
     // A standby that is turned away matters only once it is needed.

@@ -42,6 +42,7 @@ private:
     struct Box {
         Target target;
         Instant next_attempt;
+        bool may_have_moved = false;  // It has failed since its name was looked up.
     };
 
     struct Attempt {

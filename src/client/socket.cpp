@@ -1,7 +1,6 @@
 #include "client/socket.hpp"
 
 #include <fmt/core.h>
-#include <netdb.h>
 #include <netinet/in.h>
 #include <openssl/err.h>
 #include <sys/socket.h>
@@ -47,6 +46,15 @@ tcp_info tcp_info_of(int socket) {
 
 }  // namespace
 
+std::shared_ptr<addrinfo> look_up(const Target& target, std::string& failure) {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    addrinfo* found = nullptr;
+    const int error = ::getaddrinfo(target.host.c_str(), target.port.c_str(), &hints, &found);
+    if (error == 0) return {found, freeaddrinfo};
+    failure = ::gai_strerror(error);
+    return nullptr;
+}
+
 std::vector<Target> targets_of(const Access& access) {
     if (access.endpoints.empty()) throw ClientError("a client needs at least one endpoint");
     std::vector<Target> targets;
@@ -73,13 +81,8 @@ Socket::Socket(const Target& target) {
 }
 
 void Socket::connect(const Target& target) {
-    const addrinfo hints{.ai_socktype = SOCK_STREAM};
-    addrinfo* found = nullptr;
-    if (const int error = ::getaddrinfo(target.host.c_str(), target.port.c_str(), &hints, &found); error != 0) {
-        failure_ = ::gai_strerror(error);
-        return;
-    }
-    const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(found, freeaddrinfo);
+    const std::shared_ptr<addrinfo> address = target.address ? target.address : look_up(target, failure_);
+    if (!address) return;
     fd_.reset(::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (!fd_) return check_errno();
     const int on = 1;

@@ -2,6 +2,7 @@
 // certificate from the cluster's authority, that it has the endpoint's address. Trouble is a state, not an exception.
 #pragma once
 
+#include <netdb.h>
 #include <openssl/ssl.h>
 
 #include <memory>
@@ -24,7 +25,11 @@ struct Target {
     std::shared_ptr<SSL_CTX> tls;  // Null for http.
     // From the latest connection. With it the next need not parse and check the certificate, which is most of its cost.
     std::shared_ptr<Ticket> ticket = std::make_shared<Ticket>();
+    std::shared_ptr<addrinfo> address;  // While it is null, each connection looks the host up.
 };
+
+// Blocks for as long as the name server takes. Returns null, and sets `failure`, if the host is not found.
+std::shared_ptr<addrinfo> look_up(const Target& target, std::string& failure);
 
 // One for each endpoint. Throws ClientError if there is none, or if one or the authority is malformed.
 std::vector<Target> targets_of(const Access& access);
