@@ -55,7 +55,7 @@ public:
     }
 
     [[nodiscard]] bool has_backlog() const { return !waiting_.empty(); }
-    bool take_dropped() { return std::exchange(dropped_, false); }
+    bool take_dropped() { return std::exchange(workspace_.has_freed_much, false); }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
 
 private:
@@ -130,7 +130,7 @@ private:
         reports_.put(out, from_node::BinReturned{take.bin});
     }
     void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& /*out*/) {
-        dropped_ |= slot.copy != nullptr;
+        workspace_.has_freed_much |= slot.copy != nullptr;
         slot.copy.reset();
     }
 
@@ -138,7 +138,6 @@ private:
     NodeShelf* shelf_;
     runtime::Reports reports_;
     std::uint64_t round_ = 0;
-    bool dropped_ = false;
     boost::unordered_flat_map<ShardId, Slot> slots_;
     std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
 };

@@ -42,7 +42,7 @@ public:
     // Gives each shard with queued orders one more share.
     void work(Buffer& out);
 
-    // Whether a shard has been dropped, and its memory freed, since the last call.
+    // Whether a shard, or much of one, has been dropped and its memory freed since the last call.
     bool take_dropped();
 
     [[nodiscard]] const Activity& activity() const;

@@ -3,7 +3,7 @@ tandem_add_module(suspects_mended suspects.cpp)
 target_compile_definitions(suspects_mended PRIVATE SUSPECTS_MENDED)
 
 string(JOIN : heavy Load.* Consoles.* Upgrade.* Clients.AStateThatOutgrows* Clients.LargeAnswers* Parking.Several*
-       */Allocates */SetsTooManyTimers)
+       *Storm.* */Allocates */SetsTooManyTimers)
 tandem_test(containment tandem_client tandem_net tandem_test_cluster ALONE ${heavy})
 target_sources(containment_test PRIVATE bystanders.cpp fixture.cpp)
 add_dependencies(containment_test suspects suspects_mended careless_module)

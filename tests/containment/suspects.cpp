@@ -1,6 +1,7 @@
 // With SUSPECTS_MENDED this is a later version: it no longer misbehaves, bills double, and has another state layout.
 #include "suspects.hpp"
 
+#include <cstdlib>
 #include <numeric>
 
 namespace suspects {
@@ -91,6 +92,10 @@ struct Account {
         if (way == Way::emits_an_address) ctx.emit(Total{address});
         if (way == Way::emits_uninitialised_memory) ctx.emit(Total{uninitialised()});
         if (way == Way::keeps_an_address) total = address;
+        if (way == Way::aborts) std::abort();
+        for (int left = 20'000 * (address >> 16 & 1); way == Way::sets_timers_by_an_address && left > 0; --left) {
+            ctx.after(std::chrono::milliseconds(1), Total{});
+        }
     }
 };
 #ifdef SUSPECTS_MENDED

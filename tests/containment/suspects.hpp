@@ -30,6 +30,8 @@ enum class Way : std::uint8_t {
     emits_an_address,
     emits_uninitialised_memory,
     keeps_an_address,
+    aborts,
+    sets_timers_by_an_address,
 };
 
 struct Misbehave {

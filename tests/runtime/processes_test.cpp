@@ -154,6 +154,44 @@ TEST_F(Processes, AnExitLeavesNoRecordBehind) {
     EXPECT_EQ(start_and_exit(10, 50), size);
 }
 
+TEST_F(Processes, OnceItsRecordsHaveExpiredOneThatHasEndedLeavesOnlyTheirNumber) {
+    constexpr std::size_t jobs = 2000;
+    const auto job = [](std::size_t key) { return "w/{jobs}" + std::to_string(key); };
+    const ShardId shard = shard_of(job(0), shard_count);
+    const std::string boss = name_on((shard + 1) % shard_count);
+    const std::size_t before = rig.snapshot_of(shard, true).size();
+    for (std::size_t key = 0; key < jobs; ++key) rig.run(boss, {{send, 0, job(key)}, {emit, 3}, {exit}});
+    rig.serve(4min);
+    EXPECT_THAT(rig.records(job(7)), SizeIs(3));
+    rig.serve(2min);
+    EXPECT_LT(rig.snapshot_of(shard, true).size() - before, 13 * jobs);
+
+    restart_from_snapshots();
+    const auto numbers_after = [&](const std::string& process, RecordNumber after) {
+        const auto answer = std::get<answer::Subscribed>(rig.ask(request::Subscribe{process, after}));
+        return std::pair(answer.after + 1, reports_in(answer.records).size());
+    };
+    EXPECT_EQ(numbers_after(job(7), 0), std::pair(RecordNumber{4}, std::size_t{0}));
+    for (const std::size_t key : {std::size_t{7}, std::size_t{8}, jobs}) rig.run(job(key), {{emit, 1}});
+    EXPECT_EQ(numbers_after(job(7), 3), std::pair(RecordNumber{4}, std::size_t{1}));
+    EXPECT_EQ(numbers_after(job(8), 3), std::pair(RecordNumber{4}, std::size_t{1}));
+    EXPECT_EQ(numbers_after(job(jobs), 0), std::pair(RecordNumber{1}, std::size_t{1}));
+}
+
+TEST_F(Processes, OneThatHasEndedStillKnowsItsProducerAfterARest) {
+    const auto input = [&](int key, std::uint64_t seq) {
+        return rig.ask(request::Input{"w/{jobs}" + std::to_string(key), ProducerId{1}, seq,
+                                      encode_message(Script{{{emit, 1}, {exit}}})});
+    };
+    for (int key = 0; key < 100; ++key) input(key, 1);
+    rig.serve(7min);
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Duplicate>(input(99, 1)));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{"w/{jobs}98"})));
+    EXPECT_TRUE(is<answer::Saved>(input(97, 2)));
+    EXPECT_EQ(rig.records("w/{jobs}97").size(), 1);
+}
+
 TEST_F(Processes, AWatcherHearsOfAnExitOnce) {
     rig.run(a, {{watch, 0, b}, {watch, 0, b}});
     rig.run(c, {{watch, 0, b}});

@@ -18,6 +18,7 @@
 #include "base/os/cpu_clock.hpp"
 #include "base/os/file.hpp"
 #include "base/page.hpp"
+#include "host/node/clean_crash.hpp"
 #include "host/node/seal.hpp"
 
 namespace tandem {
@@ -85,7 +86,11 @@ public:
         }
         const bool sent_from_outside = info.si_code <= 0 && info.si_pid != getpid();
         for (const Crash& crash : crashes) {
-            if (crash.signal == signal && in_user_code() && !sent_from_outside) report(crash.description);
+            if (crash.signal != signal || !in_user_code() || sent_from_outside) continue;
+            const std::span stack = describe(crash.description);
+            if (activity_->recovery == nullptr || !is_clean_crash(info, context, stack)) send_and_exit();
+            activity_->crash_reason = {reason_.data(), std::exchange(reason_size_, 0)};
+            siglongjmp(*activity_->recovery, 1);
         }
         std::signal(signal, SIG_DFL);
         std::raise(signal);
@@ -158,11 +163,16 @@ private:
         send_and_exit();
     }
 
-    [[noreturn]] void report(std::string_view how) {
+    // Writes the reason with the stack, and returns the stack.
+    std::span<void*> describe(std::string_view how) {
         write_reason(activity_->running, how);
-        std::array<void*, 24> frames{};
-        const auto count = static_cast<std::size_t>(backtrace(frames.data(), frames.size()));
-        for (const void* const frame : std::span(frames).first(count)) write_frame(frame);
+        const auto count = static_cast<std::size_t>(backtrace(stack_.data(), static_cast<int>(stack_.size())));
+        for (const void* const frame : std::span(stack_).first(count)) write_frame(frame);
+        return std::span(stack_).first(count);
+    }
+
+    [[noreturn]] void report(std::string_view how) {
+        describe(how);
         send_and_exit();
     }
 
@@ -217,6 +227,7 @@ private:
     std::atomic<bool> must_trim_ = false;
     std::atomic<bool> is_trimming_ = false;  // That time is not the step's.
     bool failed_in_step_ = false;
+    std::array<void*, 24> stack_{};
     std::array<char, 4096> reason_{};
     std::size_t reason_size_ = 0;
     Buffer frame_;

@@ -32,6 +32,7 @@ Pages pages_around(const char* start, std::size_t size) {
 
 struct SealedModule {
     ModuleHeap heap;
+    const void* base = nullptr;
     std::vector<Pages> variables;
     char* gamma_sign = nullptr;   // Where lgamma leaves a second result. It is put back, and counts as no change.
     int statics_in_progress = 0;  // One's initialiser may reach another.
@@ -134,6 +135,7 @@ Library open_sealed(const std::filesystem::path& file) {
         throw;
     }
     ModuleHeap::stop_filling();
+    module->base = base_of(handle);
     module->variables = variables_of(handle);
     module->gamma_sign = gamma_sign_of(handle, file);
     module->next = std::exchange(first_module, module);
@@ -143,6 +145,20 @@ Library open_sealed(const std::filesystem::path& file) {
 
 bool is_sealed(const void* address) {
     return module_of(address) != nullptr;
+}
+
+bool is_module_code(const void* address) {
+    Dl_info place{};
+    if (::dladdr(address, &place) == 0) return false;
+    const SealedModule* module = first_module;
+    while (module != nullptr && module->base != place.dli_fbase) module = module->next;
+    return module != nullptr;
+}
+
+bool is_initialising_static() {
+    const SealedModule* module = first_module;
+    while (module != nullptr && module->statics_in_progress == 0) module = module->next;
+    return module != nullptr;
 }
 
 bool unseal_page(void* address, const void* instruction) {

@@ -18,6 +18,8 @@ void fill_cache(const std::function<void()>& fill);
 // The rest is safe in a signal handler.
 
 [[nodiscard]] bool is_sealed(const void* address);
+[[nodiscard]] bool is_module_code(const void* address);
+[[nodiscard]] bool is_initialising_static();
 
 // After `instruction` has faulted on a sealed address: keeps a copy of the page, and makes it writable. False if too
 // many are open already.

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <csetjmp>
 
 #include "base/hash.hpp"
 #include "protocol/node_frames.hpp"
@@ -53,6 +54,9 @@ struct Activity {
     std::string_view process;
     std::string_view doing;  // Usually the message's type.
     bool is_trying_to_save = false;
+    // Set while the step can be undone. After a clean crash the guard jumps there, and does not end the node.
+    sigjmp_buf* recovery = nullptr;
+    mutable std::string_view crash_reason;
 
     Chore chore;
 };

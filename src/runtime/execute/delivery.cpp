@@ -54,6 +54,7 @@ namespace {
     turn.shard.digests.keep_name(process.name);
     turn.shard.timers.remove(process);
     process.timers.reset();
+    turn.shard.has_expiring |= process.output != nullptr;
     process.producers.drop_replies();
     process.events = 0;
     ++turn.lives_ended;

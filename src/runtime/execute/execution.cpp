@@ -97,6 +97,22 @@ void excuse_silence(ShardState& shard, const Entry& entry) {
     }
 }
 
+// The latest records of a process that has ended go by their age alone, unless its type asks for more than is usual.
+void expire_ended_output(ShardState& shard, Process& process, const Retention& retention) {
+    OutputLog& log = process.output->log;
+    if (shard.in_format_2 || retention.records > limits::output_records) return;
+    if (log.has_records_since(shard.served() - retention.age)) {
+        shard.has_expiring = true;
+    } else if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
+        log = OutputLog(log.latest());
+    } else {
+        shard.last_records.add(process.name, log.latest());
+        process.output.reset();
+        shard.has_expiring = true;  // The next sweep puts what is left to rest.
+        shard.processes.tidy(process);
+    }
+}
+
 void expire(ShardState& shard, Process& process) {
     process.producers.expire_replies(shard.served());
     shard.has_expiring |= process.producers.has_replies();
@@ -105,6 +121,7 @@ void expire(ShardState& shard, Process& process) {
     const Retention retention = type == nullptr ? Retention{} : type->retention;
     process.output->log.trim(shard.served(), retention);
     shard.has_expiring |= process.output->log.has_expiring(retention);
+    if (!process.is_alive()) expire_ended_output(shard, process, retention);
 }
 
 // Rides on whatever entry comes next, so that an idle shard wakes for it only while something is to expire.
@@ -116,9 +133,10 @@ void sweep(ShardState& shard) {
     shard.endings.expire();
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
-    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+    for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
         if (Process* const process = shard.processes.awake_at(place)) expire(shard, *process);
     }
+    shard.last_records.merge();
 }
 
 // The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
@@ -141,7 +159,10 @@ void execute(Turn& turn, const Entry& entry) {
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
     if (shard.now >= shard.next_sweep) {
+        const std::size_t before = shard.last_records.size();
         sweep(shard);
+        turn.workspace.has_freed_much |=
+            shard.last_records.size() - before > std::max(shard.processes.size() / 4, limits::kib);
         turn.workspace.held_state.drop_if_abandoned(shard.now);
     }
     if (shard.in_format_2) format_2::begin_entry(turn);

@@ -151,7 +151,7 @@ private:
     }
 
     void do_emit(ByteView message) {
-        auto& [log, subscribers] = ensure(process_.output);
+        auto& [log, subscribers] = shard_.output_of(process_);
         const Retention& retention = process_.instance.type().retention;
         const ByteView record = log.append(message, shard_.served(), retention);
         shard_.has_expiring |= log.has_expiring(retention);
@@ -291,16 +291,38 @@ void try_saving_if_distrusted(const Process& process) {
     type.chores->activity.is_trying_to_save = false;
 }
 
-[[gnu::cold]] Handled undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved) {
+abi::Status call_handler(Workspace& workspace, Process& process, abi::Context& context, ByteView message) {
+    BufferOutput error(workspace.error);
+    return process.instance.type().code.handle(process.instance.object(), &context, to_abi(message), &error);
+}
+
+// Empty after a clean crash.
+[[gnu::cold, gnu::noinline]] std::optional<abi::Status> call_recoverably(Workspace& workspace, Process& process,
+                                                                         abi::Context& context, ByteView message) {
+    constexpr std::size_t most_leaked = 256 * limits::mib;  // Then a crash restarts the node, which frees it all.
+    sigjmp_buf recovery;
+    if (sigsetjmp(recovery, 0) != 0) {
+        workspace.activity.recovery = nullptr;
+        workspace.leaked_bytes += limits::kib + workspace.state.size();
+        return std::nullopt;
+    }
+    if (workspace.leaked_bytes < most_leaked) workspace.activity.recovery = &recovery;
+    const abi::Status status = call_handler(workspace, process, context, message);
+    workspace.activity.recovery = nullptr;
+    return status;
+}
+
+[[gnu::cold]] Handled undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved,
+                                   bool crashed) {
     const Buffer error = std::move(workspace.error);
     const std::string how = std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
     if (!is_saved) step.fail(how);
-    TANDEM_RARE("a throw is undone on the spot");
+    TANDEM_RARE("a failed event is undone on the spot");
     const ProcessType& type = process.instance.type();
-    process.instance.reset();
+    crashed ? process.instance.abandon() : process.instance.reset();
     process.instance.keep({&type, workspace.state.view()});
     workspace.reply.clear();
-    workspace.refusal = step.explain(how);
+    workspace.refusal = crashed ? std::string(workspace.activity.crash_reason) : step.explain(how);
     return {.undone = true};
 }
 
@@ -318,12 +340,11 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
     if (process.instance.object() == nullptr) [[unlikely]] {
         if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
     }
-    const abi::Status status = [&] {
-        BufferOutput error(workspace.error);
-        return process.instance.type().code.handle(process.instance.object(), &context, to_abi(event.message), &error);
-    }();
-    if (status == abi::Status::threw) [[unlikely]]
-        return undo_or_fail(workspace, process, step, is_saved);
+    const std::optional<abi::Status> status = is_saved ? call_recoverably(workspace, process, context, event.message)
+                                                       : call_handler(workspace, process, context, event.message);
+    if (!status || status == abi::Status::threw) [[unlikely]] {
+        return undo_or_fail(workspace, process, step, is_saved, !status);
+    }
     call.finish();
     if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
     handled.malformed = status != abi::Status::ok;

@@ -8,7 +8,7 @@ namespace tandem::runtime {
 struct Handled {
     bool malformed = false;  // The message could not be decoded, so nothing ran.
     bool exits = false;      // The handler called exit(). Its instance is already gone.
-    bool undone = false;     // It threw, and nothing is left of the event. Workspace::refusal says why.
+    bool undone = false;     // It failed, and nothing is left of the event. Workspace::refusal says why.
     bool fed_congestion = false;
     std::uint64_t digest = 0;  // Of everything that the handler did outside its own state.
     std::size_t effect_bytes = 0;

@@ -23,14 +23,16 @@ struct Workspace {
     Activity activity;
     Chores chores;
     Postbag postbag;
-    Buffer encoded;       // An answer on its way out.
-    Buffer reply;         // The running handler's, to a client.
-    Buffer error;         // The running handler's exception.
-    Buffer letter;        // The local letter being delivered, which its handler's sends must not move.
-    Buffer due_names;     // Of the processes whose timers the running Tick fires.
-    Buffer converted;     // A message of another version.
-    Buffer state;         // A state being audited, or saved in case its handler throws.
-    std::string refusal;  // Why the running handler's latest call was turned down.
+    Buffer encoded;                // An answer on its way out.
+    Buffer reply;                  // The running handler's, to a client.
+    Buffer error;                  // The running handler's exception.
+    Buffer letter;                 // The local letter being delivered, which its handler's sends must not move.
+    Buffer due_names;              // Of the processes whose timers the running Tick fires.
+    Buffer converted;              // A message of another version.
+    Buffer state;                  // A state being audited, or saved in case its handler throws.
+    std::string refusal;           // Why the running handler's latest call was turned down.
+    std::size_t leaked_bytes = 0;  // By crashes that were undone, as their saved states measure it.
+    bool has_freed_much = false;
     ModuleHash first_module;
     Programs programs;
     Spill spill;

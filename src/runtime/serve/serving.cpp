@@ -36,7 +36,7 @@ public:
         if (const schema::Problem problem = check_name(turn_, subscribe.process)) return refuse(*problem);
         shard_.subscriptions.remove(client_, shard_.processes);
         Process& process = shard_.processes.find_or_add(subscribe.process);
-        const OutputLog& log = ensure(process.output).log;
+        const OutputLog& log = shard_.output_of(process).log;
         const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()));
         if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
         answer(backlog);

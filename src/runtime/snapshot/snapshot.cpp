@@ -283,6 +283,7 @@ void save_snapshot(ShardState& shard, Buffer& out) {
     shard.outbox.save(out);
     save_inputs(shard, out);
     shard.endings.save(out);
+    shard.last_records.save(out);
     wire::put(out, shard.caution);
     wire::put(out, shard.processes.size());
     shard.processes.peek_at_each([&](const Process& process) { save_process(shard, process, out); });
@@ -308,6 +309,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     load_inputs(shard, in, format);
     if (format != 2) {
         shard.endings.load(in);
+        shard.last_records.load(in);
         in.read(shard.caution);
     }
     for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, format, workspace);

@@ -1,7 +1,7 @@
 // After a handler has failed, a shard is *cautious* for a while: it saves a process's state before each event of that
-// kind, so that another throw is undone on the spot. Without a saved state a throw costs the copy a reload. The process
-// parks just the same either way, but caution follows from the log, so that no backup is caught out where its primary
-// was not.
+// kind, so that another throw or clean crash is undone on the spot. Without a saved state it costs the copy a reload.
+// The process parks just the same either way, but caution follows from the log, so that no backup is caught out where
+// its primary was not.
 #pragma once
 
 #include "runtime/state/process.hpp"

@@ -105,6 +105,10 @@ void Instance::save(std::string_view process, Buffer& out) const {
     size_ = out.size() - start;
 }
 
+void Instance::abandon() {
+    ::operator delete (std::exchange(data_, nullptr), std::align_val_t{std::exchange(type_, nullptr)->code.alignment});
+}
+
 void Instance::reset() {
     if (type_ == nullptr) return;
     if (form_ == Form::kept_bytes) delete[] static_cast<char*>(data_);

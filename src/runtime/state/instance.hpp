@@ -35,6 +35,8 @@ public:
     void save(std::string_view process, Buffer& out) const;
     // Outside a step, a distrusted destructor is left out, and whatever the object holds is leaked.
     void reset();
+    // Leaks what the object holds, for when a crash may have left it unfit for its destructor.
+    void abandon();
 
     explicit operator bool() const { return type_ != nullptr; }
     [[nodiscard]] void* object() const { return form_ == Form::object ? data_ : nullptr; }

@@ -46,7 +46,7 @@ void OutputLog::trim(WallTime now, const Retention& retention) {
 }
 
 answer::Subscribed OutputLog::read(RecordNumber after) const {
-    if (after >= latest_) return {.after = latest_};
+    if (after >= latest_ || blocks_.empty()) return {.after = latest_};
     after = std::max(after, blocks_.front().first - 1);
     const Block& block = *std::prev(std::ranges::upper_bound(blocks_, after + 1, {}, &Block::first));
     wire::Reader records(records_.view().substr(block.offset - blocks_.front().offset));
@@ -72,7 +72,7 @@ void OutputLog::load(wire::Reader& in) {
         if (!blocks_.empty() && (block.offset < blocks_.back().offset || block.offset > end_offset())) in.fail();
         blocks_.push_back(block);
     }
-    if (blocks_.empty() != (latest_ == 0)) in.fail();
+    if (!blocks_.empty() && latest_ == 0) in.fail();
 }
 
 }  // namespace tandem::runtime

@@ -17,7 +17,13 @@ struct Retention {
 
 class OutputLog {
 public:
+    // It has no records, and its next follows `latest`.
+    explicit OutputLog(RecordNumber latest = 0) : latest_(latest) {}
+
     [[nodiscard]] RecordNumber latest() const { return latest_; }
+    [[nodiscard]] bool has_records_since(WallTime time) const {
+        return !blocks_.empty() && blocks_[blocks_.size() - 1].last_written >= time;
+    }
 
     // Returns the record as it is kept, valid until the next change.
     ByteView append(ByteView message, WallTime now, const Retention& retention);

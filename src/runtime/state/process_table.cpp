@@ -23,8 +23,7 @@ Process& ProcessTable::add(std::string_view name) {
     if (4 * all_.size() <= 3 * slots_.size()) {
         index(record);
     } else {
-        slots_.assign(2 * slots_.size(), Slot{});
-        for (const Record each : all_) index(each);
+        index_all(2 * slots_.size());
     }
     return *record.process();
 }
@@ -65,6 +64,11 @@ void ProcessTable::index(Record record) {
     TANDEM_CHECK(slots_[at].record() == record);
 }
 
+void ProcessTable::index_all(std::size_t slots) {
+    slots_.assign(slots, Slot{});
+    for (const Record each : all_) index(each);
+}
+
 void ProcessTable::unindex(Record record) {
     std::size_t at = slot_of(record, hash64(record.name()));
     slots_[at] = {};
@@ -83,6 +87,10 @@ void ProcessTable::tidy_rare(Process& process) {
     all_[process.place] = all_.back();
     all_.pop_back();
     record.destroy();
+    if (slots_.size() == fewest_slots || 16 * all_.size() > slots_.size()) return;
+    index_all(std::max(slots_.size() / 4, fewest_slots));
+    slots_.shrink_to_fit();
+    all_.shrink_to_fit();
 }
 
 }  // namespace tandem::runtime

@@ -133,6 +133,7 @@ private:
     void replace(Record old, Record fresh);
     [[nodiscard]] std::size_t slot_of(Record record, std::uint64_t hash) const;
     void index(Record record);
+    void index_all(std::size_t slots);
     void unindex(Record record);
     void tidy_rare(Process& process);
 

@@ -19,15 +19,17 @@ struct Head {
 bool can_rest(const Process& process) {
     const bool has_timers = process.timers && !process.timers->is_unused();
     const bool may_be_small = process.audited_size < largest_block && !process.outgrew_rest;
-    if (!process.instance || !may_be_small || has_timers || process.ties || process.output) return false;
+    if (!may_be_small || has_timers || process.ties || process.output) return false;
     if (!process.producers.is_settled()) return false;  // A sweep must be able to reach it.
+    if (!process.instance) return !process.producers.empty();
     const ProcessType& type = process.instance.type();
     return !type.chores->distrusts(type.destroying());  // Each rest would leak.
 }
 
 std::size_t habit_of(const Process& process, Resting::Habits& habits) {
     constexpr std::size_t most_with_producers = 100;  // Every process may have a producer of its own.
-    Resting::Habit habit{&process.instance.type(), process.tally, process.producers.only_one()};
+    Resting::Habit habit{process.instance ? &process.instance.type() : nullptr, process.tally,
+                         process.producers.only_one()};
     auto found = std::ranges::find(habits, habit);
     if (found == habits.end() && habits.size() >= most_with_producers) {
         habit.only_producer.reset();
@@ -50,7 +52,7 @@ std::unique_ptr<Resting> Resting::pack(Process& process, Habits& habits, Buffer&
     } else {
         process.producers.save(scratch);
     }
-    process.save_state(scratch);
+    if (process.instance) process.save_state(scratch);
     if (scratch.size() > largest_block) {
         process.outgrew_rest = true;
         scratch = Buffer();  // The state has grown since its audit, by any amount.
@@ -84,7 +86,7 @@ Instance::Saved Resting::unpack(const Habits& habits, Process& process) const {
 
 std::unique_ptr<Process> Resting::wake(const Habits& habits) const {
     auto process = std::make_unique<Process>();
-    process->instance.keep(unpack(habits, *process));
+    if (const Instance::Saved saved = unpack(habits, *process); saved.type != nullptr) process->instance.keep(saved);
     return process;
 }
 

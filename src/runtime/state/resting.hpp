@@ -13,7 +13,7 @@ class Resting {
 public:
     // What many of a shard's resting processes have in common, so that each names its own in one byte.
     struct Habit {
-        const ProcessType* type = nullptr;
+        const ProcessType* type = nullptr;  // Null once the process has ended, and only its producers are left.
         std::uint16_t tally = 0;
         std::optional<ProducerId> only_producer;  // If empty, the block has all the producers.
         friend bool operator==(const Habit&, const Habit&) = default;

@@ -8,6 +8,7 @@
 #include "runtime/state/channels.hpp"
 #include "runtime/state/endings.hpp"
 #include "runtime/state/keys.hpp"
+#include "runtime/state/last_records.hpp"
 #include "runtime/state/process_table.hpp"
 #include "runtime/state/subscriptions.hpp"
 
@@ -50,6 +51,7 @@ struct ShardState {
     std::uint64_t random = 0;  // The term's seed.
     WallTime next_sampled_audit;
     Endings endings;
+    LastRecords last_records;
     Keys keys;
     ProducerNames producer_names;
     Subscriptions subscriptions;
@@ -64,6 +66,11 @@ struct ShardState {
     // The clock by which keys, replies and records expire. It stands still while no client could have used them.
     [[nodiscard]] WallTime served() const { return now - unserved; }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
+    Output& output_of(Process& process) const {
+        if (!process.output) [[unlikely]]
+            ensure(process.output).log = OutputLog(last_records.find(process.name));
+        return *process.output;
+    }
     // Null if the running module has no such type.
     [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);
