@@ -18,6 +18,8 @@ Placement fetch_placement(rest::Client& http) {
     for (const boost::json::value& names : shards.at("shards").as_array()) {
         Placement::Holders& holders = placement.shards.emplace_back();
         for (const boost::json::value& name : names.as_array()) holders.push_back(places.at(name.as_string()));
+        const boost::json::value& spare = shards.at("spares").at(placement.shards.size() - 1);
+        if (!spare.is_null()) holders.push_back(places.at(spare.as_string()));
     }
     return placement;
 }

@@ -13,21 +13,25 @@ using LaneId = std::uint16_t;  // One of a host's threads. Shard s belongs to la
 using NodeId = std::uint16_t;  // Counted within a lane.
 using ShardId = std::uint32_t;
 
-enum class Epoch : std::uint32_t {};     // Raised by each change of a shard's members. The first is 1.
+enum class Epoch : std::uint32_t {};     // Raised when a shard's member changes or restarts. The first is 1.
 enum class LogIndex : std::uint64_t {};  // The first entry is 1.
 
-// One primary's time in office: an epoch in the high half, and a ballot within it. What 0.4.0 logged has epoch zero.
+// One primary's time in office: an epoch, a round of voting within it, and the box that claimed it. So terms are
+// ordered, and no two boxes claim the same one. What 0.4.0 logged has epoch zero.
 enum class Term : std::uint64_t {};
-using Ballot = std::uint32_t;
+using Round = std::uint16_t;
 
-constexpr Term term_of(Epoch epoch, Ballot ballot) {
-    return Term{static_cast<std::uint64_t>(epoch) << 32U | ballot};
+constexpr Term term_of(Epoch epoch, Round round, BoxId box = 0) {
+    return Term{static_cast<std::uint64_t>(epoch) << 32U | std::uint64_t{round} << 16U | box};
 }
 constexpr Epoch epoch_of(Term term) {
     return static_cast<Epoch>(static_cast<std::uint64_t>(term) >> 32U);
 }
-constexpr Ballot ballot_of(Term term) {
-    return static_cast<Ballot>(term);
+constexpr Round round_of(Term term) {
+    return static_cast<Round>(static_cast<std::uint64_t>(term) >> 16U);
+}
+constexpr BoxId box_of(Term term) {
+    return static_cast<BoxId>(term);
 }
 constexpr Epoch next(Epoch epoch) {
     return Epoch{static_cast<std::uint32_t>(epoch) + 1};

@@ -16,7 +16,6 @@ namespace {
 
 // Up to this many boxes get a new map straight from its proposer. Beyond that it spreads between neighbours.
 constexpr std::size_t direct_pushes = 32;
-constexpr std::size_t padding_bytes = 1500;
 constexpr std::chrono::seconds longest_journal_stall{3};
 constexpr std::chrono::seconds wait_for_clocks{2};
 constexpr std::chrono::hours latest_credible_clock{24 * 365 * 1000};
@@ -32,7 +31,7 @@ public:
           roster_(config.self, config.known_boxes, config.tuning.out_of_touch),
           detector_(config.tuning),
           maps_(config, post_, shell),
-          reporter_(config, post_, shell),
+          reporter_(config, post_),
           requester_(config, maps_, post_, shell),
           coordinator_(config, roster_, post_, shell, now),
           started_(now),
@@ -62,13 +61,13 @@ public:
         clock_.take_reading(config_.self, wall, now);
         if (now >= next_beat_) beat(now);
         wake_ = next_beat_;
-        if (maps_.newest()) council_ = council_of(*maps_.newest(), roster_, now);
-        requester_.tick(council_, neighbours(), now);
+        if (maps_.newest()) coordinators_ = coordinators_of(*maps_.newest(), roster_, now);
+        requester_.tick(coordinators_, neighbours(), now);
         if (!maps_.newest()) return wake_;
         do {
             report(now);
             on_frames(config_.self, post_.take_own().view(), now);
-            wake_ = std::min(wake_, coordinator_.tick(*maps_.newest(), council_, now, clock_.time(now)));
+            wake_ = std::min(wake_, coordinator_.tick(*maps_.newest(), coordinators_, now, clock_.time(now)));
         } while (post_.has_own());
         return wake_;
     }
@@ -91,18 +90,10 @@ private:
         const MapPtr& map = maps_.newest();
         return map && config_.self < map->boxes.size() ? &map->boxes[config_.self] : nullptr;
     }
-    [[nodiscard]] bool is_down_for(BoxFault fault) const {
+    // With no shards it has no stalls either, so it must try every link to show that the trouble is over.
+    [[nodiscard]] bool must_probe() const {
         const Box* own = own_entry();
-        return own != nullptr && own->state == BoxState::down && own->fault == fault;
-    }
-    // With no shards it has no stalls either, so it must try every link, or its disk, to show that the trouble is over.
-    [[nodiscard]] bool must_probe() const { return is_down_for(BoxFault::unreachable); }
-    [[nodiscard]] bool must_try_disk() const { return is_down_for(BoxFault::stuck_disk) || must_probe(); }
-
-    // With the wrong MTU only small packets pass, and a stalled link does not show at which end the fault is. Large
-    // heartbeats make that box fall silent, and keep it out.
-    [[nodiscard]] bool pads_heartbeats() const {
-        return reporter_.has_stalls() || is_down_for(BoxFault::silent) || is_down_for(BoxFault::unreachable);
+        return own != nullptr && own->state == BoxState::down && own->fault == BoxFault::unreachable;
     }
 
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
@@ -124,7 +115,6 @@ private:
         const Duration gap = config_.tuning.heartbeat;
         next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
         detector_.weigh_lateness(neighbours());
-        if (must_try_disk()) maps_.try_disk(now);
         const agent_frame::News news = roster_.digest(now);
         for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
         const auto answering =
@@ -143,7 +133,6 @@ private:
 
     void send_heartbeat(BoxId to, agent_frame::News news, bool wants_answer, Instant now) {
         if (to == config_.self) return;
-        const bool is_padded = pads_heartbeats() && is_neighbour(to);
         if (asking_for_ages_.erase(to) > 0) news.ages = roster_.ages(now);
         post_.send(to, agent_frame::Heartbeat{.sent = now,
                                               .echo = detector_.echo_for(to, now),
@@ -151,8 +140,7 @@ private:
                                               .wall = WallTime(now.time_since_epoch() + wall_offset_),
                                               .map_version = maps_.version(),
                                               .journaled_version = maps_.journaled_version(),
-                                              .news = std::move(news),
-                                              .padding = std::string(is_padded ? padding_bytes : 0, ' ')});
+                                              .news = std::move(news)});
     }
 
     void report(Instant now) {
@@ -163,8 +151,6 @@ private:
                                  .ready = knows_the_time(now) && (!must_probe() || reaches_all(now)),
                                  .disk_stall = maps_.journal_stall(now)};
         for (const BoxId box : neighbours()) {
-            if (const Duration loss = detector_.loss(box); loss > config_.tuning.heartbeat / 2)
-                seen.losses.push_back({box, loss});
             const Instant deadline = detector_.deadline(box);
             if (deadline <= now) {
                 seen.accused.push_back(box);
@@ -172,7 +158,7 @@ private:
                 wake_ = std::min(wake_, deadline);
             }
         }
-        wake_ = std::min(wake_, reporter_.tick(std::move(seen), council_, now));
+        wake_ = std::min(wake_, reporter_.tick(std::move(seen), coordinators_, now));
     }
 
     bool reaches_all(Instant now) {
@@ -203,7 +189,7 @@ private:
     }
 
     void on(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
-        const std::optional<Instant> written = detector_.on_heartbeat(from, heartbeat, shell_.packets_lost(from), now);
+        const std::optional<Instant> written = detector_.on_heartbeat(from, heartbeat, now);
         if (written) roster_.merge(from, heartbeat.news, *written);
         if (heartbeat.news.wants_ages) asking_for_ages_.insert(from);
         maps_.on_version_seen(from, heartbeat.map_version, now);
@@ -243,7 +229,7 @@ private:
     Reporter reporter_;
     Requester requester_;
     Coordinator coordinator_;
-    std::vector<BoxId> council_;
+    std::vector<BoxId> coordinators_;
     boost::container::flat_set<BoxId> asking_for_ages_;
     Duration wall_offset_{};
     Instant started_;
@@ -314,8 +300,8 @@ bool Agent::hears_of(BoxId box, Instant now) const {
 }
 
 std::optional<BoxId> Agent::coordinator() const {
-    if (parts_->council_.empty()) return std::nullopt;
-    return parts_->council_.front();
+    if (parts_->coordinators_.empty()) return std::nullopt;
+    return parts_->coordinators_.front();
 }
 
 }  // namespace tandem

@@ -37,10 +37,6 @@ public:
     // Ends a `request`. With no refusal, the change is in `Agent::newest()` and is saved. A refusal that starts with
     // "unknown" means that time ran out, and that the change may have been made, or may yet be.
     virtual void on_change_done(std::uint64_t id, std::optional<std::string> refusal) = 0;
-    // Whether that lane's thread is running or waits only for a processor. Asked only when its report is late.
-    virtual bool is_lane_running(LaneId lane) = 0;
-    // How many packets to that box had to be sent again. It falls when one proves to have arrived, or the link is new.
-    virtual std::int64_t packets_lost(BoxId to) = 0;
     // A line for the log, such as why a box is being taken down.
     virtual void note(std::string_view line) = 0;
 };

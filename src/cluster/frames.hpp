@@ -38,15 +38,9 @@ struct Heartbeat {
     std::uint64_t map_version = 0;
     std::uint64_t journaled_version = 0;
     News news;
-    std::string padding;
 };
 
-struct SlowSyncs {
-    Duration longest{};
-    Duration lasted{};  // All together.
-};
-
-// From every box to the council: the first few boxes in line to be coordinator.
+// From every box to the first few in line to be coordinator.
 struct Report {
     std::uint64_t incarnation = 0;
     std::uint64_t sequence = 0;
@@ -57,13 +51,8 @@ struct Report {
     bool ready = false;
     std::vector<BoxId> accused;
     std::vector<Stall> stalls;
-    std::vector<Stall> copy_lags;
-    std::vector<Stall> losses;  // As in `Detector::loss`.
     Duration disk_stall{};
-    SlowSyncs slow_syncs;
     Duration lane_stall{};
-    Duration node_lag{};
-    std::optional<Duration> since_overwork;  // How long ago a lane was late because it was running, if lately.
     std::vector<Petition> petitions;
 };
 

@@ -3,42 +3,76 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 #include <set>
+#include <utility>
+
+#include "cluster/tuning.hpp"
 
 namespace tandem {
 namespace {
 
 constexpr std::size_t store_seats = 5;
 
+// How many more of its boxes can fail before no claim can hear enough of every line-up. Negative if that is so now.
+// A box that has restarted does not count until it is complete again, since its disk may be an old one.
+int slack_of(const Map& map, const ShardPlan& plan) {
+    int slack = static_cast<int>(faulty_at_once);
+    for (const LineUp& line_up : plan.line_ups) {
+        const auto missing = std::ranges::count_if(line_up.members, [&](const Member& member) {
+            return !map.boxes[member.box].serves() || (member.has_held && !member.complete);
+        });
+        slack = std::min(slack, static_cast<int>(faulty_at_once) - static_cast<int>(missing));
+    }
+    return slack;
+}
+
 void count_shard(const Map& map, ShardId shard, Health& health, std::set<BoxId>& awaited) {
     const ShardPlan& plan = map.shards[shard];
     std::size_t serving = 0;
     std::size_t complete = 0;
-    for (const Member& member : plan.members) {
-        const bool leads = plan.has_primary() && plan.primary() == member.box;
-        ++(leads ? health.boxes[member.box].primaries : health.boxes[member.box].backups);
-        if (!map.boxes[member.box].serves()) {
-            awaited.insert(member.box);
-            continue;
-        }
+    for (const Member& member : plan.members()) {
+        ++(plan.primary() == member.box ? health.boxes[member.box].primaries : health.boxes[member.box].backups);
+        if (!map.boxes[member.box].serves()) continue;
         ++serving;
         complete += member.complete ? 1 : 0;
     }
-    if (plan.phase == Phase::recovering) {
-        for (const BoxId keeper : plan.keepers) {
-            if (!map.boxes[keeper].serves()) awaited.insert(keeper);
-        }
-    }
-    health.moving += plan.members.size() > copies_per_shard ? 1 : 0;
-    health.spare_boxes = std::min<std::uint32_t>(health.spare_boxes, std::max<std::size_t>(complete, 1) - 1);
-    if (complete >= copies_per_shard) {
-        ++health.safe;
-    } else if (complete > 0 && serving >= copies_per_shard) {
-        ++health.degraded;
-    } else {
-        ++(std::ranges::binary_search(map.lost, shard) ? health.lost : health.stopped);
+    const int slack = std::min(slack_of(map, plan), static_cast<int>(complete) - 1);
+    health.spare_boxes = std::min<std::uint32_t>(health.spare_boxes, std::max(slack, 0));
+    health.moving += complete >= copies_per_shard && (complete < serving || serving > map.members_per_shard()) ? 1 : 0;
+    const bool is_lost = std::ranges::binary_search(map.lost, shard);
+    // A term of this epoch has committed, so the claim that the line-ups call for has been made.
+    const bool can_be_led = slack >= 0 || (complete > 0 && epoch_of(plan.led) == plan.epoch);
+    if (is_lost || !can_be_led || serving < copies_per_shard) {
+        ++(is_lost ? health.lost : health.stopped);
         health.halted.push_back(shard);
+        for (const LineUp& line_up : plan.line_ups) {
+            for (const Member& member : line_up.members) {
+                if (map.boxes[member.box].state == BoxState::down) awaited.insert(member.box);
+            }
+        }
+    } else {
+        ++(std::cmp_equal(slack, faulty_at_once) ? health.safe : health.degraded);
     }
+    health.without_spare += complete < most_members && map.spares > 0 ? 1 : 0;
+}
+
+// A zone may hold two of a shard's members, and less than half of the boxes.
+bool can_lose_a_zone(const Map& map) {
+    std::map<std::string_view, std::size_t> sizes;
+    for (const Box& box : map.boxes) {
+        if (box.serves()) ++sizes[box.zone];
+    }
+    const auto counted = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::counts));
+    const auto serving = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves));
+    return !sizes.empty() && !sizes.contains("") && std::ranges::all_of(sizes, [&](const auto& zone) {
+        const std::size_t left = serving - zone.second;
+        const auto is_there = [&](const Member& member) { return map.boxes[member.box].zone == zone.first; };
+        return left >= copies_per_shard && 2 * left > counted &&
+               std::ranges::all_of(map.shards, [&](const ShardPlan& plan) {
+                   return std::cmp_less_equal(std::ranges::count_if(plan.members(), is_there), faulty_at_once);
+               });
+    });
 }
 
 // Commits need three boxes, and failovers a majority of the boxes and of the map store's seats.
@@ -72,6 +106,14 @@ void advise(const Map& map, std::size_t serving, Health& health) {
         advice.push_back(
             fmt::format("{} shards are being copied. Their acknowledgements wait for that.", health.degraded));
     }
+    std::map<std::string_view, std::size_t> zones;
+    for (const Box& box : map.boxes) {
+        if (box.serves() && !box.zone.empty()) ++zones[box.zone];
+    }
+    for (const auto& [zone, size] : zones) {
+        if (2 * size >= serving && zones.size() > 1)
+            advice.push_back(fmt::format("Zone {} has half the boxes or more, so losing it stops the cluster.", zone));
+    }
     for (const Box& box : map.boxes) {
         if (box.state != BoxState::down) continue;
         advice.push_back(
@@ -84,14 +126,16 @@ void advise(const Map& map, std::size_t serving, Health& health) {
 
 Health health_of(const Map& map) {
     const auto serving = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves));
-    const auto removed = static_cast<std::size_t>(std::ranges::count(map.boxes, BoxState::removed, &Box::state));
+    const auto counted = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::counts));
     Health health;
     health.boxes.resize(map.boxes.size());
-    health.spare_boxes = static_cast<std::uint32_t>(spare_by_numbers(serving, map.boxes.size() - removed));
+    health.spare_boxes = static_cast<std::uint32_t>(spare_by_numbers(serving, counted));
     std::set<BoxId> awaited;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_shard(map, shard, health, awaited);
     health.awaited.assign(awaited.begin(), awaited.end());
     health.healthy = health.safe == map.shards.size();
+    health.can_lose_zone = health.healthy && can_lose_a_zone(map);
+    if (counted < most_members) health.without_spare = 0;
     advise(map, serving, health);
     return health;
 }

@@ -14,12 +14,14 @@ struct Health {
         std::uint32_t primaries = 0;
         std::uint32_t backups = 0;  // Joiners included.
     };
-    bool healthy = false;        // Every shard has three complete copies on boxes that serve.
+    bool healthy = false;        // Every shard has three complete copies, any one of which can go on.
     std::uint32_t safe = 0;      // Shards that have. Each shard counts once among these four.
     std::uint32_t degraded = 0;  // Shards that run with fewer. Their acknowledgements wait.
-    std::uint32_t stopped = 0;   // Shards that cannot commit: unborn, recovering, or short of live members.
+    std::uint32_t stopped = 0;   // Shards that cannot commit: starting, or short of live members.
     std::uint32_t lost = 0;      // Shards that only `tandem recover` can start again.
     std::uint32_t moving = 0;
+    std::uint32_t without_spare = 0;  // Shards whose fourth member is missing or being filled.
+    bool can_lose_zone = false;       // The boxes name zones, and the cluster would go on without any one of them.
     std::uint32_t spare_boxes = 0;    // How many more can fail at once while every shard keeps its data and resumes.
     std::vector<ShardId> halted;      // Those stopped or lost, in order.
     std::vector<BoxId> awaited;       // Boxes that are down and that a stopped shard waits for.

@@ -6,29 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "cluster/map/shard_plan.hpp"
 #include "protocol/node_frames.hpp"
 
 namespace tandem {
 
-// Asks for a change to one shard's plan. Void unless the shard is still in `epoch`.
-struct Petition {
-    enum class Kind : std::uint8_t {
-        born,       // An unborn shard committed its first entry: mark all members complete. Same epoch.
-        complete,   // Joiner `box` has the state and the log on disk: mark it complete. Same epoch.
-        rejoin,     // The copy on `box` is damaged: make it a joiner, or recover if no other member is complete.
-        recovered,  // `box` has rebuilt the shard on its disk: make it the complete primary and add joiners.
-        lost,       // Recovery heard every keeper and found a hole. Changes nothing; status shows it.
-        slow_copy,  // The copy to joiner `box` crawls while acknowledgements wait: have two other boxes make it.
-    };
-    Kind kind = Kind::born;
-    ShardId shard = 0;
-    Epoch epoch{};
-    BoxId box = 0;
-    friend bool operator==(const Petition&, const Petition&) = default;
-};
-
-// A peer owes this lane an answer, and has been silent or behind for that long.
+// A peer owes this lane an answer, and has not given it for that long.
 struct Stall {
     BoxId box = 0;
     Duration length{};
@@ -42,13 +25,11 @@ inline void note_stall(std::vector<Stall>& stalls, BoxId box, Duration length) {
 }
 
 struct LaneReport {
-    static constexpr Duration worth_reporting{100'000};  // Of a stall or a lag.
+    static constexpr Duration worth_reporting{100'000};  // Of a stall.
 
     std::vector<Petition> petitions;
     std::vector<Stall> stalls;
-    std::vector<Stall> copy_lags;  // The arrears of repairs, by source. Those of its own disk name this box.
-    Duration disk_stall{};         // The age of the oldest journal write that is not yet synced.
-    Duration node_lag{};           // For how long the slowest node has owed work.
+    Duration disk_stall{};  // The age of the oldest journal write that is not yet synced.
 };
 
 // For status and metrics, about once a second.

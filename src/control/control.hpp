@@ -67,7 +67,6 @@ public:
     [[nodiscard]] WallTime now() const;
     [[nodiscard]] bool in_touch() const;
 
-    // From the lane's own thread, whose state tells an overworked lane from a stuck one when a report is late.
     void report(LaneId lane, LaneReport report);
     void report(LaneId lane, LaneFigures figures);
     // From that lane's gateway.

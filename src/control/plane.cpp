@@ -78,7 +78,6 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       departure_(config.self),
       errands_(config, incarnation_, listener, modules_, [this] { post([] {}); }),
       reports_(config.lanes),
-      lane_threads_(config.lanes),
       clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {}
 
 void Control::Plane::start(std::function<void(MapPtr)> on_map) {
@@ -104,7 +103,6 @@ void Control::Plane::stop() {
 
 // A report with nothing to ask waits for the next heartbeat, which spares an idle box most of its wake-ups.
 void Control::Plane::report(LaneId lane, LaneReport report) {
-    if (!lane_threads_.at(lane)) lane_threads_[lane].emplace();
     const bool urgent = !report.petitions.empty();
     {
         const std::lock_guard lock(reports_mutex_);
@@ -168,11 +166,6 @@ void Control::Plane::adopt(MapPtr map) {
 
 void Control::Plane::on_change_done(std::uint64_t id, std::optional<std::string> refusal) {
     desk_.on_change_done(id, refusal);
-}
-
-bool Control::Plane::is_lane_running(LaneId lane) {
-    const std::optional<ThreadProbe>& thread = lane_threads_.at(lane);
-    return thread && thread->is_running();
 }
 
 void Control::Plane::note(std::string_view line) {

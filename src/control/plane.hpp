@@ -12,7 +12,6 @@
 #include "control/expulsion.hpp"
 #include "control/map_journal.hpp"
 #include "control/surroundings.hpp"
-#include "control/thread_probe.hpp"
 #include "io/config/founding_mark.hpp"
 #include "io/etcd/map_store.hpp"
 
@@ -45,8 +44,6 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
-    bool is_lane_running(LaneId lane) override;
-    std::int64_t packets_lost(BoxId to) override { return links_.packets_lost(to); }
     void note(std::string_view line) override;
 
     void on_packet(Endpoint from, ByteView packet) override;
@@ -99,8 +96,7 @@ private:
     std::vector<std::function<void()>> on_drained_;
 
     std::mutex reports_mutex_;
-    std::vector<std::optional<LaneReport>> reports_;        // By lane.
-    std::vector<std::optional<ThreadProbe>> lane_threads_;  // Likewise. Each is set before its first report.
+    std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;
     std::atomic<Instant> in_touch_until_{};
 };

@@ -58,7 +58,7 @@ void LaneThread::run(const std::stop_token& stop) {
         while (!stop.stop_requested()) {
             const std::uint64_t wakeups_before = wakeups();
             cores_.keep_to_own(pace_.keeps_the_beat());
-            if (pace_.keeps_the_beat()) {
+            if (pace_.keeps_the_beat() && !lane_.is_in_a_hurry()) {
                 cycle_on_the_beat();
             } else {
                 cycle_freely();
@@ -92,7 +92,7 @@ void LaneThread::cycle_on_the_beat() {
 
     std::this_thread::sleep_until(beat.start);
     turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);  // Messages become entries.
-    log_links_.flush(partners_);
+    log_links_.flush(lane_.partners());
     flush_gateway();
 
     std::this_thread::sleep_until(beat.journal_step);
@@ -101,8 +101,8 @@ void LaneThread::cycle_on_the_beat() {
     while (store_.is_writing() && steady_now() < beat.release_step) {
         await_readable(store_.fd(), beat.release_step);
         turn(1U << from_store, Lane::Entries::leave_open);
-        log_links_.flush(partners_);  // They are on disk.
-        take_entries();               // A partner that was late still makes this beat.
+        log_links_.flush(lane_.partners());  // They are on disk.
+        take_entries();                      // A partner that was late still makes this beat.
     }
     copy_state_until(beat.release_step - 1ms);
 
@@ -170,8 +170,6 @@ void LaneThread::turn(unsigned ready, Lane::Entries entries) {
     }
     nodes_.receive(lane_);
     lane_.end_turn(entries);
-    // A packet names its map only where it begins or the map changes, so that turn's frames must leave alone.
-    if ((ready & (1U << from_control)) != 0) flush_links();
     longest_turn_ = std::max(longest_turn_, steady_now() - now_);
 }
 
@@ -182,8 +180,10 @@ void LaneThread::take_input(Source source) {
         case from_store:
             return store_.poll(lane_);
         case from_log_links:
+            polling_ = Traffic::log;
             return log_links_.poll(*this);
         case from_bulk_links:
+            polling_ = Traffic::bulk;
             return bulk_links_.poll(*this);
         case node_exits:
             return nodes_.restart_ended(lane_);
@@ -207,8 +207,6 @@ void LaneThread::adopt_maps() {
                       {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
     }
     lane_.on_map(map);
-    partners_ = lane_.partners();
-    // Only now, or the gateway's resends could be routed by the old map.
     gateway_.set_map(map);
 }
 

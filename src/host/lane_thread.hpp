@@ -66,7 +66,7 @@ private:
     Shelf& shelf() override { return shelf_; }
     Spill& spill() override { return spill_; }
     std::uint64_t random_seed() override { return std::uniform_int_distribution<std::uint64_t>()(entropy_); }
-    void on_packet(Endpoint from, ByteView packet) override { lane_.on_packet(from, packet); }
+    void on_packet(Endpoint from, ByteView packet) override { lane_.on_packet(from, packet, polling_); }
     void on_link_fault(Endpoint peer, net::LinkFault fault) override;
 
     LaneId id_;
@@ -92,7 +92,7 @@ private:
     HeapReserve heap_reserve_;
     Pace pace_;
     std::chrono::nanoseconds cpu_time_{};
-    std::vector<Endpoint> partners_;
+    Traffic polling_ = Traffic::log;  // Which links are being read.
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;
     Instant figures_at_;

@@ -39,12 +39,13 @@ struct LinkBroke {
     BoxId box = 0;
 };
 
-// The same hint for one shard, whose node has been loaded again, losing the answers to requests already logged.
-struct Reloaded {
+// The shard has a new primary, or its node has been loaded again. Requests that are unanswered may have been lost.
+struct Led {
     ShardId shard = 0;
+    BoxId by = 0;
 };
 
-using Any = std::variant<Answer, Busy, LinkBroke, Reloaded>;
+using Any = std::variant<Answer, Busy, LinkBroke, Led>;
 
 }  // namespace to_gateway
 }  // namespace tandem

@@ -1,14 +1,13 @@
 #include "replication/context.hpp"
 
+#include "base/box_ids.hpp"
+
 namespace tandem {
 
-void LaneContext::adopt(MapPtr next) {
-    epochs_changed |= !map || map->epoch_version != next->epoch_version;
-    map = std::move(next);
-    primaries.resize(map->shards.size());
-    for (ShardId shard = 0; shard < primaries.size(); ++shard) {
-        const ShardPlan& plan = map->shards[shard];
-        primaries[shard] = plan.has_primary() ? Endpoint{plan.primary(), map->lane_of(shard)} : nowhere;
+void LaneContext::announce(const peer::Leads& leads) {
+    for (const BoxId box : box_ids(map->boxes.size())) {
+        if (box != self.box && !map->boxes[box].serves() && map->boxes[box].state != BoxState::drained) continue;
+        for (LaneId lane = 0; lane < map->lanes; ++lane) send(Endpoint{box, lane}, leads);
     }
 }
 

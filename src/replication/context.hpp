@@ -1,7 +1,6 @@
 // What all the shards of one lane share: the map, the time of this turn and the ways out.
 #pragma once
 
-#include <limits>
 #include <map>
 #include <queue>
 #include <string>
@@ -15,7 +14,7 @@
 #include "replication/frames.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
-#include "replication/repair/copy_pace.hpp"
+#include "replication/routes.hpp"
 #include "replication/tuning.hpp"
 
 namespace tandem {
@@ -42,8 +41,6 @@ private:
 };
 
 struct LaneContext {
-    static constexpr Endpoint nowhere{std::numeric_limits<BoxId>::max(), 0};
-
     struct Unsynced {
         WriteNumber write = 0;
         ShardId shard = 0;
@@ -57,22 +54,33 @@ struct LaneContext {
     LaneContext(Endpoint self, Ports& ports, Store& store, const Tuning& tuning)
         : self(self), ports(ports), store(store), tuning(tuning) {}
 
-    void adopt(MapPtr next);
+    [[nodiscard]] const ShardPlan& plan_of(ShardId shard) const { return map->shards[shard]; }
     void alert(std::string text);
 
     template <class Frame>
     void send(Endpoint to, const Frame& frame, Traffic traffic = Traffic::log) {
-        wire::put_frame<peer::Any>(to == self ? to_self : stamped_outbox(to, traffic), frame);
+        wire::put_frame<peer::Any>(to == self ? to_self : outbox(to, traffic), frame);
     }
     // To the lane on `box` that has the same shards as this one.
     template <class Frame>
     void send(BoxId box, const Frame& frame, Traffic traffic = Traffic::log) {
         send(Endpoint{box, self.lane}, frame, traffic);
     }
-    // Dropped if the shard has no primary. Its next one has a new reign, which makes senders send again.
+    // Dropped if no primary is known. The next one announces itself, which makes senders send again.
     template <class Frame>
     void send_to_primary(ShardId shard, const Frame& frame) {
-        if (primaries[shard] != nowhere) send(primaries[shard], frame);
+        if (routes[shard] != Routes::nowhere) send(routes[shard], frame);
+    }
+    // Tells every lane of the cluster who leads the shard.
+    void announce(const peer::Leads& leads);
+    // It begins with a heartbeat, if one is due.
+    Buffer& outbox(Endpoint to, Traffic traffic) {
+        Buffer& outbox = ports.peer_outbox(to, traffic);
+        if (outbox.empty() && traffic == Traffic::log) add_heartbeat(to, outbox);
+        return outbox;
+    }
+    void add_heartbeat(Endpoint to, Buffer& outbox) {
+        if (const auto heartbeat = peers.on_sending(to, now)) wire::put_frame<peer::Any>(outbox, *heartbeat);
     }
     // A subscription can name a box that this map has yet to hear of.
     void answer(const output::Answer& answer) {
@@ -97,33 +105,25 @@ struct LaneContext {
     const Tuning tuning;
 
     MapPtr map;
-    std::vector<Endpoint> primaries;  // By shard: the map again, small enough to stay in the cache.
+    Routes routes;
     Instant now;
     WallTime wall;
+    Instant awake_since;  // When this lane last stalled. It cannot tell who else did meanwhile.
 
     Buffer to_self;
     Buffer scratch;
     SpareBuffers spare_buffers;
-    PeerWatch peers;
+    PeerWatch peers{self, tuning};
     std::map<BinNumber, LentBin> lent_bins;
-    CopyPace copy_pace{tuning};
+    std::size_t downloads = 0;  // Under way.
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;
     std::uint64_t last_ticket = 0;
     bool new_petition = false;
-    bool epochs_changed = false;  // In this turn, so an outbox may already begin with an older AfterMap.
+    bool has_election = false;  // Some shard has just lost its primary, or been refused.
+    Instant hand_home_at;       // No shard is handed to its home box before then, so that they go one by one.
     LaneFigures figures;
-
-private:
-    Buffer& stamped_outbox(Endpoint to, Traffic traffic) {
-        Buffer& outbox = ports.peer_outbox(to, traffic);
-        if (!outbox.empty() && !epochs_changed) return outbox;
-        wire::put_frame<peer::Any>(outbox, peer::AfterMap{map->epoch_version});
-        if (traffic == Traffic::log && peers.wants_ping(to, map->lanes, now))
-            wire::put_frame<peer::Any>(outbox, peer::Ping{});
-        return outbox;
-    }
 };
 
 }  // namespace tandem

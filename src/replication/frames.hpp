@@ -1,5 +1,6 @@
 // What lanes say to each other. Any frame may be lost. Whoever is owed an answer sends a small probe and sends data
 // again only once the reply shows that it is missing, so that a slow link is never made slower.
+// A frame with a `term` waits at its receiver until that one's map has the term's epoch.
 #pragma once
 
 #include <optional>
@@ -10,47 +11,101 @@
 
 namespace tandem::peer {
 
-// The frames after this one assume a map with at least this epoch_version. The receiver holds them until it has one,
-// so no handler ever meets a frame from the future.
-struct AfterMap {
-    std::uint64_t epoch_version = 0;
+// One for each pair of lanes serves all their shards.
+struct Heartbeat {
+    Instant stamp;
+    Instant echo;    // The receiver's latest stamp, which shows that the link works both ways.
+    Duration gap{};  // The sender's next packet follows within this time. Zero in an answer to a heartbeat.
+    std::uint64_t map_version = 0;
 };
 
 // Primary to backup.
 struct Append {
     ShardId shard = 0;
-    Epoch epoch{};
+    Term term{};
     LogIndex committed{};
+    std::uint64_t kept = 0;  // So many committed entries stay in memory, because some member may yet need them.
     ByteView entries;
 };
 
 // Backup to primary: my log equals yours through `held`, and is on disk.
 struct Ack {
     ShardId shard = 0;
-    Epoch epoch{};
+    Term term{};
     LogIndex held{};
+    bool unbroken = false;  // It reaches back to a snapshot on the same disk.
 };
 
-// Primary to backup, answered by Standing. It also carries the commit point when no Append follows to do so.
+// Primary to backup, answered by Status. It carries the commit point when no Append does.
 struct Probe {
     ShardId shard = 0;
-    Epoch epoch{};
+    Term term{};
     LogIndex committed{};
-    LogIndex sent{};
+    std::uint64_t kept = 0;
+    Position sent;
+    bool skips = false;  // `sent` is committed, and what leads to it is gone. Log on from there, and fetch a snapshot.
+    std::optional<Step> ran_well;  // The backup has failed at this step, and the primary has not.
     Instant stamp;
 };
 
-// Backup to primary: after a probe, and unasked while its node is behind or has failed.
-struct Standing {
+enum class Readiness : std::uint8_t {
+    opening,  // It is reading its disk, to find where its log ends.
+    unready,  // Its node has no state, or is being loaded.
+    behind,   // Its node lags.
+    ready,
+};
+
+// Backup to primary: after a probe, and unasked when its readiness changes or its node has failed.
+struct Status {
     ShardId shard = 0;
-    Epoch epoch{};
+    Term term{};
     LogIndex held{};
-    LogIndex matched{};
+    bool unbroken = false;
+    Position candidate;  // The last entry of its log that may still equal the primary's.
     LogIndex committed{};
     LogIndex executed{};
-    bool behind = false;
+    Readiness readiness = Readiness::opening;
     std::optional<Step> fault;
-    std::optional<Instant> missed;  // The stamp of a probe that told of entries which never came.
+    std::optional<Instant> missed;  // The stamp of a probe that told of an entry which it lacks.
+};
+
+// Asks every box of the shard's line-ups for a Promise. It is repeated until the claim ends.
+struct Claim {
+    ShardId shard = 0;
+    Term term{};
+    Position last;
+    bool has_state = false;
+};
+
+// "I take nothing more from a lower term."
+struct Promise {
+    ShardId shard = 0;
+    Term term{};
+    Epoch first_epoch{};            // It cannot vouch for earlier ones: it has restarted since, or was not there.
+    Position reach;                 // The furthest entry that it holds, synced or not, with or without a way to it.
+    bool has_lost_entries = false;  // Its disk was found damaged or cut short.
+    ByteView entries;               // Those of its log that follow the claimant's last.
+};
+
+// Answers a Claim, an Append or a Probe. Either it has promised a higher term, or its log is a better one to lead with.
+struct Refusal {
+    ShardId shard = 0;
+    Term term{};  // The highest that it has promised.
+    Term refused{};
+};
+
+// A primary or a claimant gives up its term.
+struct Resign {
+    ShardId shard = 0;
+    Term term{};
+    std::optional<BoxId> successor;
+};
+
+// From a new primary to every lane of the cluster.
+struct Leads {
+    ShardId shard = 0;
+    Term by{};
+    bool is_new = false;  // It has nothing of what was sent to the shard and left unanswered.
 };
 
 // Primary to primary. It is taken only if previous <= highest taken < number.
@@ -87,40 +142,36 @@ struct Resend {
 using from_gateway::Request;
 using to_gateway::Answer;
 using to_gateway::Busy;
-using to_gateway::Reloaded;
 
-// Asks for the next chunk: of a snapshot if the shard is running, of all that a disk holds if it is recovering.
+// Asks for one chunk of a copy. With no length, it asks only whether the earlier chunks have been sent.
 struct Fetch {
     ShardId shard = 0;
-    Epoch epoch{};
+    wire::Fixed64 ticket{};  // Drawn at random for each copy.
+    // A snapshot that stands at or after this entry. With none, it is all that the box holds of the shard.
+    std::optional<LogIndex> snapshot_from;
     std::uint64_t offset = 0;
     std::uint64_t length = 0;
+    Instant stamp;
 };
 
 struct Chunk {
     ShardId shard = 0;
-    Epoch epoch{};
+    wire::Fixed64 ticket{};
+    wire::Fixed64 upload{};  // Drawn at random for the whole, so that chunks of two are never mixed. Zero: not yet.
     Position position;
     std::uint64_t total = 0;
-    wire::Fixed64 upload{};  // Drawn at random for the whole, so that chunks of two are never mixed.
     std::uint64_t offset = 0;
-    wire::Fixed64 checksum{};  // Of this chunk, so that damage costs one chunk, and a large copy still ends.
+    Instant stamp;             // Of the Fetch.
+    wire::Fixed64 checksum{};  // Of this chunk, so that damage costs a few chunks, and a large copy still ends.
     ByteView bytes;
 };
 
-// Sent now and then while a Fetch waits for a snapshot or a disk, to show that the link is not to blame.
-struct Preparing {};
-
 struct Fetched {
     ShardId shard = 0;
-    Epoch epoch{};
+    wire::Fixed64 ticket{};
 };
 
-// Between any two lanes that have traffic, to show that it gets through.
-struct Ping {};
-struct Pong {};
-
-using Any = std::variant<AfterMap, Append, Ack, Probe, Standing, Message, Confirm, ChannelProbe, Resend, Request,
-                         Answer, Busy, Fetch, Chunk, Fetched, Ping, Pong, Reloaded, Preparing>;
+using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
+                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched>;
 
 }  // namespace tandem::peer

@@ -7,11 +7,14 @@
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/membership.hpp"
+#include "replication/seating.hpp"
 
 namespace tandem {
 namespace {
 
 constexpr Duration report_interval{50'000};
+constexpr Duration tend_interval{3'000};  // While some shard has no primary.
+constexpr Duration hurry{60'000};
 
 template <class Frame, class... Kinds>
 constexpr bool is_one_of = (std::is_same_v<Frame, Kinds> || ...);
@@ -26,24 +29,47 @@ Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning
 Lane::~Lane() = default;
 
 void Lane::begin_turn(Instant now, WallTime wall) {
-    // A lane that was itself stalled cannot tell who else was.
-    if (now - lane_.now > 4 * lane_.tuning.sweep_interval) awake_since_ = now;
+    if (const Duration late = now - expected_at_; late > lane_.tuning.heartbeat) {
+        lane_.peers.excuse(late, now);
+        if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
+    }
     lane_.now = now;
     lane_.wall = wall;
-    lane_.epochs_changed = false;
+}
+
+void Lane::sweep() {
+    sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
+    if (!lane_.map) return;
+    uploads_.sweep();
+    lane_.peers.sweep(*lane_.map);
+    for (Membership* membership : memberships_) {
+        membership->sweep();
+        if (membership->primary) touch(membership->replica.shard());
+    }
+    lane_.has_election = true;
+    start_fetches();
+}
+
+void Lane::tend_roles() {
+    lane_.has_election = false;
+    bool is_unsettled = false;
+    for (Membership* membership : memberships_) {
+        const bool led = membership->primary != nullptr;
+        is_unsettled |= membership->tend_role();
+        if (!led && membership->primary) touch(membership->replica.shard());
+    }
+    if (is_unsettled && !was_unsettled_) hurry_until_ = lane_.now + hurry;
+    was_unsettled_ = is_unsettled;
+    // A shard whose primaries have changed often waits longer than the watch on its peers does.
+    const bool is_watchful = lane_.peers.misses_any(lane_.now) || is_in_a_hurry();
+    tend_at_ = is_watchful ? lane_.now + tend_interval : Instant::max();
 }
 
 void Lane::end_turn(Entries entries) {
-    if (lane_.now >= sweep_at_) {
-        sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
-        uploads_.sweep([&](ShardId shard) { return find(shard) != nullptr && find(shard)->replica.has_snapshot(); });
-        // Any packet will do, since it takes the next Ping along.
-        if (lane_.map) lane_.peers.sweep(*lane_.map, lane_.now, [&](Endpoint to) { lane_.send(to, peer::AfterMap{}); });
-        for (Membership* membership : memberships_) {
-            membership->sweep();
-            if (membership->primary) touch(membership->replica.shard());
-        }
-    }
+    if (lane_.now >= sweep_at_) sweep();
+    if (lane_.has_election || lane_.now >= tend_at_ ||
+        (tend_at_ == Instant::max() && lane_.peers.misses_any(lane_.now)))
+        tend_roles();
     while (!lane_.alarms.empty() && lane_.alarms.top().first <= lane_.wall) {
         Membership* membership = touch(lane_.alarms.top().second);
         lane_.alarms.pop();
@@ -51,6 +77,9 @@ void Lane::end_turn(Entries entries) {
     }
     finish_touched();
     if (entries == Entries::close) close_entries();
+    for (const Endpoint to : lane_.peers.owed_a_packet(lane_.now))
+        lane_.add_heartbeat(to, lane_.ports.peer_outbox(to, Traffic::log));
+    expected_at_ = std::max(lane_.now, next_turn());
 }
 
 // Releases first, so that what one shard lets out reaches its neighbours' entries of this same turn.
@@ -60,6 +89,7 @@ void Lane::finish_touched() {
         from_self_.swap(lane_.to_self);
         dispatch(lane_.self, from_self_.view());
         from_self_.clear();
+        follow_routes();
         for (; released < touched_.size(); ++released) {
             Membership* membership = find(touched_[released]);
             if (membership == nullptr) continue;
@@ -67,7 +97,6 @@ void Lane::finish_touched() {
             if (membership->replica.has_snapshot_ready())
                 uploads_.offer(touched_[released], membership->replica.take_snapshot());
         }
-        if (std::exchange(fetches_may_start_, false)) start_fetches();
     } while (!lane_.to_self.empty());
 
     for (const ShardId shard : touched_) {
@@ -96,149 +125,150 @@ Membership* Lane::touch(ShardId shard) {
 }
 
 Instant Lane::next_turn() const {
-    if (!lane_.to_self.empty() || !open_.empty()) return lane_.now;
-    if (lane_.alarms.empty()) return sweep_at_;
-    return lane_.now + std::min(sweep_at_ - lane_.now, lane_.alarms.top().first - lane_.wall);
+    if (!lane_.to_self.empty() || !open_.empty() || lane_.has_election) return lane_.now;
+    const Instant due = std::min({sweep_at_, tend_at_, lane_.peers.next_due(lane_.now)});
+    if (lane_.alarms.empty()) return due;
+    return lane_.now + std::min(due - lane_.now, lane_.alarms.top().first - lane_.wall);
 }
 
 void Lane::on_map(MapPtr map) {
-    const MapPtr before = lane_.map;
-    lane_.adopt(std::move(map));
+    const MapPtr before = std::exchange(lane_.map, std::move(map));
+    lane_.routes.follow(*lane_.map);
     place_shards(before.get());
-    fetches_may_start_ = true;
+    lane_.has_election = true;
     for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) dispatch(from, frames.view());
 }
 
 void Lane::place_shards(const Map* before) {
     const Map& map = *lane_.map;
+    const BoxId self = lane_.self.box;
     by_shard_.resize(map.shards.size());
     may_have_files_.resize(map.shards.size(), true);
     std::erase_if(memberships_, [&](Membership* membership) {
-        if (membership->carries_over()) return false;
+        if (membership->plan().names(self)) return false;
         const ShardId shard = membership->replica.shard();
         lane_.order(membership->replica.node(), to_node::Drop{shard});
         by_shard_[shard].reset();
         return true;
     });
+    std::set<Endpoint> partners;
     for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
         const ShardPlan& plan = map.shards[shard];
-        if (plan.find(lane_.self.box) == nullptr) {
-            if (may_have_files_[shard] && !plan.is_keeper(lane_.self.box)) lane_.store.drop(shard);
-            may_have_files_[shard] = plan.is_keeper(lane_.self.box);
+        const bool had_files = may_have_files_[shard];
+        may_have_files_[shard] = plan.names(self);
+        if (!plan.names(self)) {
+            if (had_files) lane_.store.drop(shard);
             continue;
         }
-        may_have_files_[shard] = true;
         if (!by_shard_[shard]) {
-            by_shard_[shard] = std::make_unique<Membership>(lane_, shard, choose_node(shard));
+            // Maps may have been skipped. If this host saw one that did not name it, it missed nothing since.
+            const Epoch first =
+                before == nullptr ? plan.epoch : std::min(plan.epoch, next(before->shards[shard].epoch));
+            by_shard_[shard] = std::make_unique<Membership>(lane_, shard, node_for(shard), first, had_files);
             memberships_.push_back(by_shard_[shard].get());
         }
-        touch(shard)->follow_map(before);
+        for (const Member& member : plan.members()) {
+            if (plan.find(self) != nullptr && member.box != self) partners.insert({member.box, lane_.self.lane});
+        }
     }
+    lane_.peers.follow(map, {partners.begin(), partners.end()}, lane_.now);
 }
 
-NodeId Lane::choose_node(ShardId shard) {
+NodeId Lane::node_for(ShardId shard) {
     std::vector<std::size_t> loads(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) ++loads[membership->replica.node()];
-    return seating_.choose(*lane_.map, lane_.self.box, shard, loads);
+    return choose_node(*lane_.map, lane_.self.box, shard, loads);
 }
 
-// Shards that are down to one complete copy go first. Then those of the least used source, so that a slow one does not
-// take every turn. A box that is out may never answer, so each set of such sources has turns of its own.
+void Lane::follow_routes() {
+    if (!lane_.routes.has_changed()) return;
+    for (const ShardId shard : lane_.routes.take_changed()) {
+        for (const Membership* membership : memberships_) {
+            if (membership->primary) membership->primary->on_new_primary_of(shard);
+        }
+        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Led{shard, lane_.routes[shard].box});
+    }
+}
+
+// Shards that have the fewest complete copies go first.
 void Lane::start_fetches() {
-    std::vector<Membership*> waiting;
-    std::vector<BoxId> sources;
-    std::map<std::set<BoxId>, std::size_t> turns;
-    const auto give_turn = [&](const Membership* each) {
-        sources.push_back(each->plan().primary());
-        ++turns[each->sources_that_are_out()];
-    };
-    const auto must_wait = [&](const Membership* each) {
-        return turns[each->sources_that_are_out()] >= lane_.tuning.copies_at_once;
-    };
-    for (Membership* membership : memberships_) {
-        if (membership->is_fetching()) give_turn(membership);
-        if (membership->awaits_turn_to_fetch()) waiting.push_back(membership);
+    while (lane_.downloads < lane_.tuning.copies_at_once) {
+        Membership* next = nullptr;
+        for (Membership* each : memberships_) {
+            if (!each->awaits_turn_to_fetch()) continue;
+            if (next == nullptr || each->plan().complete_count() < next->plan().complete_count()) next = each;
+        }
+        if (next == nullptr) return;
+        next->start_fetching();
     }
-    std::vector<Membership*> starting;
-    for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
-        const auto next = std::ranges::min_element(waiting, {}, [&](const Membership* each) {
-            return std::pair(each->plan().complete_count(), std::ranges::count(sources, each->plan().primary()));
-        });
-        give_turn(*next);
-        starting.push_back(*next);
-        waiting.erase(next);
-    }
-    lane_.copy_pace.set_downloads(sources, lane_.now);
-    for (Membership* membership : starting) membership->start_fetching();
 }
 
-void Lane::on_packet(Endpoint from, ByteView packet) {
-    const auto held = awaiting_map_.find(from);
-    if (held == awaiting_map_.end()) return dispatch(from, packet);
-    if (held->second.size() < lane_.tuning.tail_that_stops) held->second.append(packet);
+void Lane::on_packet(Endpoint from, ByteView packet, Traffic traffic) {
+    if (!lane_.map || from.box >= lane_.map->boxes.size() || from.lane >= lane_.map->lanes) return;
+    if (traffic == Traffic::log) lane_.peers.on_packet(from, lane_.now);
+    dispatch(from, packet);
 }
 
-void Lane::dispatch(Endpoint from, ByteView frames) {
-    for (wire::Reader reader(frames); !reader.done();) {
-        const ByteView unread = reader.rest();
-        bool too_early = false;
-        const bool whole = wire::read_frame<peer::Any>(reader, [&]<class Frame>(const Frame& frame) {
-            if constexpr (std::is_same_v<Frame, peer::AfterMap>) {
-                too_early = !lane_.map || frame.epoch_version > lane_.map->epoch_version;
-            } else if (lane_.map && from.box < lane_.map->boxes.size() && from.lane < lane_.map->lanes) {
-                handle(from, frame);
-            }
-        });
-        if (!whole) ++lane_.figures.frames_dropped;
-        if (too_early) return awaiting_map_[from].append(unread);
-    }
+// A member acts only on maps that its own disk has, or a blackout could forget a line-up that has committed.
+template <class Frame>
+bool Lane::holds_for_map(Endpoint from, const Frame& frame) {
+    if (frame.shard >= by_shard_.size()) return true;
+    if (epoch_of(frame.term) <= lane_.plan_of(frame.shard).epoch) return false;
+    Buffer& held = awaiting_map_[from];
+    if (held.size() < lane_.tuning.tail_that_stops) wire::put_frame<peer::Any>(held, frame);
+    return true;
 }
 
 template <class Frame>
-void Lane::handle(Endpoint from, const Frame& frame) {
-    const auto to_primary = [&](ShardId shard) {
-        Membership* membership = touch(shard);
-        if constexpr (requires { membership->primary->on(from, frame); }) {
-            if (membership != nullptr && membership->primary) return membership->primary->on(from, frame);
+void Lane::to_primary(ShardId shard, Endpoint from, const Frame& frame) {
+    Membership* membership = touch(shard);
+    if (membership != nullptr && membership->primary) return membership->primary->on(from, frame);
+    ++lane_.figures.frames_dropped;
+}
+
+template <class Frame>
+void Lane::to_member(Endpoint from, const Frame& frame) {
+    Membership* membership = find(frame.shard);
+    if (membership == nullptr) return;
+    membership->on(from.box, frame);
+    if (membership->primary || membership->replica.has_snapshot_ready()) touch(frame.shard);
+}
+
+void Lane::dispatch(Endpoint from, ByteView frames) {
+    const auto handle = [&]<class Frame>(const Frame& frame) {
+        using namespace peer;
+        if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Promise, Refusal, Resign>) {
+            if (!holds_for_map(from, frame)) to_member(from, frame);
+        } else if constexpr (is_one_of<Frame, Ack, Status, Request>) {
+            to_primary(frame.shard, from, frame);
+        } else if constexpr (is_one_of<Frame, Message, ChannelProbe>) {
+            // What a replaced primary still sends is committed, but its successor sends that too.
+            if (frame.from < lane_.routes.size() && lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
+        } else if constexpr (is_one_of<Frame, Confirm, Resend>) {
+            to_primary(frame.from, from, frame);
+        } else if constexpr (is_one_of<Frame, Answer, Busy>) {
+            wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
+        } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
+            if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
+        } else if constexpr (std::is_same_v<Frame, Leads>) {
+            if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
+                lane_.routes.learn(frame.shard, frame.by, frame.is_new);
+        } else if constexpr (std::is_same_v<Frame, Fetch>) {
+            if (Membership* membership = find(frame.shard)) uploads_.on(from.box, frame, membership->replica);
+        } else if constexpr (std::is_same_v<Frame, Chunk>) {
+            to_member(from, frame);
+            start_fetches();
+        } else {
+            static_assert(std::is_same_v<Frame, Fetched>, "this frame has no handler");
+            uploads_.on(from.box, frame);
         }
-        ++lane_.figures.frames_dropped;
     };
-    if constexpr (is_one_of<Frame, peer::Append, peer::Probe>) {
-        Membership* membership = find(frame.shard);
-        if (membership == nullptr || !membership->backup) return;
-        membership->backup->on(from.box, frame);
-        if (membership->replica.has_snapshot_ready()) touch(frame.shard);
-    } else if constexpr (is_one_of<Frame, peer::Ack, peer::Standing, peer::Request>) {
-        to_primary(frame.shard);
-    } else if constexpr (is_one_of<Frame, peer::Message, peer::ChannelProbe>) {
-        // What a replaced primary still sends is committed, but its successor sends that too.
-        if (frame.from < lane_.primaries.size() && lane_.primaries[frame.from] == from) to_primary(frame.to);
-    } else if constexpr (is_one_of<Frame, peer::Confirm, peer::Resend>) {
-        to_primary(frame.from);
-    } else if constexpr (is_one_of<Frame, peer::Answer, peer::Busy, peer::Reloaded>) {
-        wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
-    } else if constexpr (std::is_same_v<Frame, peer::Ping>) {
-        lane_.send(from, peer::Pong{});
-    } else if constexpr (std::is_same_v<Frame, peer::Pong>) {
-        lane_.peers.on_pong(from, lane_.map->lanes);
-    } else if constexpr (std::is_same_v<Frame, peer::Fetch>) {
-        if (frame.shard >= by_shard_.size() || lane_.map->shards[frame.shard].epoch != frame.epoch) return;
-        if (lane_.map->shards[frame.shard].phase == Phase::recovering) return uploads_.on(from.box, frame, nullptr);
-        Membership* membership = find(frame.shard);
-        if (membership != nullptr && membership->primary) uploads_.on(from.box, frame, &membership->replica);
-    } else if constexpr (std::is_same_v<Frame, peer::Chunk>) {
-        if (Membership* membership = find(frame.shard)) membership->on(from.box, frame);
-        fetches_may_start_ = true;
-    } else if constexpr (std::is_same_v<Frame, peer::Preparing>) {
-        lane_.copy_pace.excuse(from.box, lane_.now);
-    } else {
-        uploads_.on(from.box, frame);
-    }
+    if (!wire::for_each_frame<peer::Any>(frames, handle).empty()) ++lane_.figures.frames_dropped;
 }
 
 void Lane::on_gateway_frames(ByteView frames) {
     wire::for_each_frame<from_gateway::Any>(frames, [&](const from_gateway::Request& request) {
-        if (request.shard >= lane_.primaries.size()) return;
+        if (request.shard >= lane_.routes.size()) return;
         lane_.send_to_primary(request.shard, request);
     });
 }
@@ -279,6 +309,7 @@ void Lane::on_node_restarted(NodeId node) {
         Replica& replica = membership->replica;
         if (replica.node() == node && replica.state() == Replica::State::live) replica.reload();
     }
+    lane_.has_election = true;
 }
 
 void Lane::on_synced(WriteNumber through) {
@@ -293,13 +324,16 @@ void Lane::on_synced(WriteNumber through) {
 
 void Lane::on_snapshot_saved(ShardId shard, Position position) {
     ++lane_.figures.snapshots_saved;
-    lane_.copy_pace.on_saved(lane_.now);
-    if (Membership* membership = find(shard)) membership->replica.on_snapshot_saved(position);
+    if (Membership* membership = touch(shard)) {
+        membership->replica.on_snapshot_saved(position);
+        membership->on_synced(0);
+    }
 }
 
 void Lane::on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) {
     uploads_.on_read(ticket, holdings);
     if (Membership* membership = touch(shard)) membership->replica.on_read(ticket, holdings);
+    lane_.has_election = true;
 }
 
 void Lane::on_snapshot_wanted(ShardId shard) {
@@ -310,10 +344,8 @@ std::optional<LaneReport> Lane::take_report() {
     if (!std::exchange(lane_.new_petition, false) && lane_.now < report_at_) return std::nullopt;
     report_at_ = lane_.now + report_interval;
     LaneReport report;
-    for (const Membership* membership : memberships_) membership->add_to(report, awake_since_);
-    lane_.peers.add_to(report, lane_.now, awake_since_);
-    for (const Membership* membership : memberships_)
-        report.node_lag = std::max(report.node_lag, membership->node_lag());
+    for (const Membership* membership : memberships_) membership->add_to(report);
+    lane_.peers.add_to(report, lane_.now);
     return report;
 }
 
@@ -328,13 +360,9 @@ LaneFigures Lane::take_figures() {
     return figures;
 }
 
-std::vector<Endpoint> Lane::partners() const {
-    std::set<Endpoint> partners;
-    for (const Membership* membership : memberships_) {
-        for (const Member& member : membership->plan().members) partners.insert({member.box, lane_.self.lane});
-    }
-    partners.erase(lane_.self);
-    return {partners.begin(), partners.end()};
+std::optional<Term> Lane::term_led(ShardId shard) const {
+    const Membership* membership = shard < by_shard_.size() ? by_shard_[shard].get() : nullptr;
+    return membership != nullptr && membership->primary ? std::optional(membership->primary->term()) : std::nullopt;
 }
 
 std::vector<Duration> Lane::node_lags() const {

@@ -8,7 +8,6 @@
 
 #include "replication/context.hpp"
 #include "replication/repair/transfer.hpp"
-#include "replication/seating.hpp"
 
 namespace tandem {
 
@@ -28,7 +27,7 @@ public:
 
     // Only maps that carry this host's incarnation, in order. Some may be skipped.
     void on_map(MapPtr map);
-    void on_packet(Endpoint from, ByteView packet);
+    void on_packet(Endpoint from, ByteView packet, Traffic traffic);
     void on_gateway_frames(ByteView frames);
     // Returns the start of a frame that has not arrived whole.
     ByteView on_node_frames(ByteView frames);
@@ -43,9 +42,13 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
-    [[nodiscard]] bool is_copying() const { return lane_.copy_pace.has_downloads() || !uploads_.empty(); }
+    [[nodiscard]] bool is_copying() const { return lane_.downloads > 0 || !uploads_.empty(); }
     // The lanes with which this one shares a shard.
-    [[nodiscard]] std::vector<Endpoint> partners() const;
+    [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }
+    // Some shard has only just lost its primary, so every delay of a turn is a client's wait.
+    [[nodiscard]] bool is_in_a_hurry() const { return lane_.now < hurry_until_; }
+    // Empty unless this lane takes itself for the shard's primary.
+    [[nodiscard]] std::optional<Term> term_led(ShardId shard) const;
     // How long each node has owed the results of some entry.
     [[nodiscard]] std::vector<Duration> node_lags() const;
 
@@ -53,12 +56,19 @@ private:
     Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }
     Membership* touch(ShardId shard);
     void place_shards(const Map* before);
-    NodeId choose_node(ShardId shard);
+    NodeId node_for(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);
     template <class Frame>
-    void handle(Endpoint from, const Frame& frame);
+    bool holds_for_map(Endpoint from, const Frame& frame);
+    template <class Frame>
+    void to_primary(ShardId shard, Endpoint from, const Frame& frame);
+    template <class Frame>
+    void to_member(Endpoint from, const Frame& frame);
     template <class Frame>
     void handle_node(const Frame& frame);
+    void sweep();
+    void tend_roles();
+    void follow_routes();
     void finish_touched();
     void close_entries();
     void start_fetches();
@@ -70,12 +80,13 @@ private:
     std::vector<bool> may_have_files_;
     std::vector<ShardId> touched_;
     std::vector<ShardId> open_;
-    Seating seating_;
-    std::map<Endpoint, Buffer> awaiting_map_;
+    std::map<Endpoint, Buffer> awaiting_map_;  // Frames of terms whose epochs the map has yet to show.
     Buffer from_self_;
-    bool fetches_may_start_ = false;
-    Instant awake_since_;
+    Instant expected_at_;  // When the shell was asked for the next turn.
     Instant sweep_at_;
+    Instant tend_at_;
+    Instant hurry_until_;
+    bool was_unsettled_ = false;
     Instant report_at_;
 };
 

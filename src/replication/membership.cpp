@@ -1,105 +1,270 @@
 #include "replication/membership.hpp"
 
 #include "base/rare.hpp"
+#include "cluster/liveness/ring.hpp"
+#include "cluster/map/shard_edits.hpp"
+#include "replication/election/succession.hpp"
 
 namespace tandem {
+namespace {
 
-Membership::Membership(LaneContext& lane, ShardId shard, NodeId node) : replica(lane, shard, node), lane_(lane) {
-    if (plan().phase == Phase::unborn) replica.start_empty();
-}
+using namespace std::chrono_literals;
 
-bool Membership::carries_over() const {
-    const Member* member = plan().find(lane_.self.box);
-    if (member == nullptr) return false;
-    // Recovery starts again if an operator changes whose disks it needs.
-    if (plan().phase == Phase::recovering) return plan() == followed_;
-    // A joiner may have missed whole epochs, so what it took in an earlier one proves nothing.
-    return plan().epoch == followed_.epoch || member->complete;
-}
+constexpr unsigned most_claim_doublings = 5;
+constexpr Duration hand_home_gap = 20ms;
+constexpr Duration source_patience = 1s;
 
-void Membership::follow_map(const Map* before) {
-    const bool new_epoch = std::exchange(followed_, plan()).epoch != plan().epoch;
-    if (plan().phase == Phase::recovering) return;
-    if (plan().find(lane_.self.box)->complete && replica.state() == Replica::State::empty) {
-        replica.mark_damaged("the map calls it complete, but this host does not hold it");
+}  // namespace
+
+Membership::Membership(LaneContext& lane, ShardId shard, NodeId node, Epoch first_epoch, bool may_have_files)
+    : replica(lane, shard, node, may_have_files), lane_(lane), voter_(lane, shard, first_epoch) {}
+
+// Null if this box has promised a higher term.
+Backup* Membership::follow(BoxId from, Term term) {
+    if (from != box_of(term)) return nullptr;
+    if (term < voter_.promised()) {
+        TANDEM_RARE("frame from an ended term");
+        lane_.send(from, peer::Refusal{replica.shard(), voter_.promised(), term});
+        return nullptr;
     }
-    if (plan().primary() == lane_.self.box) {
-        backup.reset();
-        // Only now, so that no snapshot of those entries is saved until one of this epoch has committed behind them.
-        const LogIndex safe = recovery_ ? std::min(recovery_->held_by_three(), replica.log().durable()) : LogIndex{};
-        if (safe > replica.log().committed()) replica.commit_through(safe);
-        recovery_.reset();
-        if (!primary && replica.state() != Replica::State::damaged) primary = std::make_unique<Primary>(lane_, replica);
-        if (primary) primary->follow_map(before);
-    } else if (new_epoch) {
-        if (primary) {
-            TANDEM_RARE("primary becomes a backup");
-            primary.reset();
-            replica.execute_ahead(false);
-            lane_.order(replica.node(), to_node::Follow{replica.shard()});
+    voter_.promise(term);
+    if (claim_ && !voter_.misses_primary()) end_claim();
+    if (backup_ && backup_->term() == term) return &*backup_;
+    end_claim();
+    step_down();
+    failed_claims_ = 0;
+    return &backup_.emplace(lane_, replica, term);
+}
+
+void Membership::on(BoxId from, const peer::Append& append) {
+    if (Backup* backup = follow(from, append.term)) backup->on(append);
+}
+
+void Membership::on(BoxId from, const peer::Probe& probe) {
+    if (Backup* backup = follow(from, probe.term)) backup->on(probe);
+}
+
+bool Membership::could_lead() const {
+    return is_member() && replica.has_state() && replica.reach() == replica.log().last_position();
+}
+
+void Membership::on(BoxId from, const peer::Claim& claim) {
+    const std::optional<Position> reach = replica.reach();
+    if (from != box_of(claim.term) || !reach) return;
+    voter_.note(claim.term);
+    const auto refuse = [&] { lane_.send(from, peer::Refusal{replica.shard(), voter_.promised(), claim.term}); };
+    if (claim.term < voter_.promised() || claim.term <= reach->term) return refuse();
+    if (claim.term != voter_.promised()) {
+        if (primary || !voter_.listens_to(from)) return;
+        if (claim_ && claim_->term() > claim.term) return;  // That box will answer this one instead.
+    }
+
+    const Log& log = replica.log();
+    const bool can_send_the_rest =
+        log.contains(claim.last) && log.between(claim.last.index, log.last()).size() <= lane_.tuning.window_bytes;
+    const bool is_better = !claim.has_state || (log.last_position() > claim.last && !can_send_the_rest);
+    if (claim.term != voter_.promised() && could_lead() && is_better) {
+        TANDEM_RARE("a claimant is refused for its log");
+        voter_.take_first_turn();
+        lane_.has_election = true;
+        return refuse();
+    }
+    end_claim();
+    voter_.on_claim(claim.term);
+    lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.has_lost_entries(),
+                                   can_send_the_rest ? log.between(claim.last.index, log.last()) : ByteView{}});
+}
+
+void Membership::on(BoxId from, const peer::Promise& promise) {
+    if (!claim_ || promise.term != claim_->term()) return;
+    // Only a later primary can have logged what this one lacks.
+    if (primary && promise.reach.term > primary->term()) {
+        end_claim();
+        return resign(std::nullopt);
+    }
+    claim_->on(from, promise);
+    advance_claim();
+}
+
+void Membership::on(BoxId /*from*/, const peer::Refusal& refusal) {
+    voter_.note(refusal.term);
+    lane_.has_election = true;
+    if (claim_ && refusal.refused == claim_->term()) {
+        const bool for_its_log = refusal.term < refusal.refused;
+        failed_claims_ = std::min(failed_claims_ + 1, most_claim_doublings);
+        const Duration wait = lane_.tuning.claim_stagger * (1U << failed_claims_) / 2;
+        claim_again_at_ = lane_.now + (for_its_log ? 4 * wait : Duration(lane_.ports.random_seed() % wait.count()));
+        end_claim();
+        if (primary && for_its_log) resign(std::nullopt);
+        was_refused_ = primary != nullptr;
+    } else if (primary && refusal.refused == primary->term() && !(claim_ && claim_->term() >= refusal.term)) {
+        TANDEM_RARE("a primary is refused");
+        was_refused_ = true;
+    }
+}
+
+void Membership::on(BoxId from, const peer::Resign& resign) {
+    if (from != box_of(resign.term) || primary) return;
+    voter_.on(resign);
+    lane_.has_election = true;
+}
+
+bool Membership::tend_role() {
+    if (claim_ && (epoch_of(claim_->term()) != plan().epoch || (!primary && !voter_.misses_primary()))) end_claim();
+    if (primary) tend_primary();
+    if (!primary && !claim_) {
+        if (!is_member() || !voter_.misses_primary()) {
+            missing_since_.reset();
+            return false;
         }
-        recovery_.reset();
-        backup.emplace(lane_, replica, plan(), replica.state() != Replica::State::empty);
+        missing_since_ = missing_since_.value_or(lane_.now);
+        const bool is_turn = lane_.now >= std::max(*missing_since_ + wait_before_claiming(), claim_again_at_);
+        if (is_turn && replica.reach()) start_claim();
     }
+    if (claim_) advance_claim();
+    return !primary || claim_ || new_epoch_;
 }
 
-std::set<BoxId> Membership::sources_that_are_out() const {
-    std::set<BoxId> out;
-    const auto add = [&](BoxId box) {
-        if (lane_.map->boxes[box].state == BoxState::down) out.insert(box);
-    };
-    if (plan().phase == Phase::recovering) {
-        std::ranges::for_each(plan().keepers, add);
-    } else {
-        add(plan().primary());
-    }
-    return out;
-}
-
-// A slow box may stay out for good, and yet hold what a shard needs.
-bool Membership::every_source_may_answer() const {
-    return std::ranges::all_of(sources_that_are_out(), [&](BoxId box) {
-        const BoxFault fault = lane_.map->boxes[box].fault;
-        return fault == BoxFault::stuck_disk || fault == BoxFault::unreachable;
+// The home box comes first, and the others in an order that spreads a dead box's shards. Those that would be slow to
+// serve, or must splice a log from disks, come last.
+Duration Membership::wait_before_claiming() const {
+    const BoxId self = lane_.self.box;
+    if (voter_.successor() == self) return {};
+    const auto rank = [&](BoxId box) { return std::pair(box != plan().home, mix(replica.shard(), box)); };
+    auto turns = std::ranges::count_if(plan().members(), [&](const Member& member) {
+        return rank(member.box) < rank(self) && member.box != voter_.leader() &&
+               (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
     });
+    if (voter_.successor()) turns += most_members;
+    if (replica.readiness() != peer::Readiness::ready || lane_.map->boxes[self].state != BoxState::up)
+        turns += most_members;
+    const bool is_behind = !could_lead() || replica.log().last_position().term < plan().led;
+    return turns * lane_.tuning.claim_stagger + (is_behind ? lane_.tuning.idle_probe_after : Duration{});
+}
+
+void Membership::tend_primary() {
+    if (!replica.has_state() || !is_member()) {
+        end_claim();
+        return resign(best_successor(lane_, replica, primary->replicator()));
+    }
+    if (epoch_of(primary->term()) != plan().epoch && (!new_epoch_ || new_epoch_->epoch != plan().epoch)) {
+        new_epoch_ = NewEpoch{plan().epoch, lane_.map->version, lane_.now};
+    }
+    if (claim_) return;
+    if (was_refused_ || (new_epoch_ && members_have_the_map())) {
+        if (lane_.now >= claim_again_at_ && replica.reach()) start_claim();
+        return;
+    }
+    const Duration settle = voter_.backoff() * lane_.tuning.settle;
+    if (const auto successor = due_successor(lane_, replica, primary->replicator(), settle); successor && !new_epoch_) {
+        TANDEM_RARE("a primary hands over");
+        lane_.hand_home_at = lane_.now + hand_home_gap;
+        resign(successor);
+    }
+}
+
+// Those who answer a claim stop taking the old term's entries. If the others lacked the map, commits would wait for it.
+bool Membership::members_have_the_map() const {
+    const auto have_it = std::ranges::count_if(plan().members(), [&](const Member& member) {
+        return member.box == lane_.self.box || lane_.peers.map_version_of(member.box) >= new_epoch_->map_version;
+    });
+    return std::cmp_greater_equal(have_it, copies_per_shard) ||
+           lane_.now - new_epoch_->seen >= lane_.tuning.idle_probe_after;
+}
+
+void Membership::start_claim() {
+    if (!primary) takes_over_ = !voter_.is_vacant();
+    claim_.emplace(lane_, replica, voter_.draw_term(), voter_.first_epoch());
+    download_.reset();
+}
+
+void Membership::advance_claim() {
+    claim_->advance();
+    if (claim_->state() != Claim::State::won) return;
+    const Term term = claim_->term();
+    voter_.promise(term);
+    backup_.reset();
+    const bool is_new = !primary;
+    if (is_new) primary = std::make_unique<Primary>(lane_, replica);
+    primary->begin_term(term, claim_->votes());
+    if (is_new || was_refused_) lane_.announce({replica.shard(), term, is_new});
+    claim_.reset();
+    missing_since_.reset();
+    new_epoch_.reset();
+    failed_claims_ = 0;
+    was_refused_ = false;
+}
+
+void Membership::end_claim() {
+    if (claim_ && !primary) claim_->withdraw();
+    claim_.reset();
+}
+
+void Membership::resign(std::optional<BoxId> successor) {
+    const peer::Resign resign{replica.shard(), primary->term(), successor};
+    primary->resign(resign);
+    step_down();
+    voter_.on(resign);
+    lane_.has_election = true;
+}
+
+void Membership::step_down() {
+    if (!primary) return;
+    TANDEM_RARE("primary becomes a backup");
+    primary.reset();
+    replica.execute_ahead(false);
+    lane_.order(replica.node(), to_node::Follow{replica.shard()});
+    new_epoch_.reset();
+    was_refused_ = false;
 }
 
 bool Membership::awaits_turn_to_fetch() const {
-    return replica.state() == Replica::State::empty && !download_ && !recovery_ && every_source_may_answer();
+    return replica.state() == Replica::State::empty && !download_ && !claim_ && backup_ && backup_->has_matched() &&
+           is_member();
 }
 
-bool Membership::is_fetching() const {
-    return (download_ || (recovery_ && recovery_->is_fetching())) && every_source_may_answer();
-}
-
+// A shard's second joiner starts with another source than its first, in case the first is slow because of its source.
 void Membership::start_fetching() {
-    if (plan().phase == Phase::recovering) {
-        recovery_.emplace(lane_, replica, plan());
-    } else {
-        download_.emplace(lane_, replica.shard(), plan().epoch, plan().primary());
+    std::vector<BoxId> sources{box_of(backup_->term())};
+    std::size_t place = sources_tried_;
+    bool is_before_this = true;
+    for (const Member& member : plan().members()) {
+        is_before_this = is_before_this && member.box != lane_.self.box;
+        if (is_before_this && !member.has_held) ++place;
+        if (member.complete && member.box != lane_.self.box && member.box != sources.front())
+            sources.push_back(member.box);
     }
+    download_.emplace(lane_, replica.shard(), sources[place % sources.size()], replica.snapshot_needed_from());
 }
 
 void Membership::on(BoxId from, const peer::Chunk& chunk) {
-    if (recovery_) return recovery_->on(from, chunk);
-    if (!download_ || !backup) return;
+    if (claim_) {
+        claim_->on(from, chunk);
+        return advance_claim();
+    }
+    if (!download_ || download_->snapshot_from() != replica.snapshot_needed_from()) return download_.reset();
     if (const auto snapshot = download_->on(from, chunk)) {
         download_.reset();
-        backup->install(*snapshot);
+        sources_tried_ = 0;
+        if (replica.state() == Replica::State::empty) replica.install(*snapshot);
     }
 }
 
 void Membership::on_synced(WriteNumber through) {
     replica.note_synced(through);
-    if (backup) backup->acknowledge();
+    if (backup_) backup_->acknowledge();
     if (primary) primary->on_synced();
 }
 
 void Membership::sweep() {
-    if (backup) backup->sweep();
+    if (backup_) backup_->sweep();
     if (primary) primary->sweep();
+    if (download_ && (download_->silence() > source_patience || !is_member())) {
+        TANDEM_RARE("a copy is fetched from another box");
+        ++sources_tried_;
+        download_.reset();
+    }
     if (download_) download_->retry_if_overdue();
-    if (recovery_) recovery_->retry_overdue();
 }
 
 Duration Membership::node_lag() const {
@@ -107,33 +272,24 @@ Duration Membership::node_lag() const {
     return std::max(replica.lag(), primary ? primary->lead_lag() : Duration{});
 }
 
-// A copy that awaits its turn with a crawling source would fare no better, so it shares those arrears.
-Stall Membership::copy_lag(Instant awake_since) const {
-    if (!backup || replica.installed() || followed_.complete_count() >= copies_per_shard) return {};
-    const Instant start = std::max(joined_at_, awake_since);
-    if (replica.state() != Replica::State::empty)
-        return {lane_.self.box, lane_.copy_pace.disk_arrears(start, lane_.now)};
-    return {followed_.primary(), lane_.copy_pace.link_arrears(followed_.primary(), start, lane_.now)};
-}
-
-void Membership::add_to(LaneReport& report, Instant awake_since) const {
-    const auto petition = [&](Petition::Kind kind) {
-        report.petitions.push_back({kind, replica.shard(), followed_.epoch, lane_.self.box});
-    };
-    if (replica.state() == Replica::State::damaged) return petition(Petition::Kind::rejoin);
-    if (primary) return primary->add_to(report, awake_since);
-    if (recovery_ && recovery_->found_a_hole()) return petition(Petition::Kind::lost);
-    const Stall lag = copy_lag(awake_since);
-    if (lag.length >= LaneReport::worth_reporting) note_stall(report.copy_lags, lag.box, lag.length);
-    // Where another joiner has been tried already, the next link is less likely to be quicker.
-    const Duration bearable = (followed_.keepers.size() > 1 ? 3 : 2) * lane_.tuning.bearable_copy / 2;
-    if (lag.length > lane_.tuning.slow_copy_patience && !(download_ && download_->ends_within(bearable)))
-        petition(Petition::Kind::slow_copy);
-    if (!replica.installed()) return;
-    if (recovery_ && replica.log().durable() == replica.log().last()) petition(Petition::Kind::recovered);
-    // Every commit of this epoch has waited for this joiner's disk, so with the snapshot it lacks nothing.
-    if (followed_.phase == Phase::running && !followed_.find(lane_.self.box)->complete)
-        petition(Petition::Kind::complete);
+void Membership::add_to(LaneReport& report) const {
+    if (claim_ && claim_->state() == Claim::State::lost_entries) {
+        report.petitions.push_back({.shard = replica.shard(), .term = claim_->term(), .is_lost = true});
+    }
+    if (!primary || !primary->replicator().term_has_committed()) return;
+    const Replicator& replicator = primary->replicator();
+    Petition petition{replica.shard(), primary->term(), false, takes_over_, replicator.saved() != LogIndex{}};
+    if (replica.is_unbroken()) petition.complete.push_back(lane_.self.box);
+    for (const Replicator::Follower& follower : replicator.followers()) {
+        // One that has yet to reach this term stays as the map has it.
+        const Member* listed = plan().find(follower.box);
+        const bool is_known = follower.held >= replicator.first_of_term();
+        if (is_known ? follower.unbroken : listed != nullptr && listed->complete)
+            petition.complete.push_back(follower.box);
+    }
+    ShardPlan recorded = plan();
+    record(recorded, petition);
+    if (recorded != plan()) report.petitions.push_back(std::move(petition));
 }
 
 }  // namespace tandem

@@ -1,55 +1,81 @@
-// This box's part in one shard: its copy, and the role that the map gives it. Only the map changes the role.
+// This box's part in one shard: its copy, its promises, and its role, which is primary, backup or neither yet.
+// It lasts for as long as the map names the box, through every change of term.
 #pragma once
 
 #include <memory>
-#include <set>
 
+#include "replication/election/claim.hpp"
+#include "replication/election/voter.hpp"
 #include "replication/log/backup.hpp"
 #include "replication/log/primary.hpp"
-#include "replication/repair/recovery.hpp"
 
 namespace tandem {
 
 class Membership {
 public:
-    // Starts with nothing, whatever files the box has: there is one way in.
-    Membership(LaneContext& lane, ShardId shard, NodeId node);
+    Membership(LaneContext& lane, ShardId shard, NodeId node, Epoch first_epoch, bool may_have_files);
 
-    // False if this copy must make way for a fresh one under the lane's new map.
-    [[nodiscard]] bool carries_over() const;
-    void follow_map(const Map* before);
+    [[nodiscard]] const ShardPlan& plan() const { return lane_.plan_of(replica.shard()); }
 
-    // A joiner and a recoverer fetch state, when the lane gives them their turn.
-    [[nodiscard]] bool awaits_turn_to_fetch() const;
-    [[nodiscard]] bool is_fetching() const;
-    [[nodiscard]] std::set<BoxId> sources_that_are_out() const;
-    void start_fetching();
+    void on(BoxId from, const peer::Append& append);
+    void on(BoxId from, const peer::Probe& probe);
+    void on(BoxId from, const peer::Claim& claim);
+    void on(BoxId from, const peer::Promise& promise);
+    void on(BoxId from, const peer::Refusal& refusal);
+    void on(BoxId from, const peer::Resign& resign);
     void on(BoxId from, const peer::Chunk& chunk);
-
     void on_synced(WriteNumber through);
+
+    // Claims, hands over or steps down, as is due. True while the shard has no settled primary, as this box sees it.
+    bool tend_role();
     void sweep();
-    void add_to(LaneReport& report, Instant awake_since) const;
+    void add_to(LaneReport& report) const;
+
+    // A copy without state fetches a snapshot, when the lane gives it its turn.
+    [[nodiscard]] bool awaits_turn_to_fetch() const;
+    void start_fetching();
     // How long its node has owed the results of some entry.
     [[nodiscard]] Duration node_lag() const;
 
-    [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica.shard()]; }
-
     bool touched = false;  // On the lane's list of shards to finish at the end of this turn.
     bool open = false;     // On its list of those whose entry is yet to be closed.
-    std::optional<Backup> backup;
     std::unique_ptr<Primary> primary;
     Replica replica;
     std::optional<from_node::Census> census;
 
 private:
-    [[nodiscard]] bool every_source_may_answer() const;
-    [[nodiscard]] Stall copy_lag(Instant awake_since) const;
+    // When a primary first saw an epoch beyond its term's.
+    struct NewEpoch {
+        Epoch epoch{};
+        std::uint64_t map_version = 0;
+        Instant seen;
+    };
+
+    [[nodiscard]] bool is_member() const { return plan().find(lane_.self.box) != nullptr; }
+    [[nodiscard]] bool could_lead() const;
+    [[nodiscard]] Duration wait_before_claiming() const;
+    [[nodiscard]] bool members_have_the_map() const;
+
+    Backup* follow(BoxId from, Term term);
+    void tend_primary();
+    void start_claim();
+    void advance_claim();
+    void end_claim();
+    void resign(std::optional<BoxId> successor);
+    void step_down();
 
     LaneContext& lane_;
-    Instant joined_at_ = lane_.now;
-    ShardPlan followed_;
+    Voter voter_;
+    std::optional<Backup> backup_;
+    std::optional<Claim> claim_;
     std::optional<Download> download_;
-    std::optional<Recovery> recovery_;
+    std::optional<Instant> missing_since_;
+    unsigned failed_claims_ = 0;
+    Instant claim_again_at_;
+    bool takes_over_ = false;   // The claim, or the term that it won, replaces a primary that did not resign.
+    bool was_refused_ = false;  // As primary.
+    std::optional<NewEpoch> new_epoch_;
+    std::size_t sources_tried_ = 0;
 };
 
 }  // namespace tandem

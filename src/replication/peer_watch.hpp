@@ -1,68 +1,78 @@
-// Notices a lane that this one sends to but cannot reach. Two boxes may share no shard and still carry each other's
-// messages and requests, and then nothing else would show a cut between just those two.
+// Knows which other lanes this one is in touch with, in both directions. Partners, which share a shard with it, get
+// heartbeats all the time, and one that is late is missed. Any other lane gets one now and then with its traffic, since
+// nothing else would show a cut between just those two. Time for which this lane itself stalled counts against nobody.
 #pragma once
 
 #include <vector>
 
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
+#include "replication/frames.hpp"
+#include "replication/tuning.hpp"
 
 namespace tandem {
 
 class PeerWatch {
 public:
-    // Asked as a packet is begun: whether it should carry a Ping. An idle link is never pinged.
-    bool wants_ping(Endpoint to, LaneId lanes, Instant now) {
-        Peer& peer = find(to, lanes);
-        if (!is_due(peer, now)) return false;
-        peer.pinged_at = now;
-        if (!std::exchange(peer.owes, true)) peer.owes_since = now;
-        return true;
-    }
+    PeerWatch(Endpoint self, const Tuning& tuning) : self_(self), tuning_(tuning) {}
 
-    void on_pong(Endpoint from, LaneId lanes) { find(from, lanes).owes = false; }
+    void follow(const Map& map, std::vector<Endpoint> partners, Instant now);
+    [[nodiscard]] const std::vector<Endpoint>& partners() const { return partners_; }
 
-    // Calls `resend` with each lane whose Ping is overdue. A box that does not serve is not waited for.
-    template <class Resend>
-    void sweep(const Map& map, Instant now, Resend&& resend) {
-        for (Peer& peer : peers_) {
-            peer.owes = peer.owes && map.boxes[peer.endpoint.box].serves();
-            if (peer.owes && is_due(peer, now)) resend(peer.endpoint);
-        }
-    }
+    void on_work(Instant now) { worked_at_ = now; }
+    void excuse(Duration own_stall, Instant now);
+    void on_packet(Endpoint from, Instant now);
+    // Returns the answer, if one is due.
+    std::optional<peer::Heartbeat> on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now);
+    // Asked as a packet is begun: the heartbeat that it should carry, if any.
+    std::optional<peer::Heartbeat> on_sending(Endpoint to, Instant now);
+    // The lanes that are owed a packet now, whatever it holds.
+    std::vector<Endpoint> owed_a_packet(Instant now);
+    // When one will next be owed, or a partner be missed.
+    [[nodiscard]] Instant next_due(Instant now) const;
 
-    void add_to(LaneReport& report, Instant now, Instant awake_since) const {
-        for (const Peer& peer : peers_) {
-            const Duration length = now - std::max(peer.owes_since, awake_since);
-            if (peer.owes && length > ping_interval) note_stall(report.stalls, peer.endpoint.box, length);
-        }
-    }
+    // Whether that partner has been late by `patience`, or deaf for longer.
+    [[nodiscard]] bool misses(BoxId box, Instant now, Duration patience) const;
+    [[nodiscard]] bool misses(BoxId box, Instant now) const { return misses(box, now, patience_); }
+    [[nodiscard]] bool misses_any(Instant now) const;
+    [[nodiscard]] Duration patience() const { return patience_; }
+    [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }
+
+    // Now and then. It learns how late partners tend to be, and forgives what boxes that do not serve owe.
+    void sweep(const Map& map);
+    void add_to(LaneReport& report, Instant now) const;
 
 private:
-    static constexpr Duration ping_interval{400'000};
-    static constexpr Duration retry_interval{100'000};
-
     struct Peer {
         Endpoint endpoint;
-        Instant pinged_at;
-        Instant owes_since;
-        bool owes = false;
+        bool is_partner = false;
+        bool owes = false;  // An echo of `asked_at`, or of a later stamp. Not kept for partners.
+        Instant sent_at;
+        Instant heartbeat_at;  // When the next packet is to carry one.
+        Instant heard_at;
+        Duration gap{};  // As it has announced.
+        Instant their_stamp;
+        Instant echoed;  // The latest of this lane's stamps that it has echoed.
+        Instant asked_at;
+        Duration lateness{};  // The worst of late, fading.
+        std::uint64_t map_version = 0;
     };
 
-    // An overdue Ping is repeated quickly, so that a few lost ones do not pass for a cut.
-    static bool is_due(const Peer& peer, Instant now) {
-        const bool overdue = peer.owes && now - peer.owes_since >= ping_interval;
-        return now - peer.pinged_at >= (overdue ? retry_interval : ping_interval);
-    }
+    Peer& of(Endpoint endpoint);
+    [[nodiscard]] const Peer& of(BoxId box) const { return peers_[std::size_t{box} * lanes_ + self_.lane]; }
+    [[nodiscard]] Duration own_gap(Instant now) const;
+    [[nodiscard]] Instant deadline(const Peer& peer, Duration patience) const;
 
-    Peer& find(Endpoint endpoint, LaneId lanes) {
-        const std::size_t place = std::size_t{endpoint.box} * lanes + endpoint.lane;
-        if (place >= peers_.size()) peers_.resize(place + 1);
-        peers_[place].endpoint = endpoint;
-        return peers_[place];
-    }
-
+    Endpoint self_;
+    const Tuning& tuning_;
+    LaneId lanes_ = 1;
+    std::uint64_t map_version_ = 0;
     std::vector<Peer> peers_;
+    std::vector<Endpoint> partners_;
+    std::vector<Endpoint> overdue_;  // Other lanes that owe an echo.
+    Instant worked_at_;
+    Duration announced_gap_ = tuning_.idle_heartbeat;
+    Duration patience_ = tuning_.least_patience;
 };
 
 }  // namespace tandem

@@ -19,7 +19,11 @@ protected:
             view.roster.seats.push_back({.box = box, .member = box + 1U});
             figures[box] = {.incarnation = 1, .map_version = 1, .seat = box + 1U};
         }
-        map->shards.push_back({.phase = Phase::running, .members = {{0, true}, {1, true}, {2, true}}});
+        map->shards.push_back({Epoch{1},
+                               {{Epoch{1}, {{0, true, true}, {1, true, true}, {2, true, true}}}},
+                               {},
+                               0,
+                               term_of(Epoch{1}, 1, 0)});
     }
     [[nodiscard]] boost::json::value status() const {
         return boost::json::parse(status_json(view, figures, census, timeline.milestones()));
@@ -143,9 +147,9 @@ TEST_F(StatusTest, ADrainAndARemovalHaveTheirOwnTimes) {
 TEST_F(StatusTest, TheTimelineShowsAFailoverAndHowLongItsRepairTook) {
     timeline.on_map(std::make_shared<Map>(*map), WallTime(10s));
     map->boxes[2].state = BoxState::down;
-    map->shards[0].members[2] = {.box = 3};
+    map->shards[0].line_ups[0].members[2] = {.box = 3};
     timeline.on_map(std::make_shared<Map>(*map), WallTime(20s));
-    map->shards[0].members[2].complete = true;
+    map->shards[0].line_ups[0].members[2].complete = true;
     timeline.on_map(map, WallTime(22s));
 
     const boost::json::array events = status().at("timeline").as_array();

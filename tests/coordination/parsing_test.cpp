@@ -33,7 +33,7 @@ TEST(MapCodec, RefusesEveryMutation) {
 
 TEST(MapCodec, RefusesAShardThatNamesNoBox) {
     Map map = placed_map(5, 4);
-    map.shards[0].members[1].box = 5;
+    map.shards[0].line_ups[0].members[1].box = 5;
     EXPECT_EQ(decode_map(encode_map(map)), nullptr);
 }
 
@@ -43,8 +43,6 @@ struct RecordingShell final : AgentShell {
     void journal(Blob bytes) override { journaled.push_back(std::move(bytes)); }
     void adopt(MapPtr map) override { adopted.push_back(map->version); }
     void on_change_done(std::uint64_t /*id*/, std::optional<std::string> /*refusal*/) override {}
-    bool is_lane_running(LaneId /*lane*/) override { return false; }
-    std::int64_t packets_lost(BoxId /*to*/) override { return 0; }
     void note(std::string_view /*line*/) override {}
 
     std::vector<std::string> frames;

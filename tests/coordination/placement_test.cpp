@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -9,38 +10,62 @@
 namespace tandem {
 namespace {
 
-std::size_t count_triples(const Map& map) {
-    std::set<std::set<BoxId>> triples;
-    for (const ShardPlan& plan : map.shards)
-        triples.insert({plan.members[0].box, plan.members[1].box, plan.members[2].box});
-    return triples.size();
+std::size_t count_line_ups(const Map& map) {
+    std::set<std::set<BoxId>> line_ups;
+    for (const ShardPlan& plan : map.shards) {
+        std::set<BoxId> boxes;
+        for (const Member& member : plan.members()) boxes.insert(member.box);
+        line_ups.insert(boxes);
+    }
+    return line_ups.size();
 }
 
 TEST(Placement, SharesPrimariesAndBackupsEvenly) {
     for (const Health::OfBox& box : health_of(placed_map(25, 4000, 2)).boxes) {
         EXPECT_EQ(box.primaries, 160);
-        EXPECT_EQ(box.backups, 320);
+        EXPECT_EQ(box.backups, 480);
     }
     for (const Health::OfBox& box : health_of(placed_map(400, 1600)).boxes) {
         EXPECT_EQ(box.primaries, 4);
-        EXPECT_EQ(box.backups, 8);
+        EXPECT_EQ(box.backups, 12);
     }
 }
 
-TEST(Placement, BoundsTheTriplesByTheScatterWidth) {
-    EXPECT_EQ(count_triples(placed_map(25, 4000, 1, 4)), 25);
-    EXPECT_THAT(count_triples(placed_map(25, 4000, 1, 16)), testing::AllOf(testing::Gt(90), testing::Le(100)));
+TEST(Placement, BoundsTheLineUpsByTheScatterWidth) {
+    EXPECT_EQ(count_line_ups(placed_map(25, 4000, 1, 6)), 25);
+    EXPECT_THAT(count_line_ups(placed_map(25, 4000, 1, 24)), testing::AllOf(testing::Gt(90), testing::Le(100)));
 }
 
-TEST(Placement, SharesADeadBoxsWorkAmongMany) {
-    const Map map = after_deaths(placed_map(25, 4000), {7});
-    std::vector<std::size_t> copies(25);
+TEST(Placement, SharesADeadBoxsCopiesAmongMany) {
+    Map map = after_settling(after_deaths(placed_map(25, 4000), {7}));
+    for (int round = 0; round < 400 && health_of(map).without_spare > 0; ++round)
+        map = after_settling(after_moves(map, std::chrono::minutes(1)));
+    EXPECT_EQ(health_of(map).without_spare, 0);
+    for (const Health::OfBox& box : health_of(map).boxes) EXPECT_LE(box.primaries + box.backups, 640 + 640 / 8);
+    EXPECT_LE(count_line_ups(map), 4 * 24);
+}
+
+TEST(Placement, SpreadsEachShardOverTheZones) {
+    for (const BoxId zones : std::to_array<BoxId>({2, 3, 4, 6})) {
+        const Map map = placed_map(12, 200, 1, 24, zones);
+        for (const ShardPlan& plan : map.shards) {
+            std::map<std::string, std::size_t> counts;
+            for (const Member& member : plan.members()) ++counts[map.boxes[member.box].zone];
+            EXPECT_EQ(counts.size(), std::min<std::size_t>(zones, most_members));
+            EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, testing::Le(2))));
+        }
+        EXPECT_EQ(health_of(map).can_lose_zone, zones > 2) << zones;
+    }
+    EXPECT_THAT(health_of(placed_map(12, 200, 1, 24, 2)).advice,
+                testing::Contains(testing::HasSubstr("half the boxes")));
+}
+
+TEST(Placement, RepairsAfterAZonesLossWithoutWaitingForThatZone) {
+    const Map map = after_deaths(placed_map(12, 200, 1, 24, 3), {0, 3, 6, 9});
     for (const ShardPlan& plan : map.shards) {
-        for (const Member& member : plan.members) copies[member.box] += member.complete ? 0 : 1;
+        EXPECT_EQ(plan.members().size(), copies_per_shard);
+        EXPECT_GE(plan.complete_count(), 2);
     }
-    EXPECT_LE(std::ranges::max(copies), 480 / 8);
-    EXPECT_LE(count_triples(map), 4 * 24);
-    for (const Health::OfBox& box : health_of(map).boxes) EXPECT_LE(box.primaries, 160 + 160 / 4);
 }
 
 TEST(Placement, FindsManyHomesInStepsAndKeepsTheOldOnesMeanwhile) {
@@ -50,7 +75,7 @@ TEST(Placement, FindsManyHomesInStepsAndKeepsTheOldOnesMeanwhile) {
         return std::ranges::all_of(std::views::iota(ShardId{0}, ShardId{4000}),
                                    [&](ShardId shard) { return placement.home(shard) == map.shards[shard].primary(); });
     };
-    Placement placement(16);
+    Placement placement(24);
     int steps = 1;
     while (!placement.follow(before)) ++steps;
     EXPECT_GT(steps, 4);

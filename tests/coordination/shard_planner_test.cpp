@@ -10,104 +10,114 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::UnorderedElementsAre;
 
+using namespace std::chrono_literals;
+
 class OneShard : public testing::Test {
 protected:
     [[nodiscard]] const ShardPlan& plan() const { return map.shards[0]; }
-    void petition(Petition::Kind kind, BoxId box) { map = after_petitions(map, {{kind, 0, plan().epoch, box}}); }
+    [[nodiscard]] std::vector<BoxId> members() const {
+        std::vector<BoxId> boxes;
+        for (const Member& member : plan().members()) boxes.push_back(member.box);
+        return boxes;
+    }
+    void report(Petition petition) { map = after_petitions(map, {std::move(petition)}); }
 
     Map map = placed_map(7, 1);
-    const BoxId first = plan().members[0].box;
-    const BoxId second = plan().members[1].box;
-    const BoxId third = plan().members[2].box;
+    const BoxId first = members()[0];
+    const BoxId second = members()[1];
+    const BoxId third = members()[2];
+    const BoxId fourth = members()[3];
 };
 
-TEST_F(OneShard, PromotesACompleteMemberAndKeepsTheDeadOnesFilesUntilThreeAreComplete) {
-    map = after_deaths(map, {first, second});
-    EXPECT_EQ(plan().primary(), third);
-    EXPECT_EQ(plan().epoch, Epoch{2});
-    EXPECT_EQ(plan().reign, Epoch{2});
-    EXPECT_EQ(health_of(map).degraded, 1);
-    EXPECT_EQ(health_of(map).spare_boxes, 0);
+TEST_F(OneShard, DropsADeadMemberWithNoCopyAndKeepsItsLineUpUntilALaterTermIsSettled) {
+    map = after_deaths(map, {fourth});
+    EXPECT_THAT(members(), ElementsAre(first, second, third));
+    EXPECT_THAT(plan().former, ElementsAre(fourth));
+    EXPECT_EQ(health_of(map).spare_boxes, 1);
 
-    petition(Petition::Kind::complete, plan().members[1].box);
-    EXPECT_THAT(plan().keepers, UnorderedElementsAre(first, second));
-    petition(Petition::Kind::complete, plan().members[2].box);
-    EXPECT_THAT(plan().keepers, ElementsAre());
-    EXPECT_EQ(plan().epoch, Epoch{2});
+    report({.term = term_of(Epoch{1}, 2, second), .is_settled = true, .complete = {first, second, third}});
+    report({.term = term_of(Epoch{2}, 1, second), .complete = {first, second, third}});
+    EXPECT_TRUE(plan().lists(fourth));
+    report({.term = term_of(Epoch{2}, 1, second), .is_settled = true, .complete = {first, second, third}});
+    EXPECT_FALSE(plan().lists(fourth));
+    EXPECT_TRUE(plan().names(fourth));
     EXPECT_TRUE(health_of(map).healthy);
+    EXPECT_EQ(health_of(map).spare_boxes, 2);
+    EXPECT_EQ(health_of(map).without_spare, 1);
 }
 
-TEST_F(OneShard, KeepsItsReignWhenABackupDies) {
-    map = after_deaths(map, {third});
-    EXPECT_EQ(plan().primary(), first);
-    EXPECT_EQ(plan().reign, Epoch{1});
-}
-
-TEST_F(OneShard, IgnoresAPetitionFromAnotherEpoch) {
-    map = after_deaths(map, {third});
-    const Petition stale{Petition::Kind::complete, 0, plan().epoch, plan().members[2].box};
-    map = after_deaths(map, {second});
-    EXPECT_EQ(after_petitions(map, {stale}).shards, map.shards);
-}
-
-TEST_F(OneShard, RaisesTheEpochWhenAJoinerRestarts) {
-    map = after_deaths(map, {third});
-    const ShardPlan before = plan();
-    map = after_restart(map, before.members[2].box);
-    EXPECT_EQ(plan().members, before.members);
-    EXPECT_EQ(plan().epoch, next(before.epoch));
-    EXPECT_TRUE(plan().is_keeper(before.members[2].box));
-}
-
-TEST_F(OneShard, ChangesBothEndsOfASlowCopyButNotForEver) {
-    map = after_deaths(map, {third});
-    const BoxId slow = plan().members[2].box;
-    petition(Petition::Kind::slow_copy, slow);
-    EXPECT_EQ(plan().primary(), second);
-    EXPECT_EQ(plan().find(slow), nullptr);
-    EXPECT_THAT(plan().keepers, UnorderedElementsAre(third, slow));
-
-    petition(Petition::Kind::slow_copy, plan().members[2].box);
-    const ShardPlan last_try = plan();
-    petition(Petition::Kind::slow_copy, plan().members[2].box);
-    EXPECT_EQ(plan(), last_try);
+TEST_F(OneShard, ALateReportRemovesOnlyTheLineUpsBelowItsOwnEpoch) {
+    map = after_deaths(after_deaths(map, {fourth}), {third});
+    report({.term = term_of(Epoch{2}, 1, first), .is_settled = true});
+    ASSERT_EQ(plan().line_ups.size(), 2);
+    EXPECT_TRUE(plan().lists(third));
     EXPECT_EQ(plan().complete_count(), 2);
 }
 
-TEST_F(OneShard, WaitsForItsLastCompleteMemberAndRecoversIfThatRestarts) {
+TEST_F(OneShard, ReplacesTheSpareOnlyAfterTheGraceAndTakesItBackBefore) {
+    map = after_settling(after_deaths(map, {fourth}));
+    EXPECT_EQ(after_moves(map, 9s).shards, map.shards);
+    EXPECT_NE(after_restart(map, fourth).shards[0].find(fourth), nullptr);
+
+    map = after_moves(map, 11s);
+    EXPECT_EQ(members().size(), 4);
+    EXPECT_TRUE(plan().names(fourth));
+    map = after_moves(after_settling(map), 12s);
+    EXPECT_FALSE(plan().names(fourth));
+}
+
+TEST_F(OneShard, AddsAJoinerAtOnceAfterTwoDeathsAndASecondIfItsCopyIsSlow) {
     map = after_deaths(map, {first, second});
-    const ShardPlan before = plan();
-    map = after_deaths(map, {third});
-    EXPECT_EQ(plan(), before);
-    EXPECT_THAT(health_of(map).awaited, ElementsAre(third));
-    EXPECT_THAT(health_of(map).halted, ElementsAre(0));
+    EXPECT_EQ(members().size(), 3);
+    EXPECT_EQ(health_of(map).degraded, 1);
+    EXPECT_EQ(health_of(map).spare_boxes, 0);
+    EXPECT_EQ(after_moves(map, 1s).shards, map.shards);
+    EXPECT_EQ(after_moves(map, 2s).shards[0].members().size(), 4);
+}
 
+TEST_F(OneShard, RaisesTheEpochWhenAMemberRestarts) {
     map = after_restart(map, third);
-    EXPECT_EQ(plan().phase, Phase::recovering);
-    EXPECT_THAT(plan().members, ElementsAre(Member{third, false}));
-    EXPECT_THAT(plan().keepers,
-                UnorderedElementsAre(first, second, third, before.members[1].box, before.members[2].box));
-    EXPECT_THAT(health_of(map).awaited, UnorderedElementsAre(first, second));
+    EXPECT_EQ(plan().epoch, Epoch{2});
+    EXPECT_EQ(plan().line_ups.size(), 1);
+    EXPECT_EQ(*plan().find(third), (Member{third, false, true}));
+}
 
-    petition(Petition::Kind::recovered, third);
-    EXPECT_EQ(plan().phase, Phase::running);
-    EXPECT_EQ(plan().members.front(), (Member{third, true}));
-    EXPECT_EQ(plan().members.size(), 3);
+TEST_F(OneShard, CountsATakeOverOnceAndAHandOverNever) {
+    const Petition taken{.term = term_of(Epoch{1}, 2, second), .took_over = true};
+    report(taken);
+    report(taken);
+    report({.term = term_of(Epoch{1}, 3, first)});
+    report(taken);
+    EXPECT_EQ(map.takeovers, 1);
+    EXPECT_EQ(plan().primary(), first);
+}
+
+TEST_F(OneShard, IsStoppedByThreeDeathsAndNamesThem) {
+    map = after_deaths(map, {first, second, third});
+    EXPECT_THAT(health_of(map).halted, ElementsAre(0));
+    EXPECT_THAT(health_of(map).awaited, UnorderedElementsAre(first, second, third));
+    const ShardPlan before = plan();
+    EXPECT_EQ(after_deaths(map, {fourth}).shards[0], before);
 }
 
 TEST_F(OneShard, GoesOnAfterALossOnlyAtAnOperatorsWord) {
-    map = after_deaths(map, {first, second});
-    petition(Petition::Kind::rejoin, third);
-    petition(Petition::Kind::lost, third);
-    EXPECT_FALSE(plan().forced);
+    report({.term = term_of(Epoch{1}, 2, third), .is_lost = true});
+    EXPECT_EQ(plan().forked, Epoch{});
     EXPECT_THAT(health_of(map).advice.at(0), HasSubstr("tandem recover"));
 
-    EXPECT_EQ(apply_change(map, change::Recover{{map.boxes[first].name}}), std::nullopt);
-    EXPECT_TRUE(plan().forced);
-    EXPECT_FALSE(plan().is_keeper(first));
+    EXPECT_EQ(apply_change(map, change::Recover{}), std::nullopt);
+    EXPECT_EQ(plan().forked, Epoch{2});
     EXPECT_THAT(map.lost, ElementsAre());
-    petition(Petition::Kind::recovered, third);
-    EXPECT_TRUE(plan().forced);
+}
+
+TEST_F(OneShard, ForksWithoutBoxesThatAreGoneOnlyIfItMust) {
+    map = after_deaths(map, {first, second, third});
+    const std::vector names{map.boxes[first].name, map.boxes[second].name, map.boxes[third].name};
+    EXPECT_EQ(apply_change(map, change::Recover{names}), std::nullopt);
+    EXPECT_EQ(plan().forked, Epoch{});
+    EXPECT_FALSE(after_settling(map).shards[0].may_lose);
+    report({.term = term_of(plan().epoch, 1, fourth), .is_lost = true});
+    EXPECT_EQ(plan().forked, plan().epoch);
 }
 
 TEST(Changes, ARefusalSaysWhyAndLeavesTheMapAlone) {

@@ -17,12 +17,10 @@ TEST(Troubles, TwoBoxesExplainAllTheirStallsThoughASoundOneHasAsManyPartners) {
 
 TEST(Troubles, ABoxIsBlamedForAwaitingTwoOthersOnlyIfTheyAreAlive) {
     const Map map{.boxes = std::vector<Box>(3)};
-    const std::vector<std::size_t> past(3);
     std::vector<Trouble> troubles{{0, 1, 900ms}, {0, 2, 900ms}};
-    EXPECT_EQ(likeliest_culprit(troubles, 2, past, map), 0);
+    EXPECT_EQ(likeliest_culprit(troubles, map), 0);
     for (Trouble& trouble : troubles) trouble.may_blame_waiter = false;
-    EXPECT_EQ(likeliest_culprit(troubles, 2, past, map), std::nullopt);
-    EXPECT_THAT(likeliest_culprit(troubles, 1, past, map), testing::Optional(testing::Ne(0)));
+    EXPECT_THAT(likeliest_culprit(troubles, map), testing::Optional(testing::Ne(0)));
 }
 
 }  // namespace

@@ -32,10 +32,10 @@ public:
     // Gives the shard a new primary.
     void fail_over(bool repaired = true) {
         primary = static_cast<BoxId>((primary + 1) % 3);
-        reign_ = next(reign_);
         Map map;
-        map.shards.push_back({reign_, reign_, Phase::running, {{primary, true}, {3, true}, {4, repaired}}});
+        map.shards.push_back({.line_ups = {{Epoch{}, {{primary, true}, {3, true}, {4, repaired}}}}});
         dispatcher.set_map(std::make_shared<const Map>(std::move(map)));
+        dispatcher.deliver(frame_of(to_gateway::Led{0, primary}));
     }
 
     void pass(Duration time) {
@@ -80,7 +80,6 @@ public:
     BoxId primary = 0;
 
 private:
-    Epoch reign_{};
     Instant now_;
     std::deque<std::string> kept_;  // Requests point into these.
 };

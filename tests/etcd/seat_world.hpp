@@ -249,7 +249,7 @@ private:
             if (state == BoxState::removed) continue;
             const BoxState serving = draining.contains(id) ? BoxState::draining : BoxState::up;
             state = hosts_[id] && linked(box, id) && !on_probation.contains(id) ? serving : BoxState::down;
-            map.boxes[id].set_aside = set_aside.contains(id);
+            if (set_aside.contains(id)) state = BoxState::down;
             map.boxes[id].zone = zones[id];
             if (state == serving) map.boxes[id].incarnation = hosts_[id]->incarnation;
         }

@@ -16,10 +16,8 @@ struct Waits : testing::Test {
     };
 
     Waits() {
-        const auto map = std::make_shared<Map>();
-        map->shards.push_back({.phase = Phase::running, .members = {{0, true}, {1, true}, {2, true}}});
         calls.set_time(start);
-        calls.set_map(map);
+        calls.set_primary(0, 0);
         request = calls.call(0, request::Read{"meter/1"}, std::make_shared<Client>());
     }
 

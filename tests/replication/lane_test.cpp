@@ -8,27 +8,51 @@ namespace tandem::stepped {
 namespace {
 
 using testing::ElementsAre;
-using testing::Field;
-using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
-auto petitions_for(Petition::Kind kind) {
-    return ElementsAre(Field(&Petition::kind, kind));
+constexpr BoxId outsider = 4;
+
+// What the outsider's gateway hears of one more request.
+std::vector<std::string> answers_to(Shard& shard, ByteView text, int milliseconds = 500) {
+    shard.boxes[outsider].heard.clear();
+    shard.submit(outsider, text);
+    shard.run(milliseconds);
+    return shard.boxes[outsider].heard;
 }
 
-TEST(Commit, NothingLeavesUntilEveryMemberHasTheEntryOnDisk) {
-    for (BoxId slow = 0; slow < 3; ++slow) {
+std::uint64_t bytes_copied(Shard& shard, BoxId box) {
+    return shard.boxes[box].lane->take_figures().bytes_copied;
+}
+
+bool is_lost(const Shard& shard) {
+    return std::ranges::any_of(shard.boxes, [](const Box& box) {
+        return std::ranges::any_of(box.petitions, [](const Petition& petition) { return petition.is_lost; });
+    });
+}
+
+TEST(Commit, AnyThreeDisksWillDoAndThePrimarysNeedNotBeOne) {
+    for (BoxId slow = 0; slow < 4; ++slow) {
         Shard shard;
         shard.boxes[slow].disk_stuck = true;
-        shard.submit(3, "a");
-        shard.run();
+        EXPECT_THAT(answers_to(shard, "a", 40), ElementsAre("record a", "saved a")) << slow;
+    }
+}
+
+TEST(Commit, NothingLeavesWhileOnlyTwoDisksHaveTheEntry) {
+    for (const auto& [members, stuck] : {std::pair<std::vector<BoxId>, std::vector<BoxId>>{{0, 1, 2, 3}, {0, 3}},
+                                         {{0, 1, 2, 3}, {2, 3}},
+                                         {{0, 1, 2}, {0}},
+                                         {{0, 1, 2}, {2}}}) {
+        Shard shard(members);
+        for (const BoxId box : stuck) shard.boxes[box].disk_stuck = true;
+        EXPECT_THAT(answers_to(shard, "a"), IsEmpty());
         EXPECT_EQ(shard.boxes[0].state, "a");
         EXPECT_EQ(shard.boxes[1].state, "");
-        EXPECT_THAT(shard.boxes[3].heard, IsEmpty());
 
-        shard.boxes[slow].disk_stuck = false;
+        shard.boxes[stuck.back()].disk_stuck = false;
         shard.run();
-        EXPECT_THAT(shard.boxes[3].heard, ElementsAre("record a", "saved a"));
+        EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
         EXPECT_EQ(shard.boxes[1].state, "a");
     }
 }
@@ -37,203 +61,233 @@ TEST(Commit, AnOpenEntryGathersEventsAndReachesNobody) {
     Shard shard;
     shard.boxes[0].entries = Lane::Entries::leave_open;
     const std::string on_disk = shard.boxes[1].disk.entries;
-    for (const char* text : {"a", "b"}) {
-        shard.submit(3, text);
-        shard.run();
-    }
+    for (const char* text : {"a", "b"}) EXPECT_THAT(answers_to(shard, text), IsEmpty());
     EXPECT_EQ(shard.boxes[0].state, "");
     EXPECT_EQ(shard.boxes[1].disk.entries, on_disk);
 
     shard.boxes[0].entries = Lane::Entries::close;
     shard.run();
-    EXPECT_THAT(shard.boxes[3].heard, ElementsAre("record a", "saved a", "record ab", "saved ab"));
+    EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a", "record ab", "saved ab"));
 }
 
 TEST(Commit, EntriesWaitForACongestedLinkAndThenGoUnasked) {
     Shard shard;
     shard.boxes[0].congested = true;
     const std::string on_disk = shard.boxes[1].disk.entries;
-    shard.submit(0, "a");
-    shard.run();
+    EXPECT_THAT(answers_to(shard, "a"), IsEmpty());
     EXPECT_EQ(shard.boxes[1].disk.entries, on_disk);
 
     shard.boxes[0].congested = false;
     shard.run();
-    EXPECT_THAT(shard.boxes[0].heard, ElementsAre("record a", "saved a"));
+    EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
 }
 
-TEST(Birth, ASnapshotOfAnEarlierAttemptIsNeverLoaded) {
-    Shard shard(Holdings{{Term{0}, LogIndex{1}}, "abandoned", {}});
-    shard.boxes[0].lane.on_node_restarted(0);
-    shard.run();
-    shard.submit(3, "a");
-    shard.run();
-    EXPECT_THAT(shard.boxes[3].heard, ElementsAre("record a", "saved a"));
-}
-
-TEST(Commit, TwoMembersCommitNothing) {
-    Shard shard;
-    shard.publish(Shard::running(2, {{0, true}, {1, true}}, {2}));
-    shard.submit(0, "a");
-    shard.run();
-    EXPECT_THAT(shard.boxes[0].heard, IsEmpty());
-}
-
-TEST(Commit, LostEntriesAreSentAgain) {
+TEST(Commit, ALateMemberIsSentWhatItMissedAndNoCopy) {
     Shard shard;
     shard.cut_off = {2};
-    shard.submit(0, "a");
-    shard.run();
+    for (const char* text : {"a", "b"}) EXPECT_THAT(answers_to(shard, text), Not(IsEmpty()));
     shard.cut_off = {};
     shard.run();
-    EXPECT_THAT(shard.boxes[0].heard, ElementsAre("record a", "saved a"));
+    EXPECT_EQ(shard.boxes[2].state, "ab");
+    EXPECT_EQ(bytes_copied(shard, 2), 0);
+    EXPECT_TRUE(shard.leads(0));
 }
 
-TEST(Lag, ABackupThatAloneStaysBehindCountsAgainstItsBox) {
-    for (const bool primary_lags_too : {false, true}) {
+TEST(Commit, ADroppedMemberThatRestartsIsSentWhatItMissedAndNoCopy) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.grant_petitions();
+    shard.cut_off = {2};
+    shard.line_up({0, 1, 3});
+    answers_to(shard, "b");
+    shard.grant_petitions();
+    shard.boxes[2].restart();
+    shard.cut_off = {};
+    shard.line_up({0, 1, 3, 2});
+    shard.run();
+    EXPECT_EQ(shard.boxes[2].state, "ab");
+    EXPECT_EQ(bytes_copied(shard, 2), 0);
+}
+
+TEST(TakeOver, ABackupReplacesASilentPrimaryWithNoNewMap) {
+    Shard shard;
+    answers_to(shard, "a", 50);
+    shard.cut_off = {0};
+    shard.run(100);
+    EXPECT_THAT(answers_to(shard, "b", 40), ElementsAre("record ab", "saved ab"));
+}
+
+TEST(TakeOver, OneMemberThatMissesThePrimaryCannotUnseatIt) {
+    Shard shard;
+    shard.cuts = {{0, 1}, {1, 0}};
+    shard.run(2000);
+    EXPECT_TRUE(shard.leads(0));
+    EXPECT_FALSE(shard.leads(1));
+    EXPECT_THAT(answers_to(shard, "a", 40), ElementsAre("record a", "saved a"));
+}
+
+TEST(TakeOver, APrimaryThatIsDeafIsReplaced) {
+    Shard shard;
+    answers_to(shard, "a", 50);
+    shard.cuts = {{1, 0}, {2, 0}, {3, 0}, {outsider, 0}};
+    shard.run(250);
+    EXPECT_THAT(answers_to(shard, "b", 40), ElementsAre("record ab", "saved ab"));
+}
+
+TEST(TakeOver, WhicheverBackupLacksACommittedEntryItSurvives) {
+    for (BoxId behind = 1; behind < 4; ++behind) {
         Shard shard;
-        shard.boxes[0].node_stuck = primary_lags_too;
-        shard.boxes[2].node_stuck = true;
-        shard.submit(0, "a");
-        for (int half_seconds = 0; half_seconds < 3; ++half_seconds) shard.run();
-        EXPECT_THAT(shard.boxes[0].stalls, IsEmpty());
-        for (int half_seconds = 0; half_seconds < 3; ++half_seconds) shard.run();
-        if (primary_lags_too) {
-            EXPECT_THAT(shard.boxes[0].stalls, IsEmpty());
-        } else {
-            EXPECT_THAT(shard.boxes[0].stalls, ElementsAre(Field(&Stall::box, 2)));
-        }
+        shard.cuts = {{0, behind}};
+        EXPECT_THAT(answers_to(shard, "a", 40), ElementsAre("record a", "saved a"));
+        shard.cut_off = {0};
+        shard.run();
+        EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab")) << behind;
     }
 }
 
-TEST(Failover, RecordsFlowAtOnceButAcknowledgementsWaitForThreeCompleteCopies) {
+TEST(TakeOver, AReplacedPrimaryHasNoEffectAndDiscardsWhatItRanAlone) {
     Shard shard;
-    shard.submit(0, "a");
-    shard.run();
+    answers_to(shard, "a");
     shard.cut_off = {0};
-    shard.publish(Shard::running(2, {{1, true}, {2, true}, {3, false}}, {0}));
-    shard.submit(2, "b");
-    shard.run();
-    EXPECT_THAT(shard.boxes[2].heard, ElementsAre("record ab"));
-    EXPECT_THAT(shard.boxes[3].petitions, petitions_for(Petition::Kind::complete));
-    EXPECT_EQ(shard.boxes[3].state, "ab");
-
-    shard.publish(Shard::running(2, {{1, true}, {2, true}, {3, true}}));
-    shard.run();
-    EXPECT_THAT(shard.boxes[2].heard, ElementsAre("record ab", "saved ab"));
-}
-
-TEST(Failover, AJoinerComplainsOfASilentSourceButNotOfOneThatIsMakingItsSnapshot) {
-    Shard shard;
-    shard.boxes[0].node_stuck = true;
-    shard.publish(Shard::running(2, {{0, true}, {1, true}, {3, false}}, {2}));
-    for (int half_seconds = 0; half_seconds < 6; ++half_seconds) shard.run();
-    EXPECT_THAT(shard.boxes[3].petitions, IsEmpty());
-    shard.cut_off = {0};
-    shard.run();
-    shard.run();
-    EXPECT_THAT(shard.boxes[3].petitions, petitions_for(Petition::Kind::slow_copy));
-}
-
-TEST(Failover, AJoinerComplainsOfItsOwnDiskIfThatDoesNotSaveTheSnapshot) {
-    Shard shard;
-    shard.boxes[3].saves_stuck = true;
-    shard.publish(Shard::running(2, {{0, true}, {1, true}, {3, false}}, {2}));
-    shard.run();
-    EXPECT_THAT(shard.boxes[3].petitions, IsEmpty());
-    shard.run();
-    EXPECT_THAT(shard.boxes[3].petitions, petitions_for(Petition::Kind::slow_copy));
-}
-
-TEST(Failover, AReplacedPrimaryThatKnowsNoBetterHasNoEffect) {
-    Shard shard;
-    shard.cut_off = {0};
-    shard.publish(Shard::running(2, {{1, true}, {2, true}, {3, false}}, {0}));
-    shard.run();
-    shard.cut_off = {};
     shard.submit(0, "zombie");
     shard.run();
-    EXPECT_EQ(shard.boxes[0].state, "zombie");
+    EXPECT_EQ(shard.boxes[0].state, "azombie");
+    answers_to(shard, "b");
+    shard.cut_off = {};
+    shard.run();
     EXPECT_THAT(shard.boxes[0].heard, IsEmpty());
-    EXPECT_EQ(shard.boxes[1].state, "");
+    for (BoxId box = 0; box < 4; ++box) EXPECT_EQ(shard.boxes[box].state, "ab") << box;
 }
 
-TEST(Failover, APrimaryWhoseTailIsCutDiscardsItsState) {
+TEST(TakeOver, TheHomeBoxIsHandedTheLeadOnceItHasKeptUp) {
     Shard shard;
-    shard.submit(0, "a");
-    shard.run();
     shard.cut_off = {0};
-    shard.submit(0, "x");
     shard.run();
     shard.cut_off = {};
-    shard.publish(Shard::running(2, {{1, true}, {0, true}, {2, true}}));
-    shard.submit(1, "b");
-    shard.run();
-    EXPECT_EQ(shard.boxes[0].state, "ab");
+    shard.run(800);
+    EXPECT_FALSE(shard.leads(0));
+    shard.run(1000);
+    EXPECT_TRUE(shard.leads(0));
 }
 
-// Box 2 is dropped with "a"; joiner 3 gets "b" but no snapshot; then the disks of 0 and 1 are emptied.
+TEST(TakeOver, APrimaryWhoseNodeDiesOrStallsHandsOver) {
+    for (const bool dies : {true, false}) {
+        Shard shard;
+        answers_to(shard, "a");
+        shard.boxes[0].node_stuck = shard.boxes[0].disk_stuck = true;
+        if (dies) shard.boxes[0].lane->on_node_restarted(0);
+        answers_to(shard, dies ? "" : "b", dies ? 40 : 300);
+        EXPECT_FALSE(shard.leads(0));
+        EXPECT_THAT(answers_to(shard, "c", 40), testing::Contains(dies ? "saved ac" : "saved abc"));
+    }
+}
+
+TEST(Repair, AfterTwoDeathsRecordsFlowAtOnceButAcknowledgementsWaitForTheCopy) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.cut_off = {0, 1};
+    shard.boxes[outsider].saves_stuck = true;
+    shard.line_up({2, 3, outsider});
+    shard.run();
+    EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab"));
+    EXPECT_EQ(shard.boxes[outsider].state, "ab");
+
+    shard.boxes[outsider].saves_stuck = false;
+    shard.run();
+    EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record ab", "saved ab"));
+}
+
+TEST(Repair, OneOfFourIsTooFewToGoOnButOneOfThreeIsNot) {
+    for (const bool fourth_was_dropped : {false, true}) {
+        Shard shard;
+        answers_to(shard, "a");
+        shard.cut_off = {0};
+        if (fourth_was_dropped) {
+            shard.line_up({1, 2, 3});
+            shard.run();
+            shard.grant_petitions();
+        }
+        shard.cut_off = {0, 1, 2};
+        shard.line_up({3, outsider, 2});
+        shard.run(2000);
+        EXPECT_EQ(shard.leads(3) && epoch_of(*shard.boxes[3].lane->term_led(0)) == shard.plan().epoch,
+                  fourth_was_dropped);
+    }
+}
+
+void black_out(Shard& shard, const std::vector<BoxId>& members) {
+    for (Box& box : shard.boxes) box.restart();
+    shard.line_up(members);
+    shard.run(1500);
+}
+
+TEST(Blackout, TheFurthestDiskLeadsAndNothingIsCopied) {
+    Shard shard;
+    answers_to(shard, "a");
+    const Holdings old = shard.boxes[0].disk;
+    answers_to(shard, "b");
+    shard.grant_petitions();
+    shard.boxes[0].disk = shard.boxes[1].disk = old;
+    black_out(shard, {0, 1, 2, 3});
+    EXPECT_THAT(answers_to(shard, "c"), ElementsAre("record abc", "saved abc"));
+    for (BoxId box = 0; box < 4; ++box) EXPECT_EQ(bytes_copied(shard, box), 0);
+}
+
+TEST(Blackout, WaitsForEveryDisk) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.cut_off = {3};
+    black_out(shard, {0, 1, 2, 3});
+    EXPECT_THAT(answers_to(shard, "b"), IsEmpty());
+    EXPECT_FALSE(is_lost(shard));
+}
+
+// Box 2 is dropped with "a"; the joiner logs "b" but saves no snapshot; then the disks of 0 and 1 are emptied.
 void lose_both_complete_members(Shard& shard) {
-    shard.submit(0, "a");
+    answers_to(shard, "a");
+    shard.grant_petitions();
+    shard.boxes[3].saves_stuck = true;
+    shard.line_up({0, 1, 3});
     shard.run();
-    shard.publish(Shard::running(2, {{0, true}, {1, true}, {3, false}}, {2}));
-    shard.submit(0, "b");
-    shard.run();
+    answers_to(shard, "b");
+    shard.grant_petitions();
+    shard.boxes[3].saves_stuck = false;
     shard.boxes[3].disk.snapshot_position = {};
     shard.boxes[0].disk = shard.boxes[1].disk = {};
 }
 
-const ShardPlan recovering{Epoch{3}, Epoch{3}, Phase::recovering, {{2, false}}, {0, 1, 2, 3}};
-
-TEST(Recovery, SplicesAJoinersEntriesOntoAnOlderCopy) {
-    Shard shard;
+TEST(Blackout, SplicesAJoinersEntriesOntoAnOlderCopy) {
+    Shard shard({0, 1, 2});
     lose_both_complete_members(shard);
-    shard.publish(recovering);
-    shard.run();
-    EXPECT_THAT(shard.boxes[2].petitions, petitions_for(Petition::Kind::recovered));
-
-    shard.publish(Shard::running(4, {{2, true}, {0, false}, {1, false}}, {3}));
-    shard.submit(2, "c");
-    shard.run();
-    EXPECT_THAT(shard.boxes[2].heard, ElementsAre("record abc"));
+    black_out(shard, {0, 1, 3});
+    EXPECT_THAT(answers_to(shard, "c"), ElementsAre("record abc", "saved abc"));
 }
 
-TEST(Recovery, ShipsOnlyWhatFewerThanThreeDisksHold) {
-    Shard shard;
-    shard.submit(0, "on three disks, ");
-    shard.run();
-    shard.cut_off = {1};
-    shard.submit(0, "on two");
-    shard.run();
-    shard.cut_off = {};
-    shard.publish({Epoch{2}, Epoch{2}, Phase::recovering, {{2, false}}, {0, 1, 2}});
-    shard.run();
-
-    shard.boxes[2].node_stuck = true;  // So the joiners get no snapshot.
-    shard.publish(Shard::running(3, {{2, true}, {1, false}, {3, false}}, {0, 1, 2}));
-    shard.run();
-    EXPECT_THAT(shard.boxes[3].disk.entries, testing::AllOf(HasSubstr("on two"), testing::Not(HasSubstr("on three"))));
-    shard.boxes[2].node_stuck = false;
-    shard.run();
-    EXPECT_EQ(shard.boxes[3].state, "on three disks, on two");
-}
-
-TEST(Recovery, WaitsForEveryDisk) {
-    Shard shard;
-    lose_both_complete_members(shard);
-    shard.cut_off = {3};
-    shard.publish(recovering);
-    shard.run();
-    EXPECT_THAT(shard.boxes[2].petitions, IsEmpty());
-}
-
-TEST(Recovery, StaysStoppedAtAHole) {
-    Shard shard;
+TEST(Blackout, StaysStoppedAtAHoleUntilTheHistoryIsForked) {
+    Shard shard({0, 1, 2});
     lose_both_complete_members(shard);
     shard.boxes[2].disk = {};
-    shard.publish(recovering);
-    shard.run();
-    EXPECT_THAT(shard.boxes[2].petitions, petitions_for(Petition::Kind::lost));
+    black_out(shard, {0, 1, 3});
+    EXPECT_TRUE(is_lost(shard));
+    EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
+
+    shard.plan().forked = shard.plan().epoch = next(shard.plan().epoch);
+    shard.publish();
+    shard.run(1500);
+    EXPECT_THAT(answers_to(shard, "d"), ElementsAre("record d", "saved d"));
+}
+
+TEST(Blackout, ThreeEmptiedDisksStopTheShardThoughTheFourthLooksWhole) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.grant_petitions();
+    shard.cut_off = {3};
+    EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab"));
+    shard.cut_off = {};
+    for (const BoxId box : {0, 1, 2}) shard.boxes[box].disk = {};
+    black_out(shard, {0, 1, 2, 3});
+    EXPECT_TRUE(is_lost(shard));
+    EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
 }
 
 TEST(Frames, RandomBytesFromAStrangerChangeNothing) {
@@ -242,11 +296,9 @@ TEST(Frames, RandomBytesFromAStrangerChangeNothing) {
     for (int round = 0; round < 20'000; ++round) {
         std::string packet(random() % 24, '\0');
         for (char& byte : packet) byte = static_cast<char>(random() % 4 == 0 ? random() : random() % 8);
-        shard.boxes[1].inbox.emplace_back(3, packet);
+        shard.boxes[1].inbox.emplace_back(outsider, packet);
     }
-    shard.submit(0, "a");
-    shard.run();
-    EXPECT_THAT(shard.boxes[0].heard, ElementsAre("record a", "saved a"));
+    EXPECT_THAT(answers_to(shard, "a"), ElementsAre("record a", "saved a"));
     EXPECT_EQ(shard.boxes[1].state, "a");
 }
 

@@ -1,4 +1,4 @@
-// One shard on four lanes, stepped by hand: packets, syncs and time move only when a test says so.
+// One shard on five lanes, stepped by hand: packets, syncs and time move only when a test says so.
 // Its node answers each request with an acknowledgement and a record, so that tests can watch the gate.
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/map/shard_edits.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "protocol/heap_shelf.hpp"
 #include "replication/lane.hpp"
@@ -14,15 +15,26 @@ namespace tandem::stepped {
 
 class Box final : public Ports, public Store {
 public:
-    explicit Box(BoxId id) : lane({id, 0}, 1, *this, *this) {}
+    explicit Box(BoxId id) : id_(id) { restart(); }
+
+    // All but the disk is lost.
+    void restart() {
+        lane = std::make_unique<Lane>(Endpoint{id_, 0}, 1, *this, *this);
+        inbox.clear();
+        orders_.clear();
+        unsynced_.clear();
+        saved_.clear();
+        reads_.clear();
+        state.clear();
+    }
 
     Buffer& peer_outbox(Endpoint peer, Traffic /*traffic*/) override { return outboxes[peer.box]; }
     bool is_congested(Endpoint /*peer*/) override { return congested; }
     Buffer& node_outbox(NodeId /*node*/) override { return orders_; }
     Buffer& gateway_outbox() override { return to_gateway_; }
-    Shelf& shelf() override { return shelf_; }
+    Shelf& shelf() override { return bins; }
     Spill& spill() override { return spilled; }
-    std::uint64_t random_seed() override { return 7; }
+    std::uint64_t random_seed() override { return ++seeds_; }
 
     WriteNumber append(ShardId /*shard*/, Position /*position*/, ByteView entry) override {
         unsynced_ += entry;
@@ -37,25 +49,24 @@ public:
     void drop(ShardId /*shard*/) override { disk = {}; }
 
     void turn(Instant now) {
-        lane.begin_turn(now, WallTime{now.time_since_epoch()});
-        if (map) lane.on_map(std::exchange(map, nullptr));
+        lane->begin_turn(now, WallTime{now.time_since_epoch()});
+        if (map) lane->on_map(std::exchange(map, nullptr));
         if (!disk_stuck) complete_disk_work();
-        for (; !inbox.empty(); inbox.pop_front()) lane.on_packet({inbox.front().first, 0}, inbox.front().second);
+        for (; !inbox.empty(); inbox.pop_front())
+            lane->on_packet({inbox.front().first, 0}, inbox.front().second, Traffic::log);
         if (!node_stuck) run_node();
-        lane.on_gateway_frames(std::exchange(requests, {}).view());
-        lane.end_turn(entries);
-        if (auto report = lane.take_report()) {
-            petitions = report->petitions;
-            stalls = report->stalls;
-        }
+        lane->on_gateway_frames(std::exchange(requests, {}).view());
+        lane->end_turn(entries);
+        if (auto report = lane->take_report()) petitions = report->petitions;
         wire::for_each_frame<to_gateway::Any>(
             std::exchange(to_gateway_, {}).view(),
             wire::Overloaded{[&](const to_gateway::Answer& answer) { heard.emplace_back(answer.payload); },
                              [](const auto&) {}});
     }
 
+    HeapShelf bins;
     Spill spilled;
-    Lane lane;
+    std::unique_ptr<Lane> lane;
     MapPtr map;
     Holdings disk;
     bool disk_stuck = false;
@@ -67,17 +78,16 @@ public:
     std::deque<std::pair<BoxId, std::string>> inbox;
     Buffer requests;
     std::vector<Petition> petitions;
-    std::vector<Stall> stalls;
     std::vector<std::string> heard;  // By this box's gateway.
     std::string state;               // Of the node: every request so far.
 
 private:
     void complete_disk_work() {
         disk.entries += std::exchange(unsynced_, {});
-        lane.on_synced(++writes_);
+        lane->on_synced(++writes_);
+        for (const std::uint64_t ticket : std::exchange(reads_, {})) lane->on_read(0, ticket, disk);
         if (saves_stuck) return;
-        for (const Position position : std::exchange(saved_, {})) lane.on_snapshot_saved(0, position);
-        for (const std::uint64_t ticket : std::exchange(reads_, {})) lane.on_read(0, ticket, disk);
+        for (const Position position : std::exchange(saved_, {})) lane->on_snapshot_saved(0, position);
     }
 
     void run_node() {
@@ -88,7 +98,7 @@ private:
             wire::Overloaded{[&](const to_node::Load& load) {
                                  state.clear();
                                  if (load.snapshot.size != 0)
-                                     shelf_.read(load.snapshot, [&](ByteView bytes) { state = bytes; });
+                                     bins.read(load.snapshot, [&](ByteView bytes) { state = bytes; });
                                  position_ = load.position;
                                  generation_ = load.generation;
                              },
@@ -102,11 +112,11 @@ private:
                              },
                              [&](const to_node::TakeSnapshot& take) {
                                  const Shelved saved =
-                                     shelf_.write(take.bin, [&](Buffer& bytes) { bytes.append(state); });
+                                     bins.write(take.bin, [&](Buffer& bytes) { bytes.append(state); });
                                  report(from_node::Snapshot{0, generation_, position_, saved});
                              },
                              [](const auto&) {}});
-        lane.on_node_frames(reports.view());
+        lane->on_node_frames(reports.view());
     }
 
     Buffer run(const Entry& entry) {
@@ -121,11 +131,12 @@ private:
         return outputs;
     }
 
-    HeapShelf shelf_;
+    BoxId id_;
     Buffer orders_;
     Buffer to_gateway_;
     std::string unsynced_;
     WriteNumber writes_ = 0;
+    std::uint64_t seeds_ = 0;
     std::vector<Position> saved_;
     std::vector<std::uint64_t> reads_;
     Position position_;
@@ -134,41 +145,56 @@ private:
 
 class Shard {
 public:
-    explicit Shard(const Holdings& left_on_disks = {}) {
-        for (BoxId id = 0; id < 4; ++id) boxes.emplace_back(id).disk = left_on_disks;
-        map_.boxes.assign(4, {.state = BoxState::up});
-        publish({.epoch = Epoch{1}, .reign = Epoch{1}, .phase = Phase::unborn, .members = {{0}, {1}, {2}}});
-        run();
-        publish(running(1, {{0, true}, {1, true}, {2, true}}));
+    static constexpr BoxId box_count = 5;
+
+    // Box 0 leads.
+    explicit Shard(const std::vector<BoxId>& members = {0, 1, 2, 3}) {
+        for (BoxId id = 0; id < box_count; ++id) boxes.emplace_back(id);
+        map_.boxes.assign(box_count, {.state = BoxState::up});
+        map_.shards.resize(1);
+        line_up(members);
         run();
     }
 
-    static ShardPlan running(std::uint32_t epoch, const decltype(ShardPlan::members)& members,
-                             std::vector<BoxId> keepers = {}) {
-        return {Epoch{epoch}, Epoch{epoch}, Phase::running, members, std::move(keepers)};
-    }
+    [[nodiscard]] ShardPlan& plan() { return map_.shards[0]; }
+    [[nodiscard]] bool leads(BoxId box) const { return boxes[box].lane->term_led(0).has_value(); }
 
-    // Boxes that are cut off hear nothing of it.
-    void publish(const ShardPlan& plan) {
-        map_.epoch_version = ++map_.version;
-        map_.shards = {plan};
-        for (BoxId id = 0; id < 4; ++id) {
+    // Opens an epoch. Boxes that are cut off hear nothing of it.
+    void line_up(const std::vector<BoxId>& ids) {
+        Members members;
+        for (const BoxId id : ids) members.push_back(plan().find(id) != nullptr ? *plan().find(id) : Member{id});
+        open_epoch(plan(), members, {});
+        publish();
+    }
+    void publish() {
+        ++map_.version;
+        for (BoxId id = 0; id < box_count; ++id) {
             if (!cut_off.contains(id)) boxes[id].map = std::make_shared<const Map>(map_);
         }
+    }
+    // Records what the boxes ask for, as the coordinator would.
+    void grant_petitions() {
+        for (const Box& box : boxes) {
+            for (const Petition& petition : box.petitions) {
+                if (!petition.is_lost) record(plan(), petition);
+            }
+        }
+        publish();
     }
 
     void submit(BoxId through, ByteView text) {
         wire::put_frame<from_gateway::Any>(boxes[through].requests, from_gateway::Request{0, 1, text});
     }
 
-    // Half a second, which is enough for every probe and retry.
-    void run() {
-        for (int turn = 0; turn < 100; ++turn) {
+    // Half a second is enough for every probe and retry, and too short for a home box to be handed the lead.
+    void run(int milliseconds = 500) {
+        for (int turn = 0; turn < milliseconds / 5; ++turn) {
             now_ += Duration{5000};
-            for (BoxId id = 0; id < 4; ++id) {
+            for (BoxId id = 0; id < box_count; ++id) {
                 boxes[id].turn(now_);
                 for (const auto& [to, packet] : std::exchange(boxes[id].outboxes, {})) {
-                    if (!cut_off.contains(id) && !cut_off.contains(to)) boxes[to].inbox.emplace_back(id, packet.view());
+                    if (!cut_off.contains(id) && !cut_off.contains(to) && !cuts.contains({id, to}))
+                        boxes[to].inbox.emplace_back(id, packet.view());
                 }
             }
         }
@@ -176,10 +202,11 @@ public:
 
     std::deque<Box> boxes;
     std::set<BoxId> cut_off;
+    std::set<std::pair<BoxId, BoxId>> cuts;  // From, to.
 
 private:
     Map map_;
-    Instant now_;
+    Instant now_{std::chrono::hours(1)};
 };
 
 }  // namespace tandem::stepped

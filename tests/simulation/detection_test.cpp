@@ -207,7 +207,7 @@ TEST(Detection, ADiskThatSticksInARecoveryHoldsUpOnlyTheShardsThatNeedIt) {
     ASSERT_TRUE(cluster.run_until(
         [&] { return cluster.map().founding > founding && cluster.map().boxes[4].fault == BoxFault::stuck_disk; }));
     cluster.set_disk_stuck(4, true);
-    const auto is_served = [](const ShardPlan& plan) { return plan.phase == Phase::running || plan.is_keeper(4); };
+    const auto is_served = [](const ShardPlan& plan) { return epoch_of(plan.led) == plan.epoch || plan.lists(4); };
     EXPECT_TRUE(cluster.run_until([&] { return std::ranges::all_of(cluster.map().shards, is_served); }, 150s));
 }
 

@@ -69,7 +69,7 @@ void Nemesis::check_bystanders() {
 }
 
 BoxId Nemesis::pick_victim() {
-    const auto& members = cluster_.map().shards[favourite_].members;
+    const auto& members = cluster_.map().shards[favourite_].members();
     const auto coordinator = std::ranges::find_if(cluster_.map().boxes, &Box::serves) - cluster_.map().boxes.begin();
     auto box = static_cast<BoxId>(random_.below(cluster_.box_count()));
     if (random_.chance(0.5) && !members.empty()) box = random_.among(members).box;

@@ -140,7 +140,7 @@ std::vector<std::set<BoxId>> holders_of(const Map& map) {
     std::vector<std::set<BoxId>> holders;
     for (const ShardPlan& plan : map.shards) {
         std::set<BoxId>& boxes = holders.emplace_back();
-        for (const Member& member : plan.members) boxes.insert(member.box);
+        for (const Member& member : plan.members()) boxes.insert(member.box);
     }
     return holders;
 }

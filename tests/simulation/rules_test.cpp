@@ -51,7 +51,7 @@ TEST(Rules, AWronglySuspectedMemberKeepsItsFilesUntilThreeAreComplete) {
     send_and_wait(story);
     const std::array boxes{story.member(0), story.member(1), story.member(2)};
     story.cluster.pause(boxes[2], 1s);
-    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.plan_of(story.cell).is_keeper(boxes[2]); }));
+    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.plan_of(story.cell).find(boxes[2]) == nullptr; }));
     story.promise_no_pause();
     for (const BoxId box : {boxes[0], boxes[1]}) {
         story.cluster.power_off(box);
@@ -185,7 +185,8 @@ TEST(Blackout, AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo) {
     Story story;
     send_and_wait(story);
     black_out(story);
-    for (const Member& member : story.cluster.plan_of(story.cell).members) story.cluster.machine(member.box).disk = {};
+    for (const Member& member : story.cluster.plan_of(story.cell).members())
+        story.cluster.machine(member.box).disk = {};
     start_all(story);
     story.cluster.run_for(10s);
     EXPECT_THAT(story.cluster.map().lost, testing::Contains(story.cluster.shard_of(story.cell)));

@@ -16,7 +16,7 @@ TEST(Scenario, TwentyFirstMessagesStartOneProcess) {
     Story story;
     std::vector<std::uint64_t> replies;
     story.cluster.add_box();
-    story.cluster.power_off(story.cluster.plan_of("cell/new").primary());
+    story.cluster.power_off(story.cluster.primary_of("cell/new").value());
     for (BoxId number = 0; number < 20; ++number) {
         Client& client = story.cluster.add_client(fmt::format("first{}", number), number % 6);
         client.send("cell/new", encode_message(Start{}), [&, sender = &client](const answer::Any& answer) {
@@ -81,8 +81,8 @@ TEST(Scenario, MessagesSurviveTheDeathOfBothEndsAndThenOfTheirSuccessors) {
     story.workload.start();
     for (int round = 0; round < 2; ++round) {
         story.cluster.run_for(2s);
-        story.cluster.power_off(story.cluster.plan_of(cell_name(0)).primary());
-        story.cluster.power_off(story.cluster.plan_of(cell_name(1)).primary());
+        story.cluster.power_off(story.cluster.primary_of(cell_name(0)).value());
+        story.cluster.power_off(story.cluster.primary_of(cell_name(1)).value());
         story.cluster.run_for(1s);
         story.settle();
     }
@@ -104,9 +104,9 @@ TEST(Scenario, AnInputRetriedAfterAFailoverAndAMoveCountsOnce) {
         story.cluster.run_for(2s);
     };
     send(0);
-    story.cluster.power_off(story.cluster.plan_of(input.process).primary());
+    story.cluster.power_off(story.cluster.primary_of(input.process).value());
     send(1);
-    const BoxId successor = story.cluster.plan_of(input.process).primary();
+    const BoxId successor = story.cluster.primary_of(input.process).value();
     EXPECT_EQ(story.cluster.change(change::DrainBox{story.cluster.map().boxes[successor].name}), std::nullopt);
     story.cluster.run_for(3s);
     EXPECT_EQ(story.cluster.plan_of(input.process).find(successor), nullptr);
@@ -203,7 +203,7 @@ TEST(Scenario, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
     for (ShardId shard = 0; shard < before.size(); ++shard) {
         const ShardPlan& after = story.cluster.map().shards[shard];
         EXPECT_EQ(after.primary(), before[shard].primary());
-        EXPECT_THAT(after.members, testing::UnorderedElementsAreArray(before[shard].members));
+        EXPECT_THAT(after.members(), testing::UnorderedElementsAreArray(before[shard].members()));
     }
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
     story.finish();
@@ -292,9 +292,9 @@ TEST(Scenario, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
     const std::uint64_t refused_before = rare_paths_taken()["request refused as busy"];
     const ShardPlan flooded = story.cluster.plan_of("cell/flooded");
     ASSERT_EQ(flooded.find(story.member(0)), nullptr);
-    Host& backup = *story.cluster.host(flooded.members[1].box);
+    Host& backup = *story.cluster.host(flooded.members()[1].box);
     for (NodeId node = 0; node < 2; ++node) backup.lane(0).node(node).slow_down(900ms);
-    Client& flooder = story.cluster.add_client("flooder", flooded.primary());
+    Client& flooder = story.cluster.add_client("flooder", flooded.primary().value());
     std::size_t saved = 0;
     for (int input = 0; input < 20'000; ++input) {
         flooder.send("cell/flooded", encode_message(Start{}), [&](const answer::Any& /*answer*/) { ++saved; });

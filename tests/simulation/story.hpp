@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 struct Story {
     explicit Story(Options options = options_for(Shape::small, 1), Load load = {})
         : cluster(std::move(options)), workload(cluster, load) {
-        settle();
+        EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     }
 
     void settle() {
@@ -29,7 +29,11 @@ struct Story {
     void promise_no_pause() { workload.history().excuse({}, never); }
 
     // Of the shard of `cell`. The primary is 0.
-    [[nodiscard]] BoxId member(std::size_t place) const { return cluster.plan_of(cell).members.at(place).box; }
+    [[nodiscard]] BoxId member(std::size_t place) const {
+        Members members = cluster.plan_of(cell).members();
+        std::ranges::stable_partition(members, [&](Member each) { return each.box == cluster.primary_of(cell); });
+        return members.at(place).box;
+    }
     [[nodiscard]] BoxId outsider() const {
         BoxId box = 0;
         while (cluster.plan_of(cell).find(box) != nullptr) ++box;

@@ -33,7 +33,10 @@ void vary_tuning(Options& options, Random& random) {
 
     sometimes(lane.chunk_bytes, 2048);
     sometimes(lane.copies_at_once, 1);
-    sometimes(lane.slow_copy_patience, 60ms);
+    sometimes(lane.settle, 100ms);
+    sometimes(lane.claim_stagger, 1ms);
+    sometimes(lane.least_patience, 5ms);
+    sometimes(lane.kept_bytes, random.one_of<std::size_t>({0, 2000}));
 
     sometimes(lane.probe_after, 10ms);
     sometimes(lane.channel_probe_after, 20ms);
@@ -50,7 +53,10 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(cluster.stand_in, 10ms);
     sometimes(cluster.move_gap, 20ms);
     sometimes(cluster.moves_per_box, 1);
-    sometimes(cluster.scatter_width, 4);
+    sometimes(cluster.scatter_width, 6);
+    sometimes(cluster.grace, 200ms);
+    sometimes(cluster.slow_repair, 50ms);
+    sometimes(options.spares, 0);
 }
 
 Load load_for(Shape shape, Random& random) {

@@ -135,7 +135,7 @@ TEST_F(OneProcess, ABackupThatDiffersJoinsAgainAndThenLeadsWithoutContradiction)
     order(Deed::differ_by_mishap);
     EXPECT_THAT(cluster.alerts(), ElementsAre(HasSubstr(name)));
     for (int failover = 0; failover < 2; ++failover) {
-        cluster.power_off(cluster.plan_of(name).primary());
+        cluster.power_off(cluster.primary_of(name).value());
         order(Deed::count);
     }
     EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4));
@@ -146,7 +146,7 @@ TEST_F(OneProcess, ParkedByADeployItStaysSoThroughAFailoverAndGoesOnAfterARollba
     call(name, request::Prepare{novice_module, 1});
     order(Deed::count);
     call(name, request::Switch{novice_module, 1});
-    cluster.power_off(cluster.plan_of(name).primary());
+    cluster.power_off(cluster.primary_of(name).value());
     order(Deed::count);
     EXPECT_THAT(why_parked(), HasSubstr("too many events"));
 
@@ -183,7 +183,7 @@ TEST_F(OneProcess, ATimerRunsOnThroughAFailoverWhileTheClocksAreBehind) {
     const Instant set_at = cluster.world().now();
     order(Deed::set_timer);
     cluster.run_for(4s);
-    cluster.power_off(cluster.plan_of(name).primary());
+    cluster.power_off(cluster.primary_of(name).value());
     expect_timer(set_at, {});
 }
 

@@ -22,10 +22,6 @@ std::string no_such_box(const std::string& name) {
     return fmt::format("there is no box named {}; `tandem status` lists them", name);
 }
 
-bool holds(const ShardPlan& plan, BoxId box) {
-    return plan.find(box) != nullptr || plan.is_keeper(box);
-}
-
 Refusal make(Map& map, const change::AddBox& add) {
     if (add.name.empty() || add.address.empty() || std::max(add.name.size(), add.address.size()) > longest_text) {
         return fmt::format("a box needs a name and an address of 1 to {} bytes", longest_text);
@@ -66,7 +62,7 @@ Refusal make(Map& map, const change::RemoveBox& remove) {
     const auto id = find_box(map, remove.name);
     if (!id) return no_such_box(remove.name);
     if (map.boxes[*id].serves()) return fmt::format("box {} still serves; drain it first", remove.name);
-    if (std::ranges::any_of(map.shards, [&](const ShardPlan& plan) { return holds(plan, *id); })) {
+    if (std::ranges::any_of(map.shards, [&](const ShardPlan& plan) { return plan.lists(*id); })) {
         return fmt::format("shards may still need the disk of {}; wait for their repair, or use `tandem recover`",
                            remove.name);
     }
@@ -85,16 +81,11 @@ Refusal make(Map& map, const change::Recover& recover) {
     for (const BoxId box : gone) map.boxes[box].state = BoxState::removed;
     if (!gone.empty()) map.history = map.version;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
-        ShardPlan plan = map.shards[shard];
-        const bool bereft = std::ranges::any_of(gone, [&](BoxId box) { return holds(plan, box); });
-        if (!bereft && !std::ranges::binary_search(map.lost, shard)) continue;
-        for (const BoxId box : gone) {
-            dismiss(plan, box);
-            std::erase(plan.keepers, box);
-        }
-        settle(plan);
-        plan.forced = plan.phase != Phase::unborn;
-        open_epoch(map, shard, std::move(plan));
+        ShardPlan& plan = map.shards[shard];
+        const bool is_lost = std::ranges::binary_search(map.lost, shard);
+        if (is_lost) fork_history(map, shard);
+        plan.may_lose =
+            !is_lost && (plan.may_lose || std::ranges::any_of(gone, [&](BoxId box) { return plan.lists(box); }));
     }
     return std::nullopt;
 }
@@ -161,12 +152,11 @@ Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, con
 Map refounded(Map newest) {
     ++newest.founding;
     newest.version = std::uint64_t{newest.founding} << founding_shift;
-    // A map that only a lost disk had may have opened epochs. Using one of them again would give it two primaries.
+    // A map that only a lost disk had may have opened epochs. Using one of them again would give one term two
+    // primaries.
     for (ShardPlan& plan : newest.shards) {
-        if (!plan.members.empty() || plan.phase != Phase::unborn)
-            plan.epoch = Epoch{static_cast<std::uint32_t>(plan.epoch) + epochs_skipped};
+        if (plan.is_placed()) plan.epoch = Epoch{static_cast<std::uint32_t>(plan.epoch) + epochs_skipped};
     }
-    newest.epoch_version = newest.version;
     return newest;
 }
 

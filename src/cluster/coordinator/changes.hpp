@@ -64,7 +64,7 @@ using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeT
 // Among the boxes that have not been removed.
 std::optional<BoxId> find_box(const Map& map, std::string_view name);
 
-// What a new cluster's map store starts with: every box down, every shard unborn and not yet placed.
+// What a new cluster's map store starts with: every box down, and no shard placed yet.
 Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, const std::string& module);
 
 // What a fresh map store starts with, given the newest map that any box has. Its version and epochs are beyond

@@ -10,7 +10,7 @@
 namespace tandem {
 namespace {
 
-constexpr std::size_t council_size = faulty_at_once + 1;
+constexpr std::size_t coordinator_count = faulty_at_once + 1;
 constexpr std::size_t changes_per_swap = 8;
 constexpr std::size_t changes_remembered = 64;
 constexpr std::size_t tries_remembered = 64;
@@ -18,15 +18,18 @@ constexpr Duration plan_gap = std::chrono::milliseconds(2);
 
 }  // namespace
 
-std::vector<BoxId> council_of(const Map& map, const Roster& roster, Instant now) {
-    std::vector<BoxId> council;
+std::vector<BoxId> coordinators_of(const Map& map, const Roster& roster, Instant now) {
+    std::vector<BoxId> coordinators;
+    // A box that has failed lately comes after those that have not.
+    std::vector<BoxId> boxes = roster.boxes();
+    std::ranges::stable_sort(boxes, {}, [&](BoxId box) { return map.boxes[box].strikes; });
     for (const bool serving : {true, false}) {
-        for (const BoxId box : roster.boxes()) {
-            if (council.size() == council_size) return council;
-            if (map.boxes[box].serves() == serving && roster.hears_of(box, now)) council.push_back(box);
+        for (const BoxId box : boxes) {
+            if (coordinators.size() == coordinator_count) return coordinators;
+            if (map.boxes[box].serves() == serving && roster.hears_of(box, now)) coordinators.push_back(box);
         }
     }
-    return council;
+    return coordinators;
 }
 
 Coordinator::Coordinator(const AgentConfig& config, const Roster& roster, Post& post, AgentShell& shell, Instant now)
@@ -34,15 +37,15 @@ Coordinator::Coordinator(const AgentConfig& config, const Roster& roster, Post& 
       roster_(roster),
       post_(post),
       shell_(shell),
-      jury_(config.tuning, roster, copying_),
+      diagnosis_(config.tuning, roster),
       placement_(config.tuning.scatter_width),
       due_(now),
       in_touch_since_(now) {
-    jury_.start_afresh(now);
+    diagnosis_.start_afresh(now);
 }
 
 void Coordinator::on_report(BoxId from, agent_frame::Report report, Instant now) {
-    if (jury_.take(from, std::move(report), now) || awaits_roll_) due_ = std::min(due_, planned_ + plan_gap);
+    if (diagnosis_.take(from, std::move(report), now) || awaits_roll_) due_ = std::min(due_, planned_ + plan_gap);
 }
 
 void Coordinator::on_request(BoxId from, const agent_frame::RequestChange& request, Instant now) {
@@ -62,44 +65,43 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     // A change that missed this map will be asked for again. Without a gap, a run of swaps would keep it out.
     if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
-    copying_.follow(map, now);
-    jury_.on_new_map(before, map, now);
+    diagnosis_.on_new_map(before, map, now);
     due_ = now;
 }
 
 // What it reads first after a pause may be as old as the pause.
 void Coordinator::on_own_stall(Instant now) {
     TANDEM_RARE("coordinator: wakes from a pause");
-    jury_.start_afresh(now);
+    diagnosis_.start_afresh(now);
     quiet_until_ = now + config_.tuning.silence / 2;
 }
 
-Instant Coordinator::tick(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time) {
+Instant Coordinator::tick(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time) {
     if (now < std::max(due_, quiet_until_)) return std::max(due_, quiet_until_);
     planned_ = now;
     due_ = now + 2 * config_.tuning.heartbeat;
     awaits_roll_ = false;
     if (!roster_.in_touch(now)) {
         in_touch_since_ = now;
-        jury_.start_afresh(now);
+        diagnosis_.start_afresh(now);
     }
     std::erase_if(requests_, [&](const auto& entry) {
         return now - entry.second.received > config_.tuning.out_of_touch || entry.second.map_version < map.version;
     });
-    if (std::ranges::count(council, config_.self) > 0) plan(map, council, now, time);
+    if (std::ranges::count(coordinators, config_.self) > 0) plan(map, coordinators, now, time);
     return due_;
 }
 
-void Coordinator::plan(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time) {
-    const std::vector<Standing> standings = jury_.judge(map, now);
-    const auto sound = [&](BoxId box) { return standings[box].fault == BoxFault::none; };
-    const auto ahead = std::count_if(council.begin(), std::ranges::find(council, config_.self), sound);
-    const std::size_t rank = sound(config_.self) ? static_cast<std::size_t>(ahead) : council_size;
+void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time) {
+    const std::vector<Condition> conditions = diagnosis_.judge(map, now);
+    const auto sound = [&](BoxId box) { return conditions[box].fault == BoxFault::none; };
+    const auto ahead = std::count_if(coordinators.begin(), std::ranges::find(coordinators, config_.self), sound);
+    const std::size_t rank = sound(config_.self) ? static_cast<std::size_t>(ahead) : coordinator_count;
 
     Draft draft(map);
     if (roster_.in_touch(now)) {
-        plan_boxes(draft, standings, config_.tuning, time);
-        plan_shards(draft, standings, rank == 0, now);
+        plan_boxes(draft, conditions, config_.tuning, time);
+        plan_shards(draft, conditions, rank == 0, now, time);
     }
     plan_changes(draft, rank == 0, now);
     // An unanswered swap may have been made. Unless another settles that, it would spring on the next real failover.
@@ -113,39 +115,34 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& council, Instan
     }
     if (const Instant earliest = earliest_swap(draft, rank, now); now < earliest) {
         due_ = std::min(due_, earliest);
-    } else if (draft.map().failovers != map.failovers && !jury_.hears_majority(now)) {
+    } else if (draft.map().failovers != map.failovers && !diagnosis_.hears_majority(now)) {
         call_roll(now);
     } else {
-        if (rank > 0) TANDEM_RARE("coordinator: another of the council stands in");
+        if (rank > 0) TANDEM_RARE("coordinator: the next in line stands in");
         propose(draft, now);
     }
 }
 
-void Coordinator::plan_shards(Draft& draft, const std::vector<Standing>& standings, bool leads, Instant now) {
-    std::vector<bool> fit(standings.size());
+void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& conditions, bool leads, Instant now,
+                              WallTime time) {
+    std::vector<bool> fit(conditions.size());
     for (const BoxId box : roster_.boxes()) {
         const Box& listed = draft.map().boxes[box];
-        fit[box] = listed.serves() && standings[box].well && standings[box].report->incarnation == listed.incarnation;
+        fit[box] = listed.serves() && conditions[box].well && conditions[box].report->incarnation == listed.incarnation;
     }
     // Placing a new cluster's shards before its last box is up would only mean moving them.
     const bool all_here = std::ranges::all_of(roster_.boxes(), [&](BoxId box) { return fit[box]; });
     const bool has_homes = placement_.follow(draft.map());
     if (!has_homes) due_ = now + plan_gap;
-    ShardPlanner planner(draft, placement_, fit);
+    ShardPlanner planner(draft, placement_, fit, config_.tuning, time);
     planner.mend_all(has_homes && (all_here || now - in_touch_since_ > 2 * config_.tuning.out_of_touch));
     for (const BoxId box : roster_.boxes()) {
-        const agent_frame::Report* report = standings[box].report;
+        const agent_frame::Report* report = conditions[box].report;
         if (report == nullptr || report->incarnation != draft.map().boxes[box].incarnation) continue;
-        for (const Petition& petition : report->petitions) {
-            if (petition.kind != Petition::Kind::slow_copy || standings[box].copies_crawl) planner.grant(petition);
-        }
+        for (const Petition& petition : report->petitions) planner.grant(petition);
     }
-    if (leads && has_homes && now - moved_ >= config_.tuning.move_gap &&
-        draft.map().failovers == draft.base().failovers) {
-        std::vector<bool> rested(standings.size());
-        for (const BoxId box : roster_.boxes()) rested[box] = copying_.has_rested(box, standings[box].strained, now);
-        planner.move_some(config_.tuning.moves_per_box, rested);
-    }
+    const bool may_move = leads && has_homes && now - moved_ >= config_.tuning.move_gap;
+    if (may_move && draft.map().failovers == draft.base().failovers) planner.move_some();
 }
 
 void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
@@ -209,7 +206,7 @@ void Coordinator::call_roll(Instant now) {
 void Coordinator::propose(Draft& draft, Instant now) {
     Map& next = draft.edit();
     next.proposal = mix(config_.incarnation, ++proposals_);
-    if (next.epoch_version == next.version) moved_ = now;
+    if (!std::ranges::equal(next.shards, draft.base().shards, {}, &ShardPlan::epoch, &ShardPlan::epoch)) moved_ = now;
     swapped_ = now;
     if (!attempt_) attempt_ = Attempt{.first = now};
     attempt_->last = now;

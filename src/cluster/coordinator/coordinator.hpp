@@ -1,18 +1,18 @@
-// Proposes the next map. Every box of the council weighs the same reports, so when the first of them dies the second
-// acts on the very reports that condemn it. Two that act at once are harmless, since only one swap can win.
+// Proposes the next map. The first three boxes in line weigh the same reports, so when the first of them dies the
+// second acts on the very reports that condemn it. Two that act at once are harmless, since only one swap can win.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "cluster/liveness/jury.hpp"
+#include "cluster/liveness/diagnosis.hpp"
 #include "cluster/map/draft.hpp"
 #include "cluster/placement/placement.hpp"
 
 namespace tandem {
 
 // The boxes to which all report, the coordinator first.
-std::vector<BoxId> council_of(const Map& map, const Roster& roster, Instant now);
+std::vector<BoxId> coordinators_of(const Map& map, const Roster& roster, Instant now);
 
 class Coordinator {
 public:
@@ -24,7 +24,7 @@ public:
     void on_own_stall(Instant now);
 
     // Returns when it next has something to do.
-    Instant tick(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time);
+    Instant tick(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time);
 
 private:
     struct Request {
@@ -41,8 +41,8 @@ private:
         std::map<std::uint64_t, std::vector<std::string>> notes;  // By proposal, since an early try may win late.
     };
 
-    void plan(const Map& map, const std::vector<BoxId>& council, Instant now, WallTime time);
-    void plan_shards(Draft& draft, const std::vector<Standing>& standings, bool leads, Instant now);
+    void plan(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time);
+    void plan_shards(Draft& draft, const std::vector<Condition>& conditions, bool leads, Instant now, WallTime time);
     void plan_changes(Draft& draft, bool leads, Instant now);
     [[nodiscard]] std::optional<std::string> objection_to(const change::Any& change, const Map& map, Instant now) const;
     [[nodiscard]] Instant earliest_swap(const Draft& draft, std::size_t rank, Instant now);
@@ -53,8 +53,7 @@ private:
     const Roster& roster_;
     Post& post_;
     AgentShell& shell_;
-    CopySpells copying_;
-    Jury jury_;
+    Diagnosis diagnosis_;
     Placement placement_;
     std::map<std::uint64_t, Request> requests_;
     std::optional<Attempt> attempt_;

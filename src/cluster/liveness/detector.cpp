@@ -4,7 +4,6 @@ namespace tandem {
 namespace {
 
 constexpr int noise_fade = 128;  // By this fraction for each heartbeat, so that it halves in a few seconds.
-constexpr int loss_fade = 32;
 constexpr int lateness_factor = 3;
 
 Duration faded(Duration length) {
@@ -23,8 +22,7 @@ Detector::Link& Detector::link_to(BoxId box) {
     return links_[box];
 }
 
-std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat,
-                                              std::int64_t packets_lost, Instant now) {
+std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
     Link& link = link_to(from);
     learn_noise(link, now - link.heard);
     link.their_sent = heartbeat.sent;
@@ -36,7 +34,6 @@ std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Hea
     if (sent > link.our_sent) {
         link.our_sent = sent;
         link.echoed = now;
-        learn_loss(link, packets_lost);
     }
     // A box that has stopped hearing this one holds its echo for ever, and that must not pass for contact.
     return sent + std::clamp(held, Duration::zero(), std::min(now - sent, tuning_.heartbeat));
@@ -47,12 +44,6 @@ void Detector::learn_noise(Link& link, Duration gap) const {
     link.noise = faded(link.noise);
     learn_lateness(link.lateness, gap - tuning_.heartbeat);
     if (gap < tuning_.silence * 3 / 2) link.noise = std::max(link.noise, gap);
-}
-
-// All that was lost between two echoes counts once, so neither an outage nor a burst passes for lasting loss.
-void Detector::learn_loss(Link& link, std::int64_t packets_lost) const {
-    const std::int64_t more = packets_lost - std::exchange(link.packets_lost, packets_lost);
-    link.loss = std::max(Duration{}, link.loss + std::clamp<std::int64_t>(more, -1, 1) * tuning_.heartbeat);
 }
 
 void Detector::excuse(Duration own_stall, Instant now) {
@@ -69,7 +60,6 @@ void Detector::weigh_lateness(const std::vector<BoxId>& neighbours) {
     for (const BoxId box : neighbours) {
         Link& link = link_to(box);
         link.lateness = faded(link.lateness);
-        link.loss -= link.loss / loss_fade;
         of_links.push_back(link.lateness);
     }
     std::ranges::sort(of_links, std::greater<>{});

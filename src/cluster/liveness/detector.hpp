@@ -16,8 +16,7 @@ public:
     explicit Detector(const ClusterTuning& tuning) : tuning_(tuning) {}
 
     // Returns the earliest that the heartbeat can have been written, if its echo proves that.
-    std::optional<Instant> on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat, std::int64_t packets_lost,
-                                        Instant now);
+    std::optional<Instant> on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now);
     void on_link_broke(BoxId box) { link_to(box).broke = true; }
     void excuse(Duration own_stall, Instant now);
     // Once for each heartbeat.
@@ -29,8 +28,6 @@ public:
     // When the box is to be accused unless it is heard again. Far ahead if it has never been heard.
     [[nodiscard]] Instant deadline(BoxId box);
     [[nodiscard]] bool answers(BoxId box, Instant now);
-    // A heartbeat's length for each of the last second or so in which a packet to that box was lost.
-    [[nodiscard]] Duration loss(BoxId box) { return link_to(box).loss; }
 
 private:
     struct Link {
@@ -41,15 +38,12 @@ private:
         Instant echoed = long_ago;    // When `our_sent` last rose, likewise put off.
         Duration noise{};             // The longest recent gap that ended by itself, fading.
         Duration lateness{};          // The longest recent delay of a heartbeat, even if it led to an accusation.
-        Duration loss{};
-        std::int64_t packets_lost = 0;
         bool broke = false;
     };
 
     Link& link_to(BoxId box);
     void learn_lateness(Duration& known, Duration seen) const;
     void learn_noise(Link& link, Duration gap) const;
-    void learn_loss(Link& link, std::int64_t packets_lost) const;
 
     ClusterTuning tuning_;
     std::vector<Link> links_;

@@ -20,60 +20,49 @@ void Reporter::excuse(Duration own_stall, Instant now) {
     for (auto& [id, lane] : lanes_) lane.received = std::min(now, lane.received + own_stall);
 }
 
-bool Reporter::has_stalls() const {
-    return std::ranges::any_of(lanes_, [](const auto& lane) {
-        return !lane.second.report.stalls.empty() || !lane.second.report.copy_lags.empty();
-    });
-}
-
-Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& council) const {
+Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
     const ClusterTuning& tuning = config_.tuning;
     const bool news = seen.accused != last_.accused || seen.in_touch != last_.in_touch ||
-                      seen.recorded != last_.recorded || council != council_;
+                      seen.recorded != last_.recorded || coordinators != coordinators_;
     if (news) return {};
     if (new_petitions_) return tuning.swap_gap / 4;
     const Duration limit = tuning.stall / 4;
-    return has_stalls() || shows_trouble(seen, limit) || shows_trouble(last_, limit) ? tuning.heartbeat : tuning.report;
+    return shows_trouble(seen, limit) || shows_trouble(last_, limit) ? tuning.heartbeat : tuning.report;
 }
 
-void Reporter::add_lanes(agent_frame::Report& report) const {
+void Reporter::add_lanes(agent_frame::Report& report, Instant now) const {
     for (const auto& [id, lane] : lanes_) {
         std::ranges::copy(lane.report.petitions, std::back_inserter(report.petitions));
         std::ranges::copy(lane.report.stalls, std::back_inserter(report.stalls));
-        std::ranges::copy(lane.report.copy_lags, std::back_inserter(report.copy_lags));
-    }
-}
-
-void Reporter::watch_lanes(agent_frame::Report& report, Instant now) {
-    const ClusterTuning& tuning = config_.tuning;
-    const bool may_look = now - lanes_looked_at_ >= tuning.heartbeat / 2;
-    for (const auto& [id, lane] : lanes_) {
         report.disk_stall = std::max(report.disk_stall, lane.report.disk_stall);
         report.lane_stall = std::max(report.lane_stall, now - lane.received);
-        report.node_lag = std::max(report.node_lag, lane.report.node_lag);
-        if (!may_look || now - lane.received < tuning.stall / 4) continue;
-        lanes_looked_at_ = now;
-        if (shell_.is_lane_running(id)) overworked_at_ = now;
     }
-    report.slow_syncs = disk_.observe(report.disk_stall, tuning, now);
-    if (now - overworked_at_ < tuning.busy_stall) report.since_overwork = now - overworked_at_;
 }
 
-Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& council, Instant now) {
-    watch_lanes(seen, now);
-    const Instant due = sent_ + gap_before(seen, council);
+// Syncs that are slow one after another count double, since an entry waits for the one in flight and then for its own.
+Duration Reporter::weigh_syncs(Duration latest, Instant now) {
+    if (now - slow_syncs_.last_seen > config_.tuning.stall) slow_syncs_ = {};
+    if (latest > config_.tuning.stall / 2)
+        slow_syncs_ = {std::min(slow_syncs_.first_began, now - latest), now, std::max(slow_syncs_.longest, latest)};
+    if (slow_syncs_.longest == Duration{}) return latest;
+    return std::min(slow_syncs_.last_seen - slow_syncs_.first_began, 2 * slow_syncs_.longest);
+}
+
+Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& coordinators, Instant now) {
+    add_lanes(seen, now);
+    seen.disk_stall = weigh_syncs(seen.disk_stall, now);
+    const Instant due = sent_ + gap_before(seen, coordinators);
     if (now < due && callers_.empty()) return due;
     seen.incarnation = config_.incarnation;
     seen.sequence = ++sequence_;
-    add_lanes(seen);
     for (const BoxId caller : std::exchange(callers_, {})) post_.send(caller, seen);
     if (now < due) return due;
-    for (const BoxId box : council) post_.send(box, seen);
+    for (const BoxId box : coordinators) post_.send(box, seen);
     last_ = std::move(seen);
-    council_ = council;
+    coordinators_ = coordinators;
     sent_ = now;
     new_petitions_ = false;
-    return now + gap_before(last_, council);
+    return now + gap_before(last_, coordinators);
 }
 
 }  // namespace tandem

@@ -18,8 +18,7 @@ Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes) {
                     longest_unexplained(std::move(others), boxes - 1));
 }
 
-std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, std::size_t partners,
-                                       const std::vector<std::size_t>& past, const Map& map) {
+std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, const Map& map) {
     struct Blame {
         std::set<BoxId> partners;
         std::size_t accusers = 0;
@@ -32,9 +31,9 @@ std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, std
     }
     const auto worst = std::ranges::max_element(blames, {}, [&](const auto& entry) {
         const auto& [box, blame] = entry;
-        return std::tuple(blame.partners.size(), past[box], blame.accusers, map.boxes[box].strikes, box);
+        return std::tuple(blame.partners.size(), map.boxes[box].strikes, blame.accusers, box);
     });
-    if (worst == blames.end() || worst->second.partners.size() < partners) return std::nullopt;
+    if (worst == blames.end()) return std::nullopt;
     return worst->first;
 }
 

@@ -14,8 +14,7 @@ struct Trouble {
     BoxId awaited = 0;
     Duration length{};
     BoxFault fault = BoxFault::unreachable;
-    bool may_blame_waiter = true;  // Not if the awaited box has not reported since, or has a slow disk.
-    bool is_lasting = false;       // It is one of many slow syncs in a row, and so counts although it is short.
+    bool may_blame_waiter = true;  // Not if the awaited box has not reported since.
 
     [[nodiscard]] bool is_own() const { return waiting == awaited; }
     [[nodiscard]] bool involves(BoxId box) const { return waiting == box || awaited == box; }
@@ -24,10 +23,8 @@ struct Trouble {
 // The longest trouble that is left, however well `boxes` boxes are chosen to take the blame for the rest.
 Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes);
 
-// The box that may be to blame for trouble with most others, if those are `partners` or more. `past` counts each box's
-// recent troubles: where one link stalls, the end that has had trouble with others too is the likelier culprit.
-std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, std::size_t partners,
-                                       const std::vector<std::size_t>& past, const Map& map);
+// The box that may be to blame for trouble with most others. Of equals, it is the one that has failed more often.
+std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, const Map& map);
 
 void forget_troubles_of(BoxId box, std::vector<Trouble>& troubles);
 

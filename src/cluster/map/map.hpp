@@ -1,53 +1,15 @@
 // The map says which boxes exist and which of them hold each shard. Only the map changes membership.
+// It does not choose primaries: a shard's members do that, and the map learns of it afterwards.
 #pragma once
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "cluster/map/shard_plan.hpp"
 
 namespace tandem {
-
-constexpr std::size_t copies_per_shard = 3;
-
-struct Member {
-    BoxId box = 0;
-    bool complete = false;  // It has the shard's state and every committed entry on disk. Otherwise it is a joiner.
-    friend bool operator==(const Member&, const Member&) = default;
-};
-
-enum class Phase : std::uint8_t {
-    unborn,      // Has never taken an event, so its members start it empty. None is complete yet.
-    running,     // The primary is complete.
-    recovering,  // No complete member stayed up. The only member, if any, rebuilds the shard from the keepers' disks.
-};
-
-struct ShardPlan {
-    Epoch epoch{};  // Raised by every change to the members, their order or the phase, except birth.
-    Epoch reign{};  // The epoch in which the primary took over. When it changes, senders send again.
-    Phase phase = Phase::unborn;
-    // The primary comes first. There are four while a healthy shard moves. With fewer than three nothing commits.
-    boost::container::static_vector<Member, copies_per_shard + 1> members;
-    // Former members, joiners included, which keep their files until three members are complete.
-    std::vector<BoxId> keepers;
-    // An operator has accepted a loss: recovery takes the best log that it can find. Cleared with the keepers.
-    bool forced = false;
-
-    [[nodiscard]] const Member* find(BoxId box) const {
-        const auto found = std::ranges::find(members, box, &Member::box);
-        return found == members.end() ? nullptr : &*found;
-    }
-    [[nodiscard]] bool is_keeper(BoxId box) const { return std::ranges::find(keepers, box) != keepers.end(); }
-    [[nodiscard]] bool has_primary() const { return phase != Phase::recovering && !members.empty(); }
-    [[nodiscard]] BoxId primary() const { return members.front().box; }
-    [[nodiscard]] std::size_t complete_count() const {
-        return static_cast<std::size_t>(std::ranges::count(members, true, &Member::complete));
-    }
-    friend bool operator==(const ShardPlan&, const ShardPlan&) = default;
-};
 
 enum class BoxState : std::uint8_t { down, up, draining, drained, removed };
 
@@ -58,18 +20,19 @@ struct Box {
     std::string name;
     std::string address;
     std::uint16_t port = 0;  // The first of its four.
-    // Drawn afresh by each start of the host. A host acts only on maps that carry its own, and the swap that records
-    // a new one takes the box out of every shard, so no restarted box is ever taken for a complete member.
+    // Drawn afresh by each start of the host. A host acts only on maps that carry its own, and the swap that records a
+    // new one opens an epoch in each of its shards, so no box serves a term under a promise that it has forgotten.
     std::uint64_t incarnation = 0;
     BoxState state = BoxState::down;
     BoxFault fault = BoxFault::none;
     std::uint8_t strikes = 0;  // Recent failures. Each doubles the time for which it must look well to be readmitted.
     WallTime since;            // When `state` last changed.
     bool enlisted = false;     // From its founding or its first admission, until it has been drained.
-    bool set_aside = false;    // It is not keeping up, so it is given no lead, no seat and no coordinating.
     std::string zone;          // Empty if it names none.
 
     [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
+    // It runs, but was not keeping up, so it leads nothing for now.
+    [[nodiscard]] bool is_set_aside() const { return state == BoxState::down && fault > BoxFault::restarted; }
     // Towards majorities and foundings. A box that holds nothing does not.
     [[nodiscard]] bool counts() const { return enlisted && state != BoxState::removed; }
     friend bool operator==(const Box&, const Box&) = default;
@@ -96,15 +59,13 @@ struct Token {
 
 struct Map {
     std::uint64_t version = 0;
-    // The last version that raised any epoch. A lane holds back a peer's frames until its own map is this far.
-    std::uint64_t epoch_version = 0;
     LaneId lanes = 1;
     std::vector<Box> boxes;
     std::vector<ShardPlan> shards;
     std::uint32_t founding = 0;   // Raised each time that the map store is founded afresh.
     std::uint64_t proposal = 0;   // Drawn at random by whoever proposed this version.
     std::uint32_t failovers = 0;  // How often a box has been taken down, over the cluster's life.
-    std::vector<ShardId> lost;    // Recovering shards whose keepers' logs leave a hole, in order.
+    std::vector<ShardId> lost;    // Shards whose disks have all answered, and lack part of the log, in order.
     Modules modules;
     std::vector<Token> tokens;
     std::vector<std::uint64_t> changes_made;  // The ids of the latest operator's changes, so that none is made twice.
@@ -114,7 +75,9 @@ struct Map {
     // The version in which boxes were last named as gone. If they run on, they have a lower one, and clients leave
     // them.
     std::uint64_t history = 0;
+    std::uint32_t takeovers = 0;  // How often a shard's primary has been replaced without its asking.
 
+    [[nodiscard]] std::size_t members_per_shard() const { return copies_per_shard + spares; }
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;
 };

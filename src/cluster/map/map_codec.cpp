@@ -20,20 +20,24 @@ struct Envelope {
     ByteView packed;
 };
 
+bool well_formed(const LineUp& line_up, std::size_t boxes) {
+    return std::ranges::all_of(line_up.members, [&](const Member& member) {
+        return member.box < boxes && line_up.find(member.box) == &member;
+    });
+}
+
 bool well_formed(const ShardPlan& plan, std::size_t boxes) {
-    const auto listed_once = [&](const Member& member) {
-        return member.box < boxes && plan.find(member.box) == &member;
-    };
-    return plan.phase <= Phase::recovering && std::ranges::all_of(plan.members, listed_once) &&
-           std::ranges::all_of(plan.keepers, [&](BoxId box) { return box < boxes; }) &&
-           (plan.phase != Phase::running || (!plan.members.empty() && plan.members.front().complete));
+    const auto is_box = [&](BoxId box) { return box < boxes; };
+    return plan.members().size() <= most_members &&
+           std::ranges::all_of(plan.line_ups, [&](const LineUp& each) { return well_formed(each, boxes); }) &&
+           std::ranges::all_of(plan.former, is_box) && (!plan.primary() || is_box(*plan.primary()));
 }
 
 bool well_formed(const Map& map) {
     const auto known = [](const Box& box) {
         return box.state <= BoxState::removed && box.fault <= BoxFault::unreachable;
     };
-    return map.lanes > 0 && std::ranges::all_of(map.boxes, known) &&
+    return map.lanes > 0 && map.spares <= 1 && std::ranges::all_of(map.boxes, known) &&
            std::ranges::all_of(map.shards,
                                [&](const ShardPlan& plan) { return well_formed(plan, map.boxes.size()); }) &&
            std::ranges::all_of(map.lost, [&](ShardId shard) { return shard < map.shards.size(); });

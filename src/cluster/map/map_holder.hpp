@@ -25,10 +25,6 @@ public:
     bool offer(MapPtr map, ByteView bytes, Instant now);
     void on_journaled(Instant now);
     void on_journaled_at(BoxId box, std::uint64_t version) { journaled_at_[box] = version; }
-    // Writes the newest map again, only to see how long that takes.
-    void try_disk(Instant now) {
-        if (!journaling_) journal_newest(now);
-    }
     void fence(std::uint32_t founding) { founding_ = founding; }
 
     void push_to(BoxId box) { post_.send(box, agent_frame::PushMap{version(), *bytes_}); }

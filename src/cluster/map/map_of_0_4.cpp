@@ -1,5 +1,7 @@
 #include "cluster/map/map_of_0_4.hpp"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/wire.hpp"
 
 namespace tandem {
@@ -57,9 +59,20 @@ struct OldMap {
     std::uint64_t origin = 0;
 };
 
+// Every box restarts, so the first claim hears every disk that may hold part of the shard, as 0.4.0's recovery did.
 ShardPlan convert(const OldPlan& old) {
-    ShardPlan plan{old.epoch, old.reign, static_cast<Phase>(old.phase), {}, old.keepers, old.forced};
-    for (const OldMember& member : old.members) plan.members.push_back({member.box, member.complete});
+    if (old.phase == 0) return {};
+    ShardPlan plan{.epoch = old.epoch, .may_lose = old.forced};
+    plan.led = Term{1};
+    LineUp& all = plan.line_ups.emplace_back();
+    for (const OldMember& member : old.members) all.members.push_back({.box = member.box, .has_held = member.complete});
+    for (const BoxId keeper : old.keepers) {
+        if (all.find(keeper) == nullptr) all.members.push_back({.box = keeper, .has_held = true});
+    }
+    if (all.members.size() <= most_members) return plan;
+    plan.epoch = next(plan.epoch);
+    const LineUp current{plan.epoch, {all.members.begin(), all.members.begin() + most_members}};
+    plan.line_ups.push_back(current);
     return plan;
 }
 
@@ -70,7 +83,6 @@ std::optional<Map> convert_map_of_0_4(ByteView plain) {
     if (!old) return std::nullopt;
     Map map;
     map.version = old->version;
-    map.epoch_version = old->epoch_version;
     map.lanes = old->lanes;
     const bool has_run = std::ranges::any_of(old->boxes, [](const OldBox& box) { return box.incarnation != 0; });
     for (const OldBox& box : old->boxes) {

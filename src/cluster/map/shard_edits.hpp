@@ -1,24 +1,18 @@
-// The steps from which every change to a shard's members is made. They keep the rules that safety rests on: a primary
-// was already complete, whoever leaves keeps its files, and a shard with no complete member recovers from disk.
+// The steps from which every change to a shard's plan is made. They keep the rule that safety rests on: whoever may
+// hold a committed entry stays in some line-up until a later term has that entry on three disks.
 #pragma once
 
 #include "cluster/map/map.hpp"
 
 namespace tandem {
 
-// The member leaves and, if the shard is born, becomes a keeper. Does nothing if the box is no member.
-void dismiss(ShardPlan& plan, BoxId box);
+// Opens the next epoch with these members, who may be the same as before. Those who leave become former members.
+void open_epoch(ShardPlan& plan, const Members& members, WallTime time);
 
-// The box must be a complete member.
-void make_primary(ShardPlan& plan, BoxId box);
+// Takes in what a primary reports. Old reports and repeats change nothing.
+void record(ShardPlan& plan, const Petition& petition);
 
-// Restores the rules after members have left: a complete member leads, or else the shard is recovering.
-void settle(ShardPlan& plan);
-
-// Lets the keepers go once three members are complete.
-void release_keepers(ShardPlan& plan);
-
-// Stores `plan` as the shard's next epoch, in a map that will be stored as `map.version`.
-void open_epoch(Map& map, ShardId shard, ShardPlan plan);
+// Lets a lost shard go on from the best log that is left.
+void fork_history(Map& map, ShardId shard);
 
 }  // namespace tandem

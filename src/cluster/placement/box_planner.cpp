@@ -16,22 +16,20 @@ public:
     BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time)
         : draft_(draft), tuning_(tuning), time_(time) {}
 
-    // Its probation is cut short if fewer than `fewest_serving` boxes serve.
-    void plan(BoxId id, const Standing& standing, std::size_t fewest_serving) {
+    void plan(BoxId id, const Condition& condition) {
         if (box(id).state == BoxState::removed) return;
-        const agent_frame::Report* report = standing.report;
+        const agent_frame::Report* report = condition.report;
         if (report != nullptr && report->incarnation != box(id).incarnation &&
             report->recorded == box(id).incarnation) {
             record_restart(id, report->incarnation);
         }
-        if (box(id).serves() && standing.fault != BoxFault::none) take_down(id, standing.fault, standing.evidence);
-        // A slow disk is better than too few.
-        const bool will_do = standing.well || (standing.usable && fewer_serve_than(copies_per_shard));
-        const bool ready = will_do && report != nullptr && report->incarnation == box(id).incarnation;
-        if (box(id).state == BoxState::down && ready &&
-            (standing.well_for >= probation(id) || is_needed(id, fewest_serving))) {
+        if (box(id).serves() && condition.fault != BoxFault::none) take_down(id, condition.fault, condition.evidence);
+        const bool ready = condition.well && report->incarnation == box(id).incarnation;
+        if (box(id).state == BoxState::down && ready && (condition.well_for >= probation(id) || is_needed(id))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
         }
+        if (box(id).serves() && box(id).strikes > 0 && time_ - box(id).since > tuning_.forgiveness)
+            draft_.edit().boxes[id].strikes = 0;
         if (box(id).state == BoxState::draining && !holds_copies(id)) set_state(id, BoxState::drained);
     }
 
@@ -54,10 +52,9 @@ private:
     }
 
     void take_down(BoxId id, BoxFault fault, std::string_view evidence = {}) {
-        const int strikes = time_ - box(id).since > tuning_.forgiveness ? 0 : box(id).strikes;
         Box& edited = set_state(id, BoxState::down);
         edited.fault = fault;
-        edited.strikes = static_cast<std::uint8_t>(std::min<int>(strikes + 1, most_strikes));
+        edited.strikes = static_cast<std::uint8_t>(std::min<int>(edited.strikes + 1, most_strikes));
         ++draft_.edit().failovers;
         draft_.note(fmt::format("box {} is down: {}{}", edited.name, word_for(fault), evidence));
     }
@@ -75,19 +72,17 @@ private:
     }
 
     // Whether shards stand still for want of it.
-    [[nodiscard]] bool is_needed(BoxId id, std::size_t fewest_serving) const {
+    [[nodiscard]] bool is_needed(BoxId id) const {
         const bool needed =
-            fewer_serve_than(fewest_serving) || std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) {
-                return plan.find(id) != nullptr || (plan.phase == Phase::recovering && plan.is_keeper(id));
-            });
+            fewer_serve_than(copies_per_shard) ||
+            std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) { return plan.find(id) != nullptr; });
         if (!needed || draft_.base().boxes[id].serves()) return false;
         TANDEM_RARE("map: a box is needed before its probation ends");
         return true;
     }
 
     [[nodiscard]] bool holds_copies(BoxId id) const {
-        return std::ranges::any_of(
-            draft_.map().shards, [&](const ShardPlan& plan) { return plan.find(id) != nullptr || plan.is_keeper(id); });
+        return std::ranges::any_of(draft_.map().shards, [&](const ShardPlan& plan) { return plan.names(id); });
     }
 
     Draft& draft_;
@@ -97,21 +92,9 @@ private:
 
 }  // namespace
 
-void plan_boxes(Draft& draft, const std::vector<Standing>& standings, const ClusterTuning& tuning, WallTime time) {
-    // A repair that crawls needs one more box to go to.
-    const bool wants_spare = std::ranges::any_of(standings, [](const Standing& standing) {
-        return standing.copies_crawl &&
-               std::ranges::count(standing.report->petitions, Petition::Kind::slow_copy, &Petition::kind) > 0;
-    });
-    const std::size_t fewest_serving = copies_per_shard + (wants_spare ? 1 : 0);
-    const bool has_sound_spare = std::ranges::any_of(box_ids(standings.size()), [&](BoxId box) {
-        return draft.map().boxes[box].state == BoxState::down && standings[box].well && !standings[box].lossy;
-    });
-    // One that loses packets is let in only as a third, and only for want of a better.
-    const std::size_t fewest_for_lossy = has_sound_spare ? 0 : copies_per_shard;
+void plan_boxes(Draft& draft, const std::vector<Condition>& conditions, const ClusterTuning& tuning, WallTime time) {
     BoxPlanner planner(draft, tuning, time);
-    for (const BoxId box : box_ids(standings.size()))
-        planner.plan(box, standings[box], standings[box].lossy ? fewest_for_lossy : fewest_serving);
+    for (const BoxId box : box_ids(conditions.size())) planner.plan(box, conditions[box]);
 }
 
 }  // namespace tandem

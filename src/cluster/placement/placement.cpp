@@ -13,7 +13,7 @@ constexpr std::size_t pairs_per_call = 250'000;  // Of a shard and a box.
 }  // namespace
 
 Placement::Placement(std::size_t scatter_width)
-    : ring_count_(std::max<std::size_t>(1, scatter_width / (2 * (copies_per_shard - 1)))) {}
+    : ring_count_(std::max<std::size_t>(1, scatter_width / (2 * (most_members - 1)))) {}
 
 bool Placement::follow(const Map& map) {
     std::vector<BoxId> boxes;

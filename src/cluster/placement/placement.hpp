@@ -1,7 +1,6 @@
-// Where each shard would like to be: on its home box and the next two, on one of a few rings of boxes. For one that is
-// not up, half the shards take the next box ahead and half the next behind. So a box has at most `scatter_width`
-// partners, a cluster uses `scatter_width / 4` triples for each box whichever are up, a dead box's copies go to six
-// others on each ring, and they all come home when it returns.
+// Where each shard would like to be: on its home box and the next three, on one of a few rings of boxes. For one that
+// is not up, half the shards take the next box ahead and half the next behind. So a box has at most `scatter_width`
+// partners, few sets of three boxes share a shard, and a dead box's copies all come home when it returns.
 #pragma once
 
 #include <optional>
@@ -27,8 +26,8 @@ public:
         const Start start = homes_.starts[shard];
         const std::vector<BoxId>& ring = homes_.rings[start.ring];
         for (std::size_t step = 0; step < ring.size(); ++step) {
-            const bool behind = start.turns_back && step >= copies_per_shard;
-            const std::size_t ahead = behind ? ring.size() - (step - copies_per_shard + 1) : step;
+            const bool behind = start.turns_back && step >= most_members;
+            const std::size_t ahead = behind ? ring.size() - (step - most_members + 1) : step;
             if (!take(ring[(start.place + ahead) % ring.size()])) return;
         }
     }

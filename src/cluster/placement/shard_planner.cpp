@@ -1,259 +1,194 @@
 #include "cluster/placement/shard_planner.hpp"
 
-#include <fmt/core.h>
+#include <utility>
 
 #include "base/rare.hpp"
 #include "cluster/map/shard_edits.hpp"
-#include "cluster/tuning.hpp"
 
 namespace tandem {
 namespace {
 
-template <class Leaves>
-void dismiss_if(ShardPlan& plan, Leaves&& leaves) {
-    const auto members = plan.members;
-    for (const Member& member : members) {
-        if (leaves(member.box)) dismiss(plan, member.box);
-    }
+// Rounds are counted within an epoch, in 16 bits.
+constexpr Round most_rounds = 1U << 15U;
+
+bool has(const Members& members, BoxId box) {
+    return std::ranges::count(members, box, &Member::box) > 0;
+}
+
+std::size_t holders_among(const Members& members) {
+    return static_cast<std::size_t>(std::ranges::count(members, true, &Member::has_held));
 }
 
 }  // namespace
 
-ShardPlanner::ShardPlanner(Draft& draft, const Placement& placement, std::vector<bool> fit)
-    : draft_(draft), placement_(placement), fit_(std::move(fit)), primaries_(draft.map().boxes.size()) {
-    fit_.resize(primaries_.size());
-    for (const ShardPlan& plan : draft.map().shards) {
-        if (plan.has_primary()) ++primaries_[plan.primary()];
-    }
+ShardPlanner::ShardPlanner(Draft& draft, const Placement& placement, std::vector<bool> fit, const ClusterTuning& tuning,
+                           WallTime time)
+    : draft_(draft), placement_(placement), fit_(std::move(fit)), tuning_(tuning), time_(time) {
+    fit_.resize(draft.map().boxes.size());
 }
 
-bool ShardPlanner::restarted(BoxId box) const {
-    return draft_.map().boxes[box].incarnation != draft_.base().boxes[box].incarnation;
+void ShardPlanner::store(ShardId shard, ShardPlan plan) {
+    if (plan == draft_.map().shards[shard]) return;
+    if (plan.epoch != draft_.map().shards[shard].epoch) std::erase(draft_.edit().lost, shard);
+    draft_.edit().shards[shard] = std::move(plan);
 }
 
-bool ShardPlanner::untouched(ShardId shard) const {
-    return draft_.map().shards[shard].epoch == draft_.base().shards[shard].epoch;
-}
-
-void ShardPlanner::mend_all(bool place_new) {
-    for (ShardId shard = 0; shard < draft_.map().shards.size(); ++shard) {
-        const ShardPlan& plan = draft_.map().shards[shard];
-        if (plan.epoch == Epoch{} && !place_new) continue;
-        const std::size_t wanted = plan.phase == Phase::recovering ? 1 : copies_per_shard;
-        const bool any_restarted =
-            std::ranges::any_of(plan.members, [&](Member member) { return restarted(member.box); });
-        const bool all_serve = std::ranges::all_of(plan.members, [&](Member member) { return serves(member.box); });
-        if (any_restarted || !all_serve || plan.members.size() < wanted) mend(shard, plan, any_restarted);
-    }
-}
-
-// `must_raise` is for a member that starts again as a joiner, which the list of members may not show.
-void ShardPlanner::mend(ShardId shard, ShardPlan plan, bool must_raise) {
-    const ShardPlan& before = draft_.map().shards[shard];
-    dismiss_if(plan, [&](BoxId box) { return restarted(box); });
-    settle(plan);
-    switch (plan.phase) {
-        case Phase::unborn:
-            mend_unborn(shard, plan);
-            break;
-        case Phase::running:
-            mend_running(shard, plan, before.primary() != plan.primary() || !serves(plan.primary()));
-            break;
-        case Phase::recovering:
-            mend_recovering(shard, plan);
-            break;
-    }
-    if (must_raise || plan.members != before.members) open_epoch(draft_.edit(), shard, std::move(plan));
-}
-
-void ShardPlanner::mend_unborn(ShardId shard, ShardPlan& plan) const {
-    plan.members.clear();
-    add_joiners(shard, plan, copies_per_shard);
-    if (plan.members.size() < copies_per_shard) plan.members.clear();
-}
-
-void ShardPlanner::mend_running(ShardId shard, ShardPlan& plan, bool lost_primary) {
-    // With every complete member down they all stay, so that whichever returns first can carry on.
-    if (std::ranges::none_of(plan.members, [&](Member member) { return member.complete && serves(member.box); })) {
-        TANDEM_RARE("map: a shard waits for its last complete member");
-        return;
-    }
-    dismiss_if(plan, [&](BoxId box) { return !serves(box); });
-    if (lost_primary) promote(plan);
-    add_joiners(shard, plan, copies_per_shard);
-}
-
-void ShardPlanner::mend_recovering(ShardId shard, ShardPlan& plan) const {
-    dismiss_if(plan, [&](BoxId box) { return !serves(box); });
-    const auto keeper = std::ranges::find_if(plan.keepers, [&](BoxId box) { return fit_[box]; });
-    if (plan.members.empty() && keeper != plan.keepers.end()) plan.members.push_back({.box = *keeper});
-    add_joiners(shard, plan, 1);
-}
-
-// A draining box is taken only if there is no other.
-void ShardPlanner::add_joiners(ShardId shard, ShardPlan& plan, std::size_t wanted) const {
-    for (const BoxState state : {BoxState::up, BoxState::draining}) {
-        placement_.walk(shard, [&](BoxId box) {
-            if (plan.members.size() >= wanted) return false;
-            if (fit_[box] && draft_.map().boxes[box].state == state && plan.find(box) == nullptr) {
-                plan.members.push_back({.box = box});
-            }
+// Takes boxes in the shard's order of preference: first one for each zone, then two, and then any.
+template <class Suits>
+void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
+    for (const std::size_t most_in_zone : {std::size_t{1}, faulty_at_once, most_members}) {
+        placement_.walk(shard, [&](BoxId id) {
+            if (members.size() >= wanted) return false;
+            const auto shares_zone = [&](Member other) {
+                return !box(id).zone.empty() && box(other.box).zone == box(id).zone;
+            };
+            const bool has_room = std::cmp_less(std::ranges::count_if(members, shares_zone), most_in_zone);
+            if (has_room && suits(id) && !has(members, id)) members.push_back({.box = id});
             return true;
         });
     }
 }
 
-void ShardPlanner::promote(ShardPlan& plan) {
-    const Member best = std::ranges::min(plan.members, {}, [&](Member member) {
-        return std::tuple(!member.complete, !fit_[member.box], primaries_[member.box]);
-    });
-    make_primary(plan, best.box);
-    ++primaries_[best.box];
-}
-
-void ShardPlanner::grant(const Petition& petition) {
-    if (petition.shard >= draft_.map().shards.size() || !untouched(petition.shard)) return;
-    ShardPlan plan = draft_.map().shards[petition.shard];
-    if (plan.epoch != petition.epoch || plan.members.empty()) return;
-    const bool names_member = plan.find(petition.box) != nullptr;
-    switch (petition.kind) {
-        case Petition::Kind::born:
-        case Petition::Kind::complete:
-            return mark_complete(petition);
-        case Petition::Kind::rejoin:
-            // After another's completion it waits a swap, so that a new primary was complete in a stored map.
-            if (!names_member || plan != draft_.base().shards[petition.shard]) return;
-            TANDEM_RARE("map: a damaged copy rejoins");
-            dismiss(plan, petition.box);
-            return mend(petition.shard, std::move(plan), true);
-        case Petition::Kind::recovered:
-            if (plan.phase != Phase::recovering || !names_member) return;
-            plan.phase = Phase::running;
-            plan.members.front().complete = true;
-            add_joiners(petition.shard, plan, copies_per_shard);
-            return open_epoch(draft_.edit(), petition.shard, std::move(plan));
-        case Petition::Kind::slow_copy:
-            if (names_member && plan == draft_.base().shards[petition.shard])
-                reroute_copy(petition.shard, petition.box);
-            return;
-        case Petition::Kind::lost:
-            if (plan.phase != Phase::recovering || std::ranges::binary_search(draft_.map().lost, petition.shard))
-                return;
-            std::vector<ShardId>& lost = draft_.edit().lost;
-            lost.insert(std::ranges::lower_bound(lost, petition.shard), petition.shard);
-    }
-}
-
-void ShardPlanner::mark_complete(const Petition& petition) {
-    ShardPlan plan = draft_.map().shards[petition.shard];
-    const bool birth = petition.kind == Petition::Kind::born;
-    if (plan.phase != (birth ? Phase::unborn : Phase::running)) return;
-    plan.phase = Phase::running;
-    for (Member& member : plan.members) member.complete = member.complete || birth || member.box == petition.box;
-    release_keepers(plan);
-    if (plan != draft_.map().shards[petition.shard]) draft_.edit().shards[petition.shard] = std::move(plan);
-}
-
-// Either end of the link may be at fault, so both are changed and neither is blamed. Each joiner that is given up
-// becomes a keeper, which bounds the tries where every link is slow.
-void ShardPlanner::reroute_copy(ShardId shard, BoxId joiner) {
-    ShardPlan plan = draft_.map().shards[shard];
-    const bool is_repair = plan.phase == Phase::running && plan.complete_count() < copies_per_shard;
-    if (!is_repair || plan.find(joiner)->complete || plan.keepers.size() > faulty_at_once) return;
-    if (!std::ranges::all_of(plan.members, [&](Member member) { return serves(member.box); })) return;
-    std::optional<BoxId> untried;
-    placement_.walk(shard, [&](BoxId box) {
-        const bool stays = draft_.map().boxes[box].state == BoxState::up;
-        if (fit_[box] && stays && plan.find(box) == nullptr && !plan.is_keeper(box)) untried = box;
-        return !untried;
-    });
-    if (!untried) return;
-    TANDEM_RARE("map: a slow copy is given to other boxes");
-    dismiss(plan, joiner);
-    plan.members.push_back({.box = *untried});
-    const auto other_source = std::ranges::find_if(plan.members, [&](Member member) {
-        return member.complete && member.box != plan.primary() && fit_[member.box];
-    });
-    if (other_source != plan.members.end()) make_primary(plan, other_source->box);
-    draft_.note(fmt::format("the copy of shard {} to {} was too slow, so {} takes it", shard,
-                            draft_.map().boxes[joiner].name, draft_.map().boxes[*untried].name));
-    open_epoch(draft_.edit(), shard, std::move(plan));
-}
-
-ShardPlanner::Triple ShardPlanner::target_of(ShardId shard) const {
-    Triple target;
-    placement_.walk(shard, [&](BoxId box) {
-        if (draft_.map().boxes[box].state == BoxState::up) target.push_back(box);
-        return target.size() < copies_per_shard;
-    });
+Members ShardPlanner::target_of(ShardId shard) const {
+    Members target;
+    fill(shard, target, draft_.map().members_per_shard(), [&](BoxId id) { return box(id).state == BoxState::up; });
     return target;
 }
 
-bool ShardPlanner::is_drained_from(const ShardPlan& plan) const {
-    return std::ranges::any_of(
-        plan.members, [&](Member member) { return draft_.map().boxes[member.box].state == BoxState::draining; });
+// A draining box is taken only if there is no other.
+void ShardPlanner::add_joiners(ShardId shard, Members& members, std::size_t wanted) const {
+    fill(shard, members, wanted, [&](BoxId id) { return fit_[id] && box(id).state == BoxState::up; });
+    fill(shard, members, std::min(wanted, copies_per_shard), [&](BoxId id) { return fit_[id]; });
 }
 
-void ShardPlanner::move_some(std::size_t per_box, const std::vector<bool>& rested) {
-    // Repairs count as well, so moves keep out of their way.
-    std::vector<std::size_t> busy(primaries_.size());
-    for (const ShardPlan& plan : draft_.map().shards) {
-        for (const Member& member : plan.members) {
-            if (member.complete) continue;
-            ++busy[member.box];
-            ++busy[plan.primary()];
-        }
-    }
-    const auto is_ready = [&](const ShardPlan& plan, BoxId box) {
-        return fit_[box] && (rested[box] || is_drained_from(plan));
-    };
-    const auto engage = [&](const ShardPlan& plan, BoxId to) {
-        const BoxId from = plan.primary();
-        if (!is_ready(plan, from) || !is_ready(plan, to) || std::max(busy[from], busy[to]) >= per_box) return false;
-        ++busy[from];
-        ++busy[to];
-        return true;
-    };
+void ShardPlanner::mend_all(bool place_new) {
     for (ShardId shard = 0; shard < draft_.map().shards.size(); ++shard) {
-        ShardPlan plan = draft_.base().shards[shard];
-        const bool whole = plan.members.size() >= copies_per_shard && plan.complete_count() == plan.members.size();
-        if (!whole || !untouched(shard)) continue;
-        const Triple target = target_of(shard);
-        if (target.size() < copies_per_shard) return;
-        if (plan.members.size() > copies_per_shard) {
-            // The newcomer may be about to lead, so it gets its rest in which to load the copy and catch up.
-            if (is_ready(plan, plan.members.back().box)) finish_move(shard, target);
-            continue;
-        }
-        const auto missing = std::ranges::find_if(target, [&](BoxId box) { return plan.find(box) == nullptr; });
-        if (missing != target.end()) {
-            if (!engage(plan, *missing)) continue;
-            plan.members.push_back({.box = *missing});
-        } else {
-            // While the home box is away, the failover's choice of primary stands: it spread the load more widely.
-            const BoxId home = placement_.home(shard);
-            if (plan.primary() == home || target.front() != home || !engage(plan, home)) continue;
-            make_primary(plan, home);
-        }
-        open_epoch(draft_.edit(), shard, std::move(plan));
+        const ShardPlan& plan = draft_.map().shards[shard];
+        const auto is_sound = [&](Member member) { return box(member.box).serves() && !restarted(member.box); };
+        const bool is_quiet = plan.line_ups.size() == 1 && plan.former.empty() && round_of(plan.led) < most_rounds &&
+                              holders_among(plan.members()) >= copies_per_shard &&
+                              std::ranges::all_of(plan.members(), is_sound);
+        if (!is_quiet && (plan.is_placed() || place_new)) mend(shard);
     }
 }
 
-void ShardPlanner::finish_move(ShardId shard, const Triple& target) {
+void ShardPlanner::mend(ShardId shard) {
     ShardPlan plan = draft_.map().shards[shard];
-    if (!std::ranges::all_of(plan.members, [&](Member member) { return fit_[member.box]; })) return;
-    const BoxId primary = plan.primary();
-    const Member leaving = std::ranges::min(plan.members, {}, [&](Member member) {
-        const bool draining = draft_.map().boxes[member.box].state == BoxState::draining;
-        return std::tuple(std::ranges::count(target, member.box), !draining, member.box == primary);
-    });
-    dismiss(plan, leaving.box);
-    if (plan.find(placement_.home(shard)) != nullptr && target.front() == placement_.home(shard)) {
-        make_primary(plan, target.front());
-    } else if (leaving.box == primary) {
-        promote(plan);
+    for (LineUp& line_up : plan.line_ups) {
+        for (Member& member : line_up.members) member.complete = member.complete && !restarted(member.box);
     }
-    open_epoch(draft_.edit(), shard, std::move(plan));
+    const Members members = mended(shard, plan);
+    const bool has_restart = std::ranges::any_of(members, [&](Member member) { return restarted(member.box); });
+    const bool is_spent = epoch_of(plan.led) == plan.epoch && round_of(plan.led) >= most_rounds;
+    if (!plan.is_placed() && !members.empty()) plan.home = placement_.home(shard);
+    if (has_restart || is_spent || members != plan.members()) open_epoch(plan, members, time_);
+    store(shard, std::move(plan));
+}
+
+Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
+    Members members;
+    if (!plan.is_placed()) add_joiners(shard, members, draft_.map().members_per_shard());
+    std::ranges::copy_if(plan.members(), std::back_inserter(members),
+                         [&](Member old) { return box(old.box).serves(); });
+
+    // A former member lacks only what it missed, so it is better than any joiner.
+    for (const BoxId id : plan.former) {
+        if (!fit_[id] || (holders_among(members) >= copies_per_shard && !has(target_of(shard), id))) continue;
+        const auto joiner = std::ranges::find(members, false, &Member::has_held);
+        if (members.size() == most_members && joiner != members.end()) members.erase(joiner);
+        if (members.size() < most_members) members.push_back({.box = id, .has_held = true});
+    }
+    const auto is_removed = [&](Member old) { return box(old.box).state == BoxState::removed; };
+    if (holders_among(members) == 0 && plan.led != Term{} && std::ranges::none_of(plan.members(), is_removed)) {
+        TANDEM_RARE("map: a shard waits for its members, since joiners would have nobody to copy from");
+        return plan.members();
+    }
+    // The link to one joiner may be narrow, and acknowledgements wait for the quicker of two.
+    const bool is_slow = members == plan.members() && holders_among(members) < copies_per_shard &&
+                         holders_among(members) > 0 && age_of(plan.changed) > tuning_.slow_repair;
+    add_joiners(shard, members, is_slow ? most_members : copies_per_shard);
+    for (const Member& old : plan.members()) {
+        if (members.size() < copies_per_shard && !has(members, old.box)) members.push_back(old);
+    }
+    const bool is_same = std::ranges::is_permutation(members, plan.members(), {}, &Member::box, &Member::box);
+    return is_same || members.size() < copies_per_shard ? plan.members() : members;
+}
+
+void ShardPlanner::grant(const Petition& petition) {
+    if (petition.shard >= draft_.map().shards.size()) return;
+    ShardPlan plan = draft_.map().shards[petition.shard];
+    const bool is_current = epoch_of(petition.term) == plan.epoch && petition.term > plan.led;
+    const bool is_listed_as_lost = std::ranges::binary_search(draft_.map().lost, petition.shard);
+    if (petition.is_lost) {
+        if (!is_current || is_listed_as_lost) return;
+        if (plan.may_lose) return fork_history(draft_.edit(), petition.shard);
+        std::vector<ShardId>& lost = draft_.edit().lost;
+        lost.insert(std::ranges::lower_bound(lost, petition.shard), petition.shard);
+        return;
+    }
+    if (is_current && is_listed_as_lost) std::erase(draft_.edit().lost, petition.shard);
+    const std::optional<BoxId> before = plan.primary();
+    record(plan, petition);
+    if (petition.took_over && before && before != plan.primary()) ++draft_.edit().takeovers;
+    // The operator's leave was for the boxes that were named then, and the shard has got over their loss.
+    plan.may_lose = plan.may_lose && std::ranges::any_of(plan.line_ups, [&](const LineUp& line_up) {
+                        return std::ranges::any_of(
+                            line_up.members, [&](Member member) { return box(member.box).state == BoxState::removed; });
+                    });
+    store(petition.shard, std::move(plan));
+}
+
+void ShardPlanner::move_some() {
+    // Repairs count as well, so moves keep out of their way.
+    std::vector<std::size_t> copying(fit_.size());
+    for (const ShardPlan& plan : draft_.map().shards) {
+        for (const Member& member : plan.members()) {
+            if (member.complete || !plan.primary()) continue;
+            ++copying[member.box];
+            ++copying[*plan.primary()];
+        }
+    }
+    for (ShardId shard = 0; shard < draft_.map().shards.size(); ++shard) {
+        const ShardPlan& plan = draft_.map().shards[shard];
+        const bool is_at_rest = plan.line_ups.size() == 1 && plan.line_ups.front().since == plan.epoch &&
+                                epoch_of(plan.led) == plan.epoch && plan.complete_count() == plan.members().size() &&
+                                std::ranges::all_of(plan.members(), [&](Member member) { return fit_[member.box]; });
+        if (plan.is_placed() && is_at_rest) move(shard, copying);
+    }
+}
+
+bool ShardPlanner::awaits_a_return(const ShardPlan& plan) const {
+    return plan.members().size() < draft_.map().members_per_shard() && std::ranges::any_of(plan.former, [&](BoxId id) {
+               return box(id).state == BoxState::down && age_of(box(id).since) < tuning_.grace;
+           });
+}
+
+void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
+    ShardPlan plan = draft_.map().shards[shard];
+    const Members target = target_of(shard);
+    if (target.size() < copies_per_shard) return;
+    plan.home = placement_.home(shard);
+    const bool is_full = plan.members().size() >= draft_.map().members_per_shard();
+    std::erase_if(plan.former, [&](BoxId id) { return is_full || box(id).state != BoxState::down; });
+
+    Members members = plan.members();
+    const BoxId source = *plan.primary();
+    const auto missing = std::ranges::find_if(target, [&](Member wanted) { return !has(members, wanted.box); });
+    const auto leaving = std::ranges::min_element(members, {}, [&](Member member) {
+        return std::tuple(has(target, member.box), box(member.box).state != BoxState::draining, member.box == source);
+    });
+    if (members.size() > target.size()) {
+        members.erase(leaving);
+    } else if (missing != target.end() && fit_[missing->box] &&
+               std::max(copying[source], copying[missing->box]) < tuning_.moves_per_box &&
+               (!awaits_a_return(plan) || box(leaving->box).state == BoxState::draining)) {
+        ++copying[source];
+        ++copying[missing->box];
+        if (members.size() == most_members) members.erase(leaving);
+        members.push_back(*missing);
+    }
+    if (members != plan.members()) open_epoch(plan, members, time_);
+    store(shard, std::move(plan));
 }
 
 }  // namespace tandem

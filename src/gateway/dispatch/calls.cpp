@@ -50,7 +50,7 @@ bool Calls::in_touch(ShardId shard) const {
 }
 
 std::optional<BoxId> Calls::primary(ShardId shard) const {
-    return has_primary(shard) ? std::optional(map_->shards[shard].primary()) : std::nullopt;
+    return shards_[shard].primary;
 }
 
 bool Calls::has_room(Queue& queue) {
@@ -296,12 +296,6 @@ void Calls::defer_from(Slot first) {
     }
 }
 
-void Calls::set_map(MapPtr map) {
-    map_ = std::move(map);
-    for (ShardId shard = 0; shard < shard_count(); ++shard)
-        shards_[shard].has_primary = map_->shards[shard].has_primary();
-}
-
 void Calls::resend_all(ShardId shard) {
     for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
         if (slots_[slot].unanswered > 0) ++resends_;
@@ -366,7 +360,7 @@ void Calls::resend_if_overdue(ShardId shard) {
     Queue& queue = shards_[shard];
     if (queue.oldest == no_slot || !has_primary(shard)) return;
     Duration timeout = limits_.first_timeout * (1U << std::min(queue.timeouts, most_doublings));
-    if (map_->shards[shard].complete_count() < copies_per_shard) {
+    if (map_ && map_->shards[shard].complete_count() < copies_per_shard) {
         timeout = std::max(timeout, limits_.first_timeout * repair_timeout_factor);
     }
     // A queue whose head is being answered is only slow, and sending it again would make it slower.

@@ -109,7 +109,8 @@ public:
     // False if no call has that id.
     bool on_answer(RequestId id, const answer::Any& answer);
     void on_busy(RequestId id);
-    void set_map(MapPtr map);
+    void set_map(MapPtr map) { map_ = std::move(map); }
+    void set_primary(ShardId shard, BoxId box) { shards_[shard].primary = box; }
     // Whatever was on its way to or from the shard may be lost.
     void resend_all(ShardId shard);
     // Fails every pending input as unknown, so that its client can try another box without waiting.
@@ -158,7 +159,7 @@ private:
         std::size_t bytes = 0;
         Instant answered;
         std::uint8_t timeouts = 0;  // Since the shard last answered.
-        bool has_primary = false;
+        std::optional<BoxId> primary;
         bool listed = false;  // In `waiting_shards_`.
         // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
         bool turned_away = false;  // Since the last retry.
@@ -178,7 +179,7 @@ private:
     void join_series(Slot slot);
     void leave_series(const Call& call);
     std::shared_ptr<Caller> release(Slot slot);
-    [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].has_primary; }
+    [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].primary.has_value(); }
     void transmit(Call& call);
     void defer_from(Slot first);
     bool absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap);

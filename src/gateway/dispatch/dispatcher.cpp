@@ -7,10 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bool same_primary(const ShardPlan& before, const ShardPlan& after) {
-    return before.has_primary() && before.reign == after.reign && before.primary() == after.primary();
-}
-
 }  // namespace
 
 void Dispatcher::deliver(ByteView frames) {
@@ -27,24 +23,20 @@ void Dispatcher::deliver(ByteView frames) {
     };
     const auto on_busy = [&](const to_gateway::Busy& frame) { calls_.on_busy(frame.id); };
     const auto on_link_broke = [&](const to_gateway::LinkBroke& frame) {
-        for (ShardId shard = 0; map_ && shard < map_->shards.size(); ++shard) {
-            const ShardPlan& plan = map_->shards[shard];
-            if (plan.has_primary() && plan.primary() == frame.box) recover(shard);
+        for (ShardId shard = 0; shard < calls_.shard_count(); ++shard) {
+            if (calls_.primary(shard) == frame.box) recover(shard);
         }
     };
-    const auto on_reloaded = [&](const to_gateway::Reloaded& frame) {
-        if (map_ && frame.shard < map_->shards.size()) recover(frame.shard);
+    const auto on_led = [&](const to_gateway::Led& frame) {
+        calls_.set_primary(frame.shard, frame.by);
+        recover(frame.shard);
     };
-    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_reloaded});
+    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_led});
 }
 
 void Dispatcher::set_map(MapPtr map) {
-    const MapPtr before = std::exchange(map_, std::move(map));
+    map_ = std::move(map);
     calls_.set_map(map_);
-    for (ShardId shard = 0; shard < map_->shards.size(); ++shard) {
-        const ShardPlan& plan = map_->shards[shard];
-        if (plan.has_primary() && !(before && same_primary(before->shards[shard], plan))) recover(shard);
-    }
 }
 
 void Dispatcher::recover(ShardId shard) {

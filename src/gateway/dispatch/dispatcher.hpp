@@ -14,6 +14,7 @@ public:
         : calls_(shard_count, first_id, limits), feeds_(calls_) {}
 
     Calls& calls() { return calls_; }
+    [[nodiscard]] const Calls& calls() const { return calls_; }
     Feeds& feeds() { return feeds_; }
     [[nodiscard]] const MapPtr& map() const { return map_; }  // Null until the first.
     // Frames of from_gateway::Any. The owner takes them and clears the buffer.

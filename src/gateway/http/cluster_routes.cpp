@@ -50,7 +50,7 @@ void get_map(Exchange& exchange) {
 }
 
 void get_shards(Exchange& exchange) {
-    exchange.reply.json(shards_json(exchange.services.map()));
+    exchange.reply.json(shards_json(exchange.services.map(), exchange.services.dispatcher.calls()));
 }
 
 void add_box(Exchange& exchange) {

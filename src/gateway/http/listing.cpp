@@ -50,7 +50,7 @@ public:
     void start() {
         ++services_.listings;
         std::vector<ShardId> shards = every_shard(services_.calls());
-        silent_ = std::erase_if(shards, [&](ShardId shard) { return !services_.map().shards[shard].has_primary(); });
+        silent_ = std::erase_if(shards, [&](ShardId shard) { return !services_.dispatcher.calls().primary(shard); });
         ask(shards, std::min(query_.limit, 4 + 3 * query_.limit / services_.config.shards));
     }
 

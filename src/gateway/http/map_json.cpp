@@ -15,18 +15,38 @@ std::string map_summary_json(const Map& map) {
         boxes.emplace_back(json::object{{"name", box.name}, {"state", word_for(box.state)}});
     const auto incomplete = std::ranges::count_if(
         map.shards, [](const ShardPlan& plan) { return plan.complete_count() < copies_per_shard; });
-    return json::serialize(
-        json::object{{"version", map.version}, {"incomplete", incomplete}, {"boxes", std::move(boxes)}});
+    return json::serialize(json::object{{"version", map.version},
+                                        {"incomplete", incomplete},
+                                        {"takeovers", map.takeovers},
+                                        {"boxes", std::move(boxes)}});
 }
 
-std::string shards_json(const Map& map) {
-    json::array shards;
-    for (const ShardPlan& plan : map.shards) {
-        json::array boxes;
-        for (const Member& member : plan.members) boxes.emplace_back(map.boxes[member.box].name);
-        shards.push_back(std::move(boxes));
+Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary) {
+    Members members = map.shards[shard].members();
+    std::ranges::stable_sort(members, {}, [&](const Member& member) {
+        return std::tuple(member.box != primary, !map.boxes[member.box].serves(), !member.complete);
+    });
+    Holders holders;
+    for (const Member& member : members) {
+        const std::string_view name = map.boxes[member.box].name;
+        if (holders.boxes.size() < copies_per_shard) {
+            holders.boxes.push_back(name);
+        } else {
+            holders.spare = name;
+        }
     }
-    return json::serialize(json::object{{"shards", std::move(shards)}});
+    return holders;
+}
+
+std::string shards_json(const Map& map, const Calls& calls) {
+    json::array shards;
+    json::array spares;
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+        const Holders holders = holders_of(map, shard, calls.primary(shard));
+        shards.push_back(json::array(holders.boxes.begin(), holders.boxes.end()));
+        spares.push_back(holders.spare ? json::value(*holders.spare) : json::value());
+    }
+    return json::serialize(json::object{{"shards", std::move(shards)}, {"spares", std::move(spares)}});
 }
 
 }  // namespace tandem::gateway

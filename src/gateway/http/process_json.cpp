@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "gateway/http/map_json.hpp"
 #include "gateway/http/text.hpp"
 
 namespace tandem::gateway {
@@ -22,15 +23,16 @@ void append_parking(const Catalog& catalog, const Parking& parking, Buffer& out)
 }  // namespace
 
 void append_process_members(const Services& services, const ProcessSummary& process, Buffer& out) {
-    const Map& map = services.map();
     const ShardId shard = shard_of(process.name, services.config.shards);
     std::vector<std::string> boxes;
-    for (const Member& member : map.shards[shard].members) boxes.push_back(json_string(map.boxes[member.box].name));
+    const Holders holders = holders_of(services.map(), shard, services.dispatcher.calls().primary(shard));
+    std::ranges::transform(holders.boxes, std::back_inserter(boxes), json_string);
     out.append(fmt::format(
-        R"("name":{},"box":{},"boxes":[{}],"shard":{},"events":{},"events_per_second":{},"records":{},"timers":{},)"
-        R"("pressed":{},"parked":)",
-        json_string(process.name), boxes.empty() ? "null" : boxes.front(), fmt::join(boxes, ","), shard, process.events,
-        process.events_per_second, process.records, process.timers, process.pressed));
+        R"("name":{},"box":{},"boxes":[{}],"spare":{},"shard":{},"events":{},"events_per_second":{},"records":{},)"
+        R"("timers":{},"pressed":{},"parked":)",
+        json_string(process.name), boxes.empty() ? "null" : boxes.front(), fmt::join(boxes, ","),
+        holders.spare ? json_string(*holders.spare) : "null", shard, process.events, process.events_per_second,
+        process.records, process.timers, process.pressed));
     if (process.parked) return append_parking(services.catalog, *process.parked, out);
     out.append("false");
 }

@@ -31,7 +31,6 @@ public:
     void send(BoxId to, const auto& frame) { wire::put_frame<Family>(links_.outbox({.box = to}), frame); }
     void flush() { links_.flush(); }
     [[nodiscard]] std::size_t backlog(BoxId to) const { return links_.backlog({.box = to}); }
-    [[nodiscard]] std::int64_t packets_lost(BoxId to) const { return links_.packets_lost({.box = to}); }
 
 private:
     net::Links links_;

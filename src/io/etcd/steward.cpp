@@ -272,9 +272,7 @@ bool Steward::is_crowded(BoxId box, BoxId without) const {
 }
 
 Steward::Drawbacks Steward::drawbacks(BoxId box, BoxId without) const {
-    return {.leaving = is_leaving(box_of(box)),
-            .crowded = is_crowded(box, without),
-            .lagging = box_of(box).set_aside || is_down(box)};
+    return {.leaving = is_leaving(box_of(box)), .crowded = is_crowded(box, without), .lagging = is_down(box)};
 }
 
 Steward::Drawbacks Steward::drawbacks(const Seat& seat) const {

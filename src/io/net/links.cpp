@@ -5,7 +5,6 @@
 
 #include <array>
 
-#include "base/os/packet_loss.hpp"
 #include "base/os/send_progress.hpp"
 #include "base/wire.hpp"
 #include "io/net/switchboard.hpp"
@@ -295,11 +294,6 @@ void Links::shrink_buffers() {
 std::size_t Links::backlog(Endpoint to) const {
     const Peer* peer = peers_->find(to);
     return peer != nullptr ? backlog_of(*peer) : 0;
-}
-
-std::int64_t Links::packets_lost(Endpoint to) const {
-    const Peer* peer = peers_->find(to);
-    return peer != nullptr && peer->connection ? os::packets_lost(peer->connection->fd()) : 0;
 }
 
 int Links::fd() const {

@@ -69,8 +69,6 @@ public:
     // Bytes that were flushed but that the kernel has not taken yet.
     [[nodiscard]] std::size_t backlog(Endpoint to) const;
     [[nodiscard]] bool is_congested(Endpoint to) const { return backlog(to) > max_packet_bytes / 4; }
-    // By TCP's count, on the connection that is open now.
-    [[nodiscard]] std::int64_t packets_lost(Endpoint to) const;
 
     // Readable (level-triggered) whenever `poll` has work.
     [[nodiscard]] int fd() const;

@@ -7,7 +7,7 @@
 namespace tandem {
 
 void Channels::send(const output::Send& send) {
-    if (send.to >= lane_.primaries.size()) return;
+    if (send.to >= lane_.routes.size()) return;
     last_number_ = std::max(last_number_, send.number);
     const auto [place, fresh] = channels_.try_emplace(send.to);
     Channel& channel = place->second;
@@ -76,12 +76,11 @@ void Channels::on(const peer::Resend& resend) {
     restart(resend.to, found->second);
 }
 
-void Channels::follow_primaries(const Map& before) {
-    for (auto& [to, channel] : channels_) {
-        if (before.shards[to].reign == lane_.map->shards[to].reign && before.shards[to].has_primary()) continue;
-        renew_patience(channel);
-        restart(to, channel);
-    }
+void Channels::on_new_primary(ShardId to) {
+    const auto found = channels_.find(to);
+    if (found == channels_.end()) return;
+    renew_patience(found->second);
+    restart(to, found->second);
 }
 
 void Channels::restart(ShardId to, Channel& channel) {

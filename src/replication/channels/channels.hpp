@@ -20,8 +20,7 @@ public:
     void send(const output::Send& send);
     void on(const peer::Confirm& confirm);
     void on(const peer::Resend& resend);
-    // Starts again towards each shard whose primary has changed since `before`.
-    void follow_primaries(const Map& before);
+    void on_new_primary(ShardId to);
     void probe_overdue();
 
     // What the copies may trim since the last call, if that is news.

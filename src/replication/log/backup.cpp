@@ -4,78 +4,100 @@
 
 namespace tandem {
 
-bool Backup::heed(BoxId from, Epoch epoch, LogIndex committed) {
-    if (epoch != epoch_ || from != primary_) {
-        TANDEM_RARE("frame from an ended epoch");
-        ++lane_.figures.frames_dropped;
-        return false;
-    }
-    // Nothing commits in this epoch without this member, so the first commit point heard is where the epoch began.
-    if (!std::exchange(log_has_begun_, true)) replica_.start_log_after({Term{}, committed});
-    if (committed > replica_.log().durable()) {
-        replica_.mark_damaged("it lacks committed entries");
-        return false;
-    }
-    // Every member has every committed entry, so there is no need to compare those.
-    matched_ = std::max(matched_, committed);
-    if (committed > replica_.log().committed()) replica_.commit_through(committed);
+// What a copy took for committed before the shard's history forked may not be part of the new one.
+bool Backup::is_open() {
+    if (replica_.state() == Replica::State::opening) return false;
+    if (std::exchange(has_begun_, true)) return true;
+    const Epoch forked = lane_.plan_of(replica_.shard()).forked;
+    if (epoch_of(replica_.log().last_position().term) < forked && epoch_of(term_) >= forked) replica_.skip_to({});
     return true;
 }
 
-void Backup::on(BoxId from, const peer::Append& append) {
-    if (!heed(from, append.epoch, append.committed)) return;
+bool Backup::compare(Position position) {
+    const Log& log = replica_.log();
+    if (position.index > log.committed() && !log.contains(position)) {
+        candidate_ = std::min(candidate_, log.last_that_may_lead_to(position));
+        return false;
+    }
+    matched_ = std::max({matched_.value_or(LogIndex{}), position.index, log.committed()});
+    return true;
+}
+
+void Backup::on(const peer::Append& append) {
+    if (!is_open()) return;
     for_each_entry(append.entries, [&](const Entry& entry, ByteView bytes) { take(entry, bytes); });
+    learn(append.committed, append.kept);
+    acknowledge();
 }
 
 void Backup::take(const Entry& entry, ByteView bytes) {
-    const LogIndex index = entry.position.index;
-    if (index != matched_ + 1) return;  // A repeat, or beyond a gap that the next probe will find.
-    if (index <= replica_.log().last()) {
-        // Cutting only what differs matters: an entry that is already here may be committed without anyone knowing.
-        if (replica_.log().term_at(index) == entry.position.term) {
-            matched_ = index;
-            return acknowledge();
-        }
-        replica_.cut_after(matched_);
+    const LogIndex previous = entry.position.index - 1;
+    if (!compare({entry.previous_term, previous})) return;  // Beyond a gap, which the next probe will find.
+    // Cutting only what differs matters: an entry that is already here may be committed without anyone knowing.
+    if (previous < replica_.log().last()) {
+        if (compare(entry.position)) return;
+        replica_.cut_after(previous);
     }
     replica_.append(entry, bytes);
-    matched_ = index;
+    matched_ = entry.position.index;
 }
 
-void Backup::on(BoxId from, const peer::Probe& probe) {
-    if (!heed(from, probe.epoch, probe.committed)) return;
-    report_standing(matched_ < probe.sent ? std::optional(probe.stamp) : std::nullopt);
+void Backup::learn(LogIndex committed, std::uint64_t kept) {
+    if (!matched_) return;
+    replica_.keep_after(committed - std::min(kept, committed - LogIndex{}));
+    const LogIndex known = std::min(committed, *matched_);
+    if (known > replica_.log().committed()) replica_.commit_through(known);
 }
 
-void Backup::install(const ShardSnapshot& snapshot) {
-    if (heed(primary_, epoch_, snapshot.position.index)) replica_.install(snapshot);
+void Backup::on(const peer::Probe& probe) {
+    bool has_it = is_open() && compare(probe.sent);
+    if (!has_it && probe.skips) {
+        replica_.skip_to(probe.sent);
+        has_it = has_begun_ = true;
+        matched_ = probe.sent.index;
+    }
+    learn(probe.committed, probe.kept);
+    if (probe.ran_well && replica_.fault() && replica_.fault()->step == *probe.ran_well) {
+        TANDEM_RARE("fault not reproduced");
+        replica_.mark_damaged("a handler failed here, and not on the primary");
+    }
+    report_status(has_it ? std::nullopt : std::optional(probe.stamp));
+}
+
+LogIndex Backup::held() const {
+    return matched_ ? std::min(*matched_, replica_.log().durable()) : LogIndex{};
 }
 
 void Backup::acknowledge() {
-    if (held() <= acknowledged_) return;
+    const bool unbroken = replica_.is_unbroken();
+    if (!matched_ || (held() <= acknowledged_ && unbroken == was_unbroken_)) return;
     acknowledged_ = held();
-    lane_.send(primary_, peer::Ack{replica_.shard(), epoch_, acknowledged_});
+    was_unbroken_ = unbroken;
+    lane_.send(box_of(term_), peer::Ack{replica_.shard(), term_, acknowledged_, unbroken});
 }
 
 void Backup::sweep() {
     if (replica_.log().base().index < replica_.log().committed()) replica_.catch_up();
-    if (behind() || replica_.fault()) report_standing(std::nullopt);
+    if (replica_.readiness() != reported_ || replica_.fault()) report_status(std::nullopt);
 }
 
-void Backup::report_standing(std::optional<Instant> missed) {
+void Backup::report_status(std::optional<Instant> missed) {
+    const Log& log = replica_.log();
     const auto& fault = replica_.fault();
     // A former primary has run entries that may yet be replaced, and what came of those says nothing of this log.
-    const LogIndex committed = replica_.log().committed();
-    const bool fault_stands = fault && fault->step.index <= committed;
-    lane_.send(primary_, peer::Standing{.shard = replica_.shard(),
-                                        .epoch = epoch_,
-                                        .held = held(),
-                                        .matched = matched_,
-                                        .committed = committed,
-                                        .executed = std::min(replica_.executed(), committed),
-                                        .behind = behind() && !fault,
-                                        .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
-                                        .missed = missed});
+    const bool fault_stands = fault && fault->step.index <= log.committed();
+    const LogIndex candidate = std::clamp(matched_.value_or(candidate_), log.committed(), log.last());
+    reported_ = replica_.readiness();
+    lane_.send(box_of(term_), peer::Status{.shard = replica_.shard(),
+                                           .term = term_,
+                                           .held = held(),
+                                           .unbroken = matched_ && replica_.is_unbroken(),
+                                           .candidate = log.position_at(candidate),
+                                           .committed = log.committed(),
+                                           .executed = std::min(replica_.executed(), log.committed()),
+                                           .readiness = reported_,
+                                           .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
+                                           .missed = missed});
 }
 
 }  // namespace tandem

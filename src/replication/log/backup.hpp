@@ -1,5 +1,5 @@
-// A backup or joiner in one epoch: makes its log equal to the primary's and says how much of that is on disk.
-// It exists only while the map names that epoch, so a replaced primary gets no answer and can commit nothing.
+// A backup in one term: makes its log equal to the primary's and says how much of that is on disk.
+// The caller has checked that the term is one which this box may still follow.
 #pragma once
 
 #include "replication/log/replica.hpp"
@@ -8,38 +8,35 @@ namespace tandem {
 
 class Backup {
 public:
-    // A joiner's log begins wherever the primary's commit point is.
-    Backup(LaneContext& lane, Replica& replica, const ShardPlan& plan, bool log_has_begun)
-        : lane_(lane),
-          replica_(replica),
-          epoch_(plan.epoch),
-          primary_(plan.primary()),
-          log_has_begun_(log_has_begun),
-          matched_(replica.log().committed()) {}
+    Backup(LaneContext& lane, Replica& replica, Term term) : lane_(lane), replica_(replica), term_(term) {}
 
-    [[nodiscard]] bool log_has_begun() const { return log_has_begun_; }
+    [[nodiscard]] Term term() const { return term_; }
+    // Its log is known to equal the primary's up to some point, so a snapshot would be of use.
+    [[nodiscard]] bool has_matched() const { return matched_.has_value(); }
 
-    void on(BoxId from, const peer::Append& append);
-    void on(BoxId from, const peer::Probe& probe);
-    // The primary hands out only committed snapshots, which tells the joiner of a commit point too.
-    void install(const ShardSnapshot& snapshot);
+    void on(const peer::Append& append);
+    void on(const peer::Probe& probe);
     void acknowledge();
     void sweep();
 
 private:
-    bool heed(BoxId from, Epoch epoch, LogIndex committed);
+    bool is_open();
+    // True if the log has this entry of the primary's, and so all before it.
+    bool compare(Position position);
     void take(const Entry& entry, ByteView bytes);
-    void report_standing(std::optional<Instant> missed);
-    [[nodiscard]] LogIndex held() const { return std::min(matched_, replica_.log().durable()); }
-    [[nodiscard]] bool behind() const { return replica_.lag() > lane_.tuning.lag_that_slows; }
+    void learn(LogIndex committed, std::uint64_t kept);
+    void report_status(std::optional<Instant> missed);
+    [[nodiscard]] LogIndex held() const;
 
     LaneContext& lane_;
     Replica& replica_;
-    Epoch epoch_;
-    BoxId primary_;
-    bool log_has_begun_;
-    LogIndex matched_;  // Entries beyond this may be left over from an earlier epoch.
+    Term term_;
+    bool has_begun_ = false;
+    std::optional<LogIndex> matched_;        // Entries beyond this may be left over from an earlier term.
+    LogIndex candidate_{~std::uint64_t{0}};  // Those beyond this are known to be.
     LogIndex acknowledged_{};
+    bool was_unbroken_ = false;
+    peer::Readiness reported_ = peer::Readiness::opening;
 };
 
 }  // namespace tandem

@@ -1,5 +1,5 @@
 // The one way out of a shard. Whatever reveals its state waits here until the entry behind it is committed.
-// An acknowledgement also waits for three complete copies, without holding up the rest.
+// An acknowledgement also waits until that entry is saved, in three unbroken logs, without holding up the rest.
 #pragma once
 
 #include "base/check.hpp"
@@ -33,20 +33,25 @@ public:
 
     // Calls `let_out` with each output::Send, output::Answer and Confirmation that may leave, in the order they came.
     template <class Exit>
-    void release_through(LogIndex committed, bool three_complete, Exit&& let_out) {
-        if (three_complete && !acknowledgements_.empty()) {
-            wire::for_each_frame<output::Any>(acknowledgements_.view(), let_out);
-            acknowledgements_ = Buffer{};
+    void release_through(LogIndex committed, LogIndex saved, Exit&& let_out) {
+        for (; !unsaved_.empty() && unsaved_.front().cause <= saved; unsaved_.pop_front()) {
+            wire::for_each_frame<output::Any>(acknowledgements_.view().substr(0, unsaved_.front().size), let_out);
+            acknowledgements_shrinker_.consume(acknowledgements_, unsaved_.front().size);
         }
         std::size_t size = 0;
-        for (; !runs_.empty() && runs_.front().cause <= committed; runs_.pop_front()) size += runs_.front().size;
-        wire::for_each_frame<output::Any>(outputs_.view().substr(0, size),
-                                          wire::Overloaded{[&](const output::Send& send) { let_out(send); },
-                                                           [&](const output::Answer& answer) {
-                                                               if (three_complete || !answer.acknowledges)
-                                                                   return let_out(answer);
-                                                               wire::put_frame<output::Any>(acknowledgements_, answer);
-                                                           }});
+        for (; !runs_.empty() && runs_.front().cause <= committed; runs_.pop_front()) {
+            const Run run = runs_.front();
+            const std::size_t held = acknowledgements_.size();
+            const auto pass_answer = [&](const output::Answer& answer) {
+                if (run.cause <= saved || !answer.acknowledges) return let_out(answer);
+                wire::put_frame<output::Any>(acknowledgements_, answer);
+            };
+            wire::for_each_frame<output::Any>(
+                outputs_.view().substr(size, run.size),
+                wire::Overloaded{[&](const output::Send& send) { let_out(send); }, pass_answer});
+            if (acknowledgements_.size() > held) unsaved_.push_back({run.cause, acknowledgements_.size() - held});
+            size += run.size;
+        }
         shrinker_.consume(outputs_, size);
         for (; !confirmations_.empty() && confirmations_.front().cause <= committed; confirmations_.pop_front()) {
             let_out(confirmations_.front().confirmation);
@@ -71,6 +76,8 @@ private:
     Fifo<Run> runs_;
     Fifo<HeldConfirmation> confirmations_;
     Buffer acknowledgements_;
+    Shrinker acknowledgements_shrinker_;
+    Fifo<Run> unsaved_;
 };
 
 }  // namespace tandem

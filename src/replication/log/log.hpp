@@ -1,6 +1,8 @@
-// The end of one copy's log, in memory. It always has every entry after the commit point, which is all that a new
-// primary can need to bring the other members to its own log.
+// The end of one copy's log, in memory and without a hole. It has every entry after the commit point, and as many
+// before it as the node or a late member may still need.
 #pragma once
+
+#include <algorithm>
 
 #include "base/check.hpp"
 #include "base/fifo.hpp"
@@ -25,6 +27,26 @@ public:
     [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
     [[nodiscard]] Term term_at(LogIndex index) const { return index == base_.index ? base_.term : slot(index).term; }
 
+    [[nodiscard]] Position position_at(LogIndex index) const { return {term_at(index), index}; }
+    [[nodiscard]] Position last_position() const { return position_at(last()); }
+    [[nodiscard]] bool contains(Position position) const {
+        return position.index >= base_.index && position.index <= last() && term_at(position.index) == position.term;
+    }
+    // The last entry here that can be in a log which ends at `position`, or else the base. Terms never fall in a log.
+    [[nodiscard]] LogIndex last_that_may_lead_to(Position position) const {
+        LogIndex index = std::clamp(position.index, base_.index, last());
+        while (index > base_.index && term_at(index) > position.term) index = index - 1;
+        return index;
+    }
+    // The earliest entry after which no more than so many bytes follow.
+    [[nodiscard]] LogIndex first_within(std::size_t bytes) const {
+        LogIndex index = base_.index;
+        while (bytes_.size() - end_of(index) > bytes) index = index + 1;
+        return index;
+    }
+    // Of the entries that cannot be forgotten yet.
+    [[nodiscard]] std::size_t unsettled_bytes() const { return bytes_.size() - end_of(std::min(committed_, durable_)); }
+
     // The entries in (after, through].
     [[nodiscard]] ByteView between(LogIndex after, LogIndex through) const {
         return bytes_.view().substr(end_of(after), end_of(through) - end_of(after));
@@ -48,14 +70,15 @@ public:
     }
 
     void commit_through(LogIndex index) {
-        TANDEM_CHECK(index >= committed_ && index <= durable_);
+        TANDEM_CHECK(index >= committed_ && index <= last());
         committed_ = index;
     }
 
-    void forget_committed() {
-        const std::size_t size = end_of(committed_);
-        const Position base{term_at(committed_), committed_};
-        for (auto count = committed_ - base_.index; count > 0; --count) slots_.pop_front();
+    void forget_through(LogIndex index) {
+        TANDEM_CHECK(index <= committed_ && index <= durable_);
+        const std::size_t size = end_of(index);
+        const Position base = position_at(index);
+        for (auto count = index - base_.index; count > 0; --count) slots_.pop_front();
         shrinker_.consume(bytes_, size);
         forgotten_bytes_ += size;
         base_ = base;

@@ -12,18 +12,22 @@ Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(re
     replica_.execute_ahead(true);
 }
 
-void Primary::follow_map(const Map* before) {
-    three_complete_ = plan().complete_count() >= copies_per_shard;
-    if (!replicator_ || replicator_->epoch() != plan().epoch) {
-        seal();
-        if (replicator_) replicator_->note_waits();
-        replicator_ = std::make_unique<Replicator>(lane_, replica_, plan());
-        log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
-        seal();
-    }
-    if (service() != nullptr && before != nullptr && before->epoch_version != lane_.map->epoch_version) {
-        service()->channels.follow_primaries(*before);
-    }
+void Primary::begin_term(Term term, std::span<const Vote> votes) {
+    seal();
+    replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes);
+    log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
+    close_entry();
+}
+
+void Primary::resign(const peer::Resign& resign) {
+    release();
+    seal();
+    replicator_->ship();
+    for (const Replicator::Follower& follower : replicator_->followers()) lane_.send(follower.box, resign);
+}
+
+void Primary::on_new_primary_of(ShardId shard) {
+    if (Service* serving = service()) serving->channels.on_new_primary(shard);
 }
 
 Primary::Service* Primary::service() {
@@ -34,14 +38,15 @@ Primary::Service* Primary::service() {
 bool Primary::overloaded(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
     // The open entry counts, or one turn's inputs could fill the room that is kept for messages.
-    const std::size_t tail = replica_.log().bytes() + events_.size();
+    const std::size_t tail = replica_.log().unsettled_bytes() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
     return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
-           replica_.lag() > tuning.lag_that_slows || replicator_->a_backup_is_behind();
+           replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind();
 }
 
 bool Primary::full() const {
-    return replica_.log().bytes() > lane_.tuning.tail_that_stops || replica_.lag() > lane_.tuning.lag_that_stops;
+    return replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops ||
+           replica_.lag() > lane_.tuning.lag_that_stops;
 }
 
 template <class Event>
@@ -55,7 +60,7 @@ void Primary::seal() {
     if (events_.empty()) return;
     const Log& log = replica_.log();
     const Entry entry{.shard = replica_.shard(),
-                      .position = {term_of(replicator_->epoch(), 0), log.last() + 1},
+                      .position = {term(), log.last() + 1},
                       .previous_term = log.term_at(log.last()),
                       .time = replica_.time(),
                       .events = events_.view()};
@@ -68,8 +73,7 @@ void Primary::seal() {
 void Primary::close_entry() {
     seal();
     replicator_->ship();
-    const bool may_lead = replica_.state() == Replica::State::live && plan().phase == Phase::running;
-    if (lead_generation_ < replica_.load_generation() && may_lead) {
+    if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live) {
         service_.reset();
         lead_generation_ = ++lane_.last_generation;
         led_from_ = replica_.log().last();
@@ -96,22 +100,14 @@ void Primary::on(const from_node::Leading& leading) {
     for (const auto& [from, highest] : leading.taken) service.highest_taken[from] = highest;
     // The previous primary may or may not have let these out. Receivers drop the repeats.
     service.gate.hold(led_from_, leading.outputs);
-    if (std::exchange(has_served_, true)) ask_gateways_to_resend();
+    // Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
+    if (std::exchange(has_served_, true)) lane_.announce({replica_.shard(), term(), true});
 
     const Buffer deferred = std::exchange(deferred_, Buffer{});
     for (wire::Reader reader(deferred.view()); !reader.done();) {
         const auto from = reader.get<Endpoint>();
         wire::read_frame<std::variant<peer::Message, peer::Request>>(reader,
                                                                      [&](const auto& frame) { on(from, frame); });
-    }
-}
-
-// Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
-void Primary::ask_gateways_to_resend() {
-    for (std::size_t box = 0; box < lane_.map->boxes.size(); ++box) {
-        for (LaneId lane = 0; lane < lane_.map->lanes && lane_.map->boxes[box].serves(); ++lane) {
-            lane_.send(Endpoint{static_cast<BoxId>(box), lane}, peer::Reloaded{replica_.shard()});
-        }
     }
 }
 
@@ -215,7 +211,7 @@ void Primary::release() {
     // Confirming only what has also run is how a slow receiver comes to slow its senders.
     const LogIndex safe = std::min(replica_.log().committed(), replica_.executed());
     serving->gate.release_through(
-        safe, three_complete_,
+        safe, replicator_->saved(),
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
                          [&](const output::Answer& answer) { lane_.answer(answer); },
                          [&](const Gate::Confirmation& confirmation) {
@@ -226,44 +222,33 @@ void Primary::release() {
 }
 
 void Primary::sweep() {
-    replicator_->probe_overdue();
+    replicator_->sweep();
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);
     if (replica_.time() > lane_.wall) aim_alarm();
-    const auto& fault = replica_.fault();
-    if (fault && park_logged_ != fault->step && judge_faults(lane_.self.box, replica_, *replicator_, plan()).park &&
-        !replica_.retry_what_ran_before()) {
-        TANDEM_RARE("process parked");
-        park_logged_ = fault->step;
-        seal();
-        log(*fault);
-        seal();
-    }
+    judge_own_fault();
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
-    // A read may rightly take long, so only a write can show that the disk which it waits for is stuck.
-    const bool all_written = replica_.log().durable() == replica_.log().last();
-    if (replica_.state() == Replica::State::reading && all_written) log(event::Tick{});
     Service* serving = service();
     if (serving == nullptr) return;
     serving->channels.probe_overdue();
-    if (replica_.log().bytes() > lane_.tuning.tail_that_stops) return;
+    if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
     if (const auto confirmed = serving->channels.take_confirmed()) log(*confirmed);
 }
 
-void Primary::add_to(LaneReport& report, Instant awake_since) const {
-    const ShardId shard = replica_.shard();
-    if (plan().phase == Phase::unborn && replicator_->epoch_has_committed()) {
-        report.petitions.push_back({Petition::Kind::born, shard, plan().epoch, lane_.self.box});
-    }
-    if (const auto box = judge_faults(lane_.self.box, replica_, *replicator_, plan()).must_rejoin) {
+void Primary::judge_own_fault() {
+    const Verdict verdict = judge_fault(lane_, replica_, *replicator_);
+    if (verdict == Verdict::own_copy_is_at_fault) {
         TANDEM_RARE("fault not reproduced");
-        report.petitions.push_back({Petition::Kind::rejoin, shard, plan().epoch, *box});
+        return replica_.mark_damaged("a handler failed here, and not on a backup");
     }
-    for (const Replicator::Follower& follower : replicator_->followers()) {
-        const Duration length = replicator_->stall_of(follower, awake_since);
-        if (length >= LaneReport::worth_reporting) note_stall(report.stalls, follower.box, length);
-    }
+    const auto& fault = replica_.fault();
+    if (verdict != Verdict::park || park_logged_ == fault->step || replica_.retry_what_ran_before()) return;
+    TANDEM_RARE("process parked");
+    park_logged_ = fault->step;
+    seal();
+    log(*fault);
+    seal();
 }
 
 }  // namespace tandem

@@ -1,5 +1,5 @@
 // The primary of a shard: puts its events in order, has them executed at once, and lets the results out through the
-// gate. It outlives changes of epoch that leave this box the primary.
+// gate. It outlives changes of term that leave this box the primary.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -14,8 +14,12 @@ class Primary {
 public:
     Primary(LaneContext& lane, Replica& replica);
 
-    // Called with each new map, the first included.
-    void follow_map(const Map* before);
+    // Called for each claim that this box wins, the first included.
+    void begin_term(Term term, std::span<const Vote> votes);
+    // Ships what it has, and tells the members. What has not left the gate is the next primary's to send.
+    void resign(const peer::Resign& resign);
+    [[nodiscard]] Term term() const { return replicator_->term(); }
+    [[nodiscard]] const Replicator& replicator() const { return *replicator_; }
 
     // Events to be ordered.
     void on(Endpoint from, const peer::Message& message);
@@ -26,7 +30,8 @@ public:
     void on(Endpoint from, const peer::Confirm& confirm);
     void on(Endpoint from, const peer::Resend& resend);
     void on(Endpoint from, const peer::Ack& ack) { replicator_->on(from.box, ack); }
-    void on(Endpoint from, const peer::Standing& standing) { replicator_->on(from.box, standing); }
+    void on(Endpoint from, const peer::Status& status) { replicator_->on(from.box, status); }
+    void on_new_primary_of(ShardId shard);
     // The node and the disk.
     void on(const from_node::Leading& leading);
     void on(const from_node::Executed& executed);
@@ -38,7 +43,6 @@ public:
     void release();
     void close_entry();
     void sweep();
-    void add_to(LaneReport& report, Instant awake_since) const;
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
     [[nodiscard]] Duration lead_lag() const {
         return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
@@ -58,11 +62,10 @@ private:
     void defer(Endpoint from, const Frame& frame);
     void seal();
     Service* service();
-    void ask_gateways_to_resend();
     void confirm_highest(Service& service, ShardId sender);
+    void judge_own_fault();
     void aim_alarm();
     void set_alarm(WallTime at);
-    [[nodiscard]] const ShardPlan& plan() const { return lane_.map->shards[replica_.shard()]; }
     [[nodiscard]] bool overloaded(const Service& service) const;
     [[nodiscard]] bool full() const;
 
@@ -72,7 +75,6 @@ private:
     Generation lead_generation_ = 0;
     LogIndex led_from_{};
     Instant lead_ordered_at_;
-    bool three_complete_ = false;
     bool has_served_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
-#include "replication/repair/chain.hpp"
 
 namespace tandem {
 namespace {
@@ -14,14 +13,68 @@ constexpr unsigned most_retries = 16;
 
 }  // namespace
 
+Replica::Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_files)
+    : lane_(lane), shard_(shard), node_(node) {
+    if (may_have_files) {
+        lane_.store.read(shard_, opening_ticket_ = ++lane_.last_ticket);
+    } else {
+        load({}, {});
+    }
+}
+
+// Only the snapshot is known to be committed. The entries after it wait for a primary to say which of them stand.
+void Replica::open(const Holdings& holdings) {
+    opening_ticket_ = 0;
+    reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
+    if (state_ != State::opening) return;
+    const Chain chain = longest_chain({&holdings, 1});
+    log_.start_after(chain.start);
+    load(chain.start, lane_.ports.shelf().shelve(chain.snapshot));
+    for (const ByteView bytes : chain.entries) remember(wire::Reader(bytes).get<Entry>(), bytes, 0);
+    log_.note_synced(0);
+}
+
+std::optional<Position> Replica::reach() const {
+    if (opening_ticket_ != 0) return std::nullopt;
+    return std::max(reach_on_disk_, log_.last_position());
+}
+
+peer::Readiness Replica::readiness() const {
+    if (state_ == State::opening) return peer::Readiness::opening;
+    if (state_ != State::live || installing_) return peer::Readiness::unready;
+    const bool lags = lag() > lane_.tuning.lag_that_slows || fed_ < log_.base().index;
+    return lags ? peer::Readiness::behind : peer::Readiness::ready;
+}
+
 void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
     if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
     lane_.figures.journal_bytes += bytes.size();
+    lane_.peers.on_work(lane_.now);
+    remember(entry, bytes, write);
+    if (ahead_) feed();
+}
+
+void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     log_.append(entry, bytes, write);
     advance_clock_to(entry.time);
     if (auto park = park_in(entry)) uncommitted_parks_.emplace_back(entry.position.index, std::move(*park));
-    if (ahead_) feed();
+}
+
+void Replica::skip_to(Position base) {
+    TANDEM_RARE("log skips a gap");
+    reach_on_disk_ = std::max(reach_on_disk_, log_.last_position());
+    log_.start_after(base);
+    uncommitted_parks_.clear();
+    verdicts_.clear();
+    drop_state();
+}
+
+void Replica::adopt(const Chain& chain) {
+    skip_to(chain.start);
+    excused_through_ = chain.end.index;
+    install({chain.start, lane_.ports.shelf().shelve(chain.snapshot)});
+    for (const ByteView bytes : chain.entries) append(wire::Reader(bytes).get<Entry>(), bytes);
 }
 
 void Replica::cut_after(LogIndex index) {
@@ -55,16 +108,19 @@ void Replica::catch_up() {
         const Duration interval = lane_.tuning.replay_interval;
         replay_at_ = lane_.now + interval - (lane_.now.time_since_epoch() + node_ * interval * 8 / 21) % interval;
         feed();
-        log_.forget_committed();
-    } else if (state_ != State::reading && log_.bytes() > lane_.tuning.tail_that_stops) {
-        log_.forget_committed();  // The node cannot take them, and beyond this bound they wait only on disk.
     }
+    trim();
 }
 
-void Replica::start_empty() {
-    // An earlier attempt at birth may have left a snapshot, with another seed, that a reload would take for this one's.
-    lane_.store.drop(shard_);
-    load({}, {});
+// Beyond the bounds, a late member gets a snapshot, and a late node is loaded from the disk.
+void Replica::trim() {
+    if (state_ == State::reading) return;
+    const Tuning& tuning = lane_.tuning;
+    const LogIndex for_members = std::max(kept_after_, log_.first_within(tuning.kept_bytes));
+    const LogIndex for_node = std::max(state_ == State::live ? fed_ : LogIndex{},
+                                       log_.first_within(tuning.kept_bytes + tuning.tail_that_stops));
+    const LogIndex through = std::min({for_members, for_node, log_.committed(), log_.durable()});
+    if (through > log_.base().index) log_.forget_through(through);
 }
 
 void Replica::execute_ahead(bool ahead) {
@@ -87,7 +143,11 @@ void Replica::load(Position position, const BinPtr& snapshot) {
 }
 
 void Replica::feed() {
-    if (state_ != State::live) return;
+    if (state_ != State::live || (!ahead_ && lag() > lane_.tuning.lag_that_stops)) return;
+    if (fed_ < log_.base().index) {
+        TANDEM_RARE("a late node is loaded again");
+        return reload();
+    }
     for (const LogIndex limit = ahead_ ? log_.last() : log_.committed(); fed_ < limit; fed_ = fed_ + 1) {
         lane_.order(node_, to_node::Execute{log_.between(fed_, fed_ + 1)});
     }
@@ -98,9 +158,7 @@ void Replica::feed() {
     awaited_.back().through = fed_;
 }
 
-void Replica::reload() {
-    if (state_ == State::empty || state_ == State::damaged) return;
-    state_ = State::reading;
+void Replica::forget_node() {
     ran_before_ = std::max(ran_before_, std::min(executed_, log_.committed()));
     load_generation_ = ++lane_.last_generation;
     fed_ = executed_ = {};
@@ -108,8 +166,22 @@ void Replica::reload() {
     fault_.reset();
     taken_.reset();
     snapshot_requested_ = false;
+}
+
+void Replica::reload() {
+    if (!has_state()) return;
+    state_ = State::reading;
+    forget_node();
     read_ticket_ = ++lane_.last_ticket;
     lane_.store.read(shard_, read_ticket_);
+}
+
+void Replica::drop_state() {
+    state_ = State::empty;
+    forget_node();
+    installing_.reset();
+    snapshot_needed_from_ = log_.base().index;
+    lane_.order(node_, to_node::Drop{shard_});
 }
 
 bool Replica::retry_what_ran_before() {
@@ -120,6 +192,7 @@ bool Replica::retry_what_ran_before() {
 }
 
 void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {
+    if (ticket == opening_ticket_) return open(holdings);
     if (state_ != State::reading || ticket != read_ticket_) return;
     const bool snapshot_reaches_log = holdings.snapshot_position.index >= log_.base().index;
     const auto chain = chain_to({&holdings, 1}, snapshot_reaches_log ? holdings.snapshot_position : log_.base());
@@ -128,18 +201,16 @@ void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {
     for (const ByteView entry : chain->entries) lane_.order(node_, to_node::Execute{entry});
     fed_ = chain->end.index;
     feed();
-    log_.forget_committed();
+    trim();
 }
 
 void Replica::mark_damaged(std::string_view why) {
-    if (state_ == State::damaged) return;
+    if (!has_state()) return;
     TANDEM_RARE("copy damaged");
-    state_ = State::damaged;
-    load_generation_ = ++lane_.last_generation;
-    fault_.reset();
-    taken_.reset();
-    lane_.new_petition = true;
-    lane_.alert(fmt::format("the copy of shard {} joins again: {}", shard_, why));
+    drop_state();
+    snapshot_needed_from_ = log_.committed();
+    lane_.has_election = true;
+    lane_.alert(fmt::format("the copy of shard {} is fetched again: {}", shard_, why));
 }
 
 void Replica::on(const from_node::Executed& executed) {
@@ -155,6 +226,10 @@ void Replica::on(const from_node::Faulted& faulted) {
 }
 
 void Replica::install(const ShardSnapshot& snapshot) {
+    // Only committed state is handed out, so whatever here does not lead to it is of no use.
+    const LogIndex index = snapshot.position.index;
+    if (index > log_.committed() && !log_.contains(snapshot.position)) skip_to(snapshot.position);
+    if (index > log_.committed()) commit_through(index);
     installing_ = snapshot.position;
     save(snapshot);
     if (snapshot.position.index < log_.base().index) {
@@ -164,19 +239,15 @@ void Replica::install(const ShardSnapshot& snapshot) {
     }
     load(snapshot.position, snapshot.state);
     feed();
-    log_.forget_committed();
+    trim();
 }
 
 void Replica::save(const ShardSnapshot& snapshot) {
-    lane_.copy_pace.on_save_began(snapshot.state->view().size(), lane_.now);
     lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
 }
 
 void Replica::on_snapshot_saved(Position position) {
-    if (installing_ == position) {
-        installing_.reset();
-        lane_.new_petition = true;
-    }
+    if (installing_ == position) installing_.reset();
     if (position.index > log_.committed()) return;  // Saved for an earlier copy of the shard on this box.
     std::erase_if(verdicts_, [&](const event::Park& park) { return park.step.index <= position.index; });
     std::erase_if(retries_, [&](const auto& tried) { return tried.first.index <= position.index; });
@@ -185,7 +256,8 @@ void Replica::on_snapshot_saved(Position position) {
 void Replica::request_snapshot(bool to_save) {
     if (state_ != State::live) return;
     snapshot_to_save_ |= to_save;
-    if (std::exchange(snapshot_requested_, true)) return;
+    feed();
+    if (state_ != State::live || std::exchange(snapshot_requested_, true)) return;
     lane_.order(node_, to_node::TakeSnapshot{shard_, lane_.lend(node_, lane_.ports.shelf().take_bin())});
 }
 

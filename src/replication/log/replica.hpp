@@ -9,6 +9,7 @@
 #include "replication/context.hpp"
 #include "replication/log/log.hpp"
 #include "replication/log/shard_clock.hpp"
+#include "replication/repair/chain.hpp"
 
 namespace tandem {
 
@@ -20,18 +21,28 @@ struct ShardSnapshot {
 class Replica {
 public:
     enum class State : std::uint8_t {
-        empty,    // A joiner without a snapshot yet.
+        opening,  // Reading what an earlier run left on the disk. The log has not begun.
+        empty,    // It logs, but lacks the state that the log begins from, so it needs a snapshot from another box.
         reading,  // Waiting for the disk, to load the node again.
         live,
         faulted,  // A handler failed. Waiting for the primary's verdict.
-        damaged,  // Diverged or unreadable. Waiting to be made a joiner.
     };
 
-    Replica(LaneContext& lane, ShardId shard, NodeId node) : lane_(lane), shard_(shard), node_(node) {}
+    // Starts from whatever the disk has, or else at the shard's beginning.
+    Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_files);
 
     [[nodiscard]] ShardId shard() const { return shard_; }
     [[nodiscard]] NodeId node() const { return node_; }
     [[nodiscard]] State state() const { return state_; }
+    [[nodiscard]] bool has_state() const { return state_ > State::empty; }
+    // Its own disk has a snapshot, and every entry from there up to the log's durable point.
+    [[nodiscard]] bool is_unbroken() const { return has_state() && !installing_; }
+    [[nodiscard]] peer::Readiness readiness() const;
+    // The furthest entry that this box holds anywhere. Empty until the disk has been read.
+    [[nodiscard]] std::optional<Position> reach() const;
+    [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+    // The earliest place from which a snapshot would give it state again.
+    [[nodiscard]] LogIndex snapshot_needed_from() const { return snapshot_needed_from_; }
     [[nodiscard]] const Log& log() const { return log_; }
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
@@ -46,31 +57,33 @@ public:
     void advance_clock_to(WallTime time) { clock_.advance_to(time, lane_.now); }
 
     // The log.
-    void start_log_after(Position base) { log_.start_after(base); }
+    // Leaves a gap: it logs on from a committed entry that it lacks. What it logged before stays on the disk.
+    void skip_to(Position base);
+    // Replaces state and log with what was spliced from several disks.
+    void adopt(const Chain& chain);
     void append(const Entry& entry, ByteView bytes);
     void cut_after(LogIndex index);
     void note_synced(WriteNumber through) { log_.note_synced(through); }
     void commit_through(LogIndex index);
     void catch_up();
+    // Committed entries after this one stay in memory, as far as `kept_bytes` allows.
+    void keep_after(LogIndex index) { kept_after_ = index; }
+    [[nodiscard]] LogIndex kept_after() const { return std::clamp(kept_after_, log_.base().index, log_.committed()); }
 
     // The node. A primary executes ahead of the commit point; a backup never does.
-    void start_empty();
     void execute_ahead(bool ahead);
     void reload();
+    // Gives up the state, and goes on logging.
     void mark_damaged(std::string_view why);
-    // No copy that ran the entries up to here is left, so there is nobody to join if they now run otherwise.
-    void excuse_through(LogIndex index) { excused_through_ = index; }
     void on_read(std::uint64_t ticket, const Holdings& holdings);
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);
     void on(const from_node::Snapshot& snapshot);
 
-    // Snapshots. One that came from another box is saved and loaded; `installed` tells when it is on disk.
+    // Snapshots. One that came from another box is saved and loaded.
     void install(const ShardSnapshot& snapshot);
     void on_snapshot_saved(Position position);
-    [[nodiscard]] bool installed() const { return state_ != State::empty && !installing_; }
     void request_snapshot(bool to_save);
-    [[nodiscard]] bool has_snapshot() const { return taken_.has_value(); }
     // Hands over a requested snapshot, once its last entry is committed.
     [[nodiscard]] bool has_snapshot_ready() const { return taken_ && taken_->position.index <= log_.committed(); }
     ShardSnapshot take_snapshot();
@@ -86,6 +99,11 @@ private:
         Instant since;
     };
 
+    void open(const Holdings& holdings);
+    void remember(const Entry& entry, ByteView bytes, WriteNumber write);
+    void drop_state();
+    void forget_node();
+    void trim();
     void load(Position position, const BinPtr& snapshot);
     void feed();
     void save(const ShardSnapshot& snapshot);
@@ -93,7 +111,7 @@ private:
     LaneContext& lane_;
     ShardId shard_;
     NodeId node_;
-    State state_ = State::empty;
+    State state_ = State::opening;
     bool ahead_ = false;
     bool snapshot_requested_ = false;
     bool snapshot_to_save_ = false;
@@ -111,7 +129,13 @@ private:
     std::optional<ShardSnapshot> taken_;
     std::optional<Position> installing_;
     std::uint64_t read_ticket_ = 0;
+    std::uint64_t opening_ticket_ = 0;
+    Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
+    bool has_lost_entries_ = false;
+    LogIndex snapshot_needed_from_{};
+    LogIndex kept_after_{};
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
+    // No copy that ran the entries up to here is left, so there is nobody to copy from if they now run otherwise.
     LogIndex excused_through_{};
     LogIndex latest_verdict_{};
     std::optional<event::Park> fault_;

@@ -1,119 +1,179 @@
 #include "replication/log/replicator.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "base/rare.hpp"
 
 namespace tandem {
+namespace {
 
-Replicator::Replicator(LaneContext& lane, Replica& replica, const ShardPlan& plan)
-    : lane_(lane), replica_(replica), epoch_(plan.epoch), first_of_epoch_(replica.log().last() + 1) {
-    const LogIndex committed = replica.log().committed();
-    for (const Member& member : plan.members) {
-        if (member.box != lane.self.box)
-            followers_.push_back({.box = member.box, .sent = committed, .held = committed});
+// A member that is still reading its disk is spared a copy, unless commits have waited for it this long.
+constexpr std::chrono::seconds wait_for_opening{1};
+
+LogIndex third_highest(std::array<LogIndex, most_members> indexes) {
+    std::ranges::sort(indexes, std::greater<>{});
+    return indexes[copies_per_shard - 1];
+}
+
+}  // namespace
+
+Replicator::Replicator(LaneContext& lane, Replica& replica, Term term, std::span<const Vote> votes)
+    : lane_(lane), replica_(replica), term_(term), first_of_term_(replica.log().last() + 1) {
+    const Log& log = replica.log();
+    // A wrong guess costs a round trip, since the first probe goes with the first entry.
+    const LogIndex guess = log.unsettled_bytes() < lane.tuning.window_bytes ? log.committed() : log.last();
+    for (const Member& member : lane.plan_of(replica.shard()).members()) {
+        if (member.box == lane.self.box) continue;
+        const auto vote = std::ranges::find(votes, member.box, &Vote::box);
+        const LogIndex start = vote == votes.end() ? guess : log.last_that_may_lead_to(vote->reach);
+        followers_.push_back({.box = member.box, .sent = start, .window_start = start, .steady_since = lane.now});
     }
 }
 
 void Replicator::ship() {
-    for (Follower& follower : followers_) ship(follower);
+    if (replica_.log().last() > replica_.log().committed()) stuck_since_ = std::min(stuck_since_, lane_.now);
+    for (Follower& follower : followers_) {
+        ship(follower);
+        if (follower.probed_at == Instant{}) probe(follower);
+    }
 }
 
 void Replicator::ship(Follower& follower) {
     const Log& log = replica_.log();
+    if (follower.window_start < log.base().index) return;  // It must first say where it stands.
     LogIndex through = follower.sent;
-    while (through < log.last() && log.between(follower.held, through).size() < lane_.tuning.window_bytes) {
+    while (through < log.last() && log.between(follower.window_start, through).size() < lane_.tuning.window_bytes) {
         through = through + 1;
     }
     // After a blackout every shard has a full window to send. What waits now goes with the next sweep.
     if (through == follower.sent) return;
     if (lane_.ports.is_congested({follower.box, lane_.self.lane}))
         return TANDEM_RARE("entries wait for a congested link");
-    if (follower.held == follower.sent) follower.waiting_since = lane_.now;
+    if (follower.window_start == follower.sent) follower.waiting_since = lane_.now;
     lane_.send(follower.box,
-               peer::Append{replica_.shard(), epoch_, log.committed(), log.between(follower.sent, through)});
+               peer::Append{replica_.shard(), term_, log.committed(), kept(), log.between(follower.sent, through)});
     follower.sent = through;
     follower.appended_since_sweep = true;
 }
 
-Replicator::Follower* Replicator::heed(BoxId from, Epoch epoch, LogIndex held) {
+Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, bool unbroken) {
     const auto follower = std::ranges::find(followers_, from, &Follower::box);
-    // A backup may answer long after the members changed. That answer proves nothing now.
-    if (epoch != epoch_ || follower == followers_.end() || held > replica_.log().last()) {
+    // A backup may answer long after the term has ended. That answer proves nothing now.
+    if (term != term_ || follower == followers_.end() || held > replica_.log().last()) {
         ++lane_.figures.frames_dropped;
         return nullptr;
     }
-    if (held > follower->held) {
-        note_wait(*follower);
-        follower->held = held;
-        follower->sent = std::max(follower->sent, held);
-        follower->waiting_since = lane_.now;
-        advance_commit();
-    }
+    if (held < follower->held) return &*follower;
+    if (held > follower->held) follower->waiting_since = lane_.now;
+    lane_.new_petition |= std::exchange(follower->unbroken, unbroken) != unbroken;
+    follower->has_matched = follower->has_matched || held != LogIndex{};
+    follower->held = held;
+    follower->window_start = std::max(follower->window_start, held);
+    follower->sent = std::max(follower->sent, held);
+    advance_commit();
     return &*follower;
 }
 
 void Replicator::on(BoxId from, const peer::Ack& ack) {
-    if (Follower* follower = heed(from, ack.epoch, ack.held)) ship(*follower);
+    if (Follower* follower = heed(from, ack.term, ack.held, ack.unbroken)) ship(*follower);
 }
 
-void Replicator::on(BoxId from, const peer::Standing& standing) {
-    Follower* follower = heed(from, standing.epoch, standing.held);
+void Replicator::on(BoxId from, const peer::Status& status) {
+    Follower* follower = heed(from, status.term, status.held, status.unbroken);
     if (follower == nullptr) return;
-    follower->knows_committed = standing.committed;
-    follower->executed = standing.executed;
-    follower->fault = standing.fault;
-    if (standing.behind) {
-        // While this copy lags too, the work is to blame and not the box.
-        const bool excused = replica_.lag() > lane_.tuning.lag_that_slows / 2;
-        if (excused || lane_.now >= follower->behind_until) follower->behind_since = lane_.now;
-        behind_until_ = follower->behind_until = lane_.now + 3 * lane_.tuning.sweep_interval;
-    }
-    if (standing.missed && *standing.missed > follower->resent_at) {
-        TANDEM_RARE("entries resent after a probe");
-        follower->sent = std::clamp(standing.matched, follower->held, follower->sent);
-        follower->resent_at = lane_.now;
-    }
+    follower->readiness = status.readiness;
+    follower->knows_committed = status.committed;
+    follower->executed = status.executed;
+    follower->fault = status.fault;
+    if (status.missed && *status.missed >= follower->resent_at) rewind(*follower, status);
     ship(*follower);
 }
 
+void Replicator::rewind(Follower& follower, const peer::Status& status) {
+    const Log& log = replica_.log();
+    const bool is_opening = status.readiness == peer::Readiness::opening;
+    if (is_opening && (stuck_since_ == Instant::max() || lane_.now - stuck_since_ < wait_for_opening)) return;
+    const LogIndex common = log.last_that_may_lead_to(status.candidate);
+    const bool is_out_of_reach =
+        is_opening || log.position_at(common) > status.candidate || common > status.candidate.index;
+    // One whose disk has yet to take what it was sent would only pile up more.
+    if (is_out_of_reach && follower.has_matched && status.held < status.candidate.index) return;
+    TANDEM_RARE("entries resent after a probe");
+    follower.sent = is_out_of_reach ? log.committed() : std::max(common, follower.held);
+    follower.window_start = std::clamp(follower.window_start, log.base().index, follower.sent);
+    if (is_out_of_reach || !follower.has_matched) follower.window_start = follower.sent;
+    follower.resent_at = lane_.now + Duration{1};
+    if (is_out_of_reach) probe(follower, true);
+}
+
+// Older entries count only behind one of this term. A claim trusts the latest term that it finds, and without this an
+// abandoned branch on some disk could outrank them.
 void Replicator::advance_commit() {
-    if (followers_.size() + 1 < copies_per_shard) return;
-    LogIndex everywhere = replica_.log().durable();
-    for (const Follower& follower : followers_) everywhere = std::min(everywhere, follower.held);
-    // Older entries count only behind one of this epoch. Recovery trusts the latest epoch that it finds, and without
-    // this an abandoned branch on a former member's disk could outrank them.
-    if (everywhere >= first_of_epoch_ && everywhere > replica_.log().committed()) replica_.commit_through(everywhere);
-}
-
-Duration Replicator::stall_of(const Follower& follower, Instant awake_since) const {
-    const auto since = [&](Instant start) { return lane_.now - std::max(start, awake_since); };
-    const Duration unanswered = follower.held < follower.sent ? since(follower.waiting_since) : Duration{};
-    if (lane_.now >= follower.behind_until) return unanswered;
-    return std::max(unanswered, since(follower.behind_since) - lane_.tuning.lag_excused_for);
-}
-
-void Replicator::note_wait(const Follower& follower) const {
-    if (follower.held == follower.sent) return;
-    lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - follower.waiting_since);
-}
-
-void Replicator::note_waits() const {
-    for (const Follower& follower : followers_) note_wait(follower);
-}
-
-void Replicator::probe_overdue() {
-    const LogIndex committed = replica_.log().committed();
-    for (Follower& follower : followers_) {
-        const bool quiet = !std::exchange(follower.appended_since_sweep, false);
-        const bool owes =
-            follower.held < follower.sent && lane_.now - follower.waiting_since >= lane_.tuning.probe_after;
-        const bool has_news = quiet && follower.knows_committed < committed;
-        const bool wanted = owes || has_news || replica_.fault();
-        if (!wanted || lane_.now - follower.probed_at < lane_.tuning.probe_after) continue;
-        follower.probed_at = lane_.now;
-        lane_.send(follower.box, peer::Probe{replica_.shard(), epoch_, committed, follower.sent, lane_.now});
+    const Log& log = replica_.log();
+    std::array<LogIndex, most_members> held{log.durable()};
+    std::array<LogIndex, most_members> unbroken{replica_.is_unbroken() ? log.durable() : LogIndex{}};
+    for (std::size_t place = 0; place < followers_.size(); ++place) {
+        held[place + 1] = followers_[place].held;
+        unbroken[place + 1] = followers_[place].unbroken ? followers_[place].held : LogIndex{};
     }
+    if (const LogIndex saved = third_highest(unbroken); saved >= first_of_term_ && saved > saved_) {
+        lane_.new_petition |= std::exchange(saved_, saved) == LogIndex{};
+    }
+    // What a dropped member lacks is not known, so all is kept from when it left.
+    if (lane_.plan_of(replica_.shard()).former.empty()) {
+        const auto members = std::span(held).first(followers_.size() + 1);
+        replica_.keep_after(std::max(replica_.kept_after(), std::ranges::min(members)));
+    }
+    const LogIndex committed = third_highest(held);
+    if (committed < first_of_term_ || committed <= log.committed()) return;
+    if (stuck_since_ != Instant::max())
+        lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - stuck_since_);
+    stuck_since_ = committed < log.last() ? lane_.now : Instant::max();
+    lane_.new_petition |= !term_has_committed();
+    replica_.commit_through(committed);
+}
+
+void Replicator::probe(Follower& follower, bool skips) {
+    const Log& log = replica_.log();
+    const bool ran_well = follower.fault &&
+                          follower.knows_committed >= std::max(replica_.latest_verdict(), first_of_term_) &&
+                          (replica_.executed() >= follower.fault->index ||
+                           (replica_.fault() && replica_.fault()->step > *follower.fault));
+    const LogIndex sent = std::max(follower.sent, log.base().index);
+    follower.probed_at = lane_.now;
+    lane_.send(follower.box, peer::Probe{.shard = replica_.shard(),
+                                         .term = term_,
+                                         .committed = log.committed(),
+                                         .kept = kept(),
+                                         .sent = log.position_at(sent),
+                                         .skips = skips,
+                                         .ran_well = ran_well ? follower.fault : std::nullopt,
+                                         .stamp = lane_.now});
+}
+
+void Replicator::sweep() {
+    const Tuning& tuning = lane_.tuning;
+    const Log& log = replica_.log();
+    std::size_t behind = 0;
+    std::size_t ready = 0;
+    for (Follower& follower : followers_) {
+        const bool is_missed = lane_.peers.misses(follower.box, lane_.now);
+        const bool quiet = !std::exchange(follower.appended_since_sweep, false);
+        const bool owes = follower.held < log.last() && lane_.now - follower.waiting_since >= tuning.probe_after;
+        const bool is_late = owes && follower.held < log.committed();
+        if (is_missed || is_late || follower.readiness != peer::Readiness::ready) follower.steady_since = lane_.now;
+        behind += !is_missed && follower.readiness == peer::Readiness::behind ? 1 : 0;
+        ready += !is_missed && follower.readiness == peer::Readiness::ready ? 1 : 0;
+
+        const bool has_news = quiet && follower.knows_committed < log.committed();
+        const bool in_doubt = replica_.fault() || follower.fault || replica_.lag() > tuning.lag_that_unseats / 2;
+        const bool wanted = !is_missed && (owes || has_news || in_doubt);
+        if (lane_.now - follower.probed_at >= (wanted ? tuning.probe_after : tuning.idle_probe_after)) probe(follower);
+    }
+    every_backup_is_behind_ = behind > 0 && ready == 0;
+    if (stuck_since_ != Instant::max())
+        lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - stuck_since_);
 }
 
 }  // namespace tandem

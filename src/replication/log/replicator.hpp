@@ -1,9 +1,11 @@
-// The primary's side of one epoch: ships the log to the other members and finds the commit point.
-// An entry is committed once it is on the disk of every member, and there are at least three.
+// The primary's side of one term: ships the log to the other members and finds the commit point.
+// An entry is committed once it is on the disks of any three members, at or after the term's first entry. So a member
+// that is late holds up nothing, and is sent what it missed when it is back.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
 
+#include "replication/election/quorum.hpp"
 #include "replication/log/replica.hpp"
 
 namespace tandem {
@@ -14,48 +16,54 @@ public:
         BoxId box = 0;
         LogIndex sent{};
         LogIndex held{};
-        Instant waiting_since;  // For `held` to move, while it is behind `sent`.
+        LogIndex window_start{};  // What lies between this and `sent` is on its way.
+        bool has_matched = false;
+        bool unbroken = false;
         bool appended_since_sweep = false;
-        LogIndex knows_committed{};
+        Instant waiting_since;  // For `held` to move, while it is behind `sent`.
         Instant probed_at;
         Instant resent_at;
+        Instant steady_since;  // It has been ready, in touch and prompt from then on.
+        // As of its last Status.
+        peer::Readiness readiness = peer::Readiness::opening;
+        LogIndex knows_committed{};
         LogIndex executed{};
         std::optional<Step> fault;
-        Instant behind_since;  // Its node has lagged without a break from then until `behind_until`.
-        Instant behind_until;
     };
 
-    // The next entry appended must be the epoch's Begin.
-    Replicator(LaneContext& lane, Replica& replica, const ShardPlan& plan);
+    // The map's epoch must be the term's, and the next entry appended its Begin. `votes` say where logs end.
+    Replicator(LaneContext& lane, Replica& replica, Term term, std::span<const Vote> votes);
 
-    [[nodiscard]] Epoch epoch() const { return epoch_; }
+    [[nodiscard]] Term term() const { return term_; }
     [[nodiscard]] const auto& followers() const { return followers_; }
-    [[nodiscard]] LogIndex first_of_epoch() const { return first_of_epoch_; }
-    [[nodiscard]] bool epoch_has_committed() const { return replica_.log().committed() >= first_of_epoch_; }
-    [[nodiscard]] bool a_backup_is_behind() const { return lane_.now < behind_until_; }
-
-    // How much longer than can be excused the follower has owed an answer, or its node has held this shard back.
-    [[nodiscard]] Duration stall_of(const Follower& follower, Instant awake_since) const;
+    [[nodiscard]] LogIndex first_of_term() const { return first_of_term_; }
+    [[nodiscard]] bool term_has_committed() const { return replica_.log().committed() >= first_of_term_; }
+    // The last entry that three members hold in unbroken logs, if that is of this term. Otherwise zero.
+    [[nodiscard]] LogIndex saved() const { return saved_; }
+    // No copy is left that could take over soon.
+    [[nodiscard]] bool every_backup_is_behind() const { return every_backup_is_behind_; }
 
     void ship();
     void on(BoxId from, const peer::Ack& ack);
-    void on(BoxId from, const peer::Standing& standing);
+    void on(BoxId from, const peer::Status& status);
     void advance_commit();
-    void probe_overdue();
-    // Counts the waits that will never end in an answer, for the figures.
-    void note_waits() const;
+    void sweep();
 
 private:
-    Follower* heed(BoxId from, Epoch epoch, LogIndex held);
+    Follower* heed(BoxId from, Term term, LogIndex held, bool unbroken);
     void ship(Follower& follower);
-    void note_wait(const Follower& follower) const;
+    void rewind(Follower& follower, const peer::Status& status);
+    void probe(Follower& follower, bool skips = false);
+    [[nodiscard]] std::uint64_t kept() const { return replica_.log().committed() - replica_.kept_after(); }
 
     LaneContext& lane_;
     Replica& replica_;
-    Epoch epoch_;
-    LogIndex first_of_epoch_;
-    Instant behind_until_;
-    boost::container::static_vector<Follower, copies_per_shard> followers_;
+    Term term_;
+    LogIndex first_of_term_;
+    LogIndex saved_{};
+    Instant stuck_since_ = Instant::max();  // An entry has waited for its commit from then on.
+    bool every_backup_is_behind_ = false;
+    boost::container::static_vector<Follower, most_members - 1> followers_;
 };
 
 }  // namespace tandem

@@ -2,23 +2,18 @@
 
 namespace tandem {
 
-Verdict judge_faults(BoxId self, const Replica& replica, const Replicator& replicator, const ShardPlan& plan) {
+Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
     // Until then the log may hold an earlier primary's verdict that has yet to take effect here.
-    if (!replicator.epoch_has_committed()) return {};
-    const auto& own = replica.fault();
-    // A fault reported by a copy that had yet to learn of some verdict may be the very one that it settled.
-    const LogIndex past_all_verdicts = std::max(replica.latest_verdict(), replicator.first_of_epoch());
-    Verdict verdict{.park = own.has_value()};
+    if (!replica.fault() || !replicator.term_has_committed()) return Verdict::undecided;
+    const Step step = replica.fault()->step;
+    std::size_t agreeing = 0;
+    std::size_t awaited = 0;
     for (const Replicator::Follower& follower : replicator.followers()) {
-        if (follower.fault && follower.knows_committed >= past_all_verdicts) {
-            const Step theirs = *follower.fault;
-            if (replica.executed() >= theirs.index || (own && own->step > theirs)) return {.must_rejoin = follower.box};
-        }
-        if (!own || !plan.find(follower.box)->complete) continue;
-        if (follower.executed >= own->step.index || follower.fault > own->step) return {.must_rejoin = self};
-        verdict.park &= follower.fault == own->step;
+        if (!follower.unbroken || lane.peers.misses(follower.box, lane.now)) continue;
+        if (follower.executed >= step.index || follower.fault > step) return Verdict::own_copy_is_at_fault;
+        ++(follower.fault == step ? agreeing : awaited);
     }
-    return verdict;
+    return awaited == 0 || agreeing + 1 >= copies_per_shard ? Verdict::park : Verdict::undecided;
 }
 
 }  // namespace tandem

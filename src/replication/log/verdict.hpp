@@ -1,16 +1,13 @@
-// Decides what a failed handler means. A process is parked only if every complete copy failed at the same step;
-// otherwise the fault lies with the copy that failed, and that copy joins again.
+// Decides what a handler's failure on the primary means. Its process is parked if other copies fail at the same step.
+// If one gets past that step, the fault lies with the primary's copy.
 #pragma once
 
 #include "replication/log/replicator.hpp"
 
 namespace tandem {
 
-struct Verdict {
-    bool park = false;
-    std::optional<BoxId> must_rejoin;
-};
+enum class Verdict : std::uint8_t { undecided, park, own_copy_is_at_fault };
 
-Verdict judge_faults(BoxId self, const Replica& replica, const Replicator& replicator, const ShardPlan& plan);
+Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Replicator& replicator);
 
 }  // namespace tandem

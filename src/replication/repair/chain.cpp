@@ -84,13 +84,4 @@ Chain longest_chain(std::span<const Holdings> disks) {
     return reachable.chain_to(reachable.furthest()).value_or(Chain{});
 }
 
-LogIndex held_by(const Holdings& disk, const Chain& chain) {
-    const Reachable reachable({&disk, 1});
-    for (auto bytes = chain.entries.rbegin(); bytes != chain.entries.rend(); ++bytes) {
-        const Position position = wire::Reader(*bytes).get<Entry>().position;
-        if (reachable.contains(position)) return position.index;
-    }
-    return chain.start.index;
-}
-
 }  // namespace tandem

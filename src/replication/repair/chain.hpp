@@ -27,7 +27,4 @@ Position furthest_position(std::span<const Holdings> disks);
 // The chain to the furthest position that can be reached without a hole.
 Chain longest_chain(std::span<const Holdings> disks);
 
-// The last entry of the chain that this disk alone could rebuild, or else the chain's start.
-LogIndex held_by(const Holdings& disk, const Chain& chain);
-
 }  // namespace tandem

@@ -1,37 +1,35 @@
-// Rebuilds a shard that has no complete member left, from the disks of all who may hold any of it.
-// Every disk must answer, because any two of them may be old. Each has seen the recovering epoch by then, so the
-// shard's earlier primaries can commit nothing more.
+// Gathers all that several boxes hold of a shard, for a claimant whose own log does not lead to the furthest entry.
+// Those boxes have promised the claim's term, so no earlier primary can add to what they hold.
 #pragma once
 
 #include <list>
 
+#include "replication/election/quorum.hpp"
+#include "replication/repair/chain.hpp"
 #include "replication/repair/transfer.hpp"
 
 namespace tandem {
 
 class Recovery {
 public:
-    Recovery(LaneContext& lane, Replica& replica, const ShardPlan& plan);
+    struct Result {
+        Chain chain;  // Valid until the next call.
+        Position furthest;
+    };
 
-    [[nodiscard]] bool is_fetching() const { return !downloads_.empty(); }
-    [[nodiscard]] bool found_a_hole() const { return found_a_hole_; }
-    // How much of the rebuilt log two other disks hold as well. Only the rest must be shipped to the joiners before
-    // anything that it causes is let out. They get this much in their snapshot.
-    [[nodiscard]] LogIndex held_by_three() const { return held_by_three_; }
+    Recovery(LaneContext& lane, ShardId shard) : lane_(lane), shard_(shard) {}
 
+    // Fetches from each box that has voted. Gives a result once, each time that all of them have been heard.
+    std::optional<Result> advance(std::span<const Vote> votes);
     void on(BoxId from, const peer::Chunk& chunk);
-    void retry_overdue();
 
 private:
-    void rebuild();
-
     LaneContext& lane_;
-    Replica& replica_;
-    bool forced_;
-    bool found_a_hole_ = false;
+    ShardId shard_;
+    std::size_t asked_ = 0;
+    std::size_t spliced_ = 0;
     std::list<Download> downloads_;
-    std::vector<Holdings> disks_;  // This box's own comes first.
-    LogIndex held_by_three_{};
+    std::vector<Holdings> disks_;
 };
 
 }  // namespace tandem

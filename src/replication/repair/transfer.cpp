@@ -6,6 +6,10 @@
 namespace tandem {
 namespace {
 
+// Few chunks keep each turn of the sender short, so a lane orders more only as far as the round trip calls for it.
+constexpr std::uint64_t fewest_on_order = 8;
+constexpr std::uint64_t most_on_order = 128;
+
 wire::Fixed64 checksum_of(peer::Chunk chunk) {
     chunk.checksum = wire::Fixed64{hash64(std::exchange(chunk.bytes, {}))};
     return wire::Fixed64{hash64(wire::encode(chunk))};
@@ -13,125 +17,130 @@ wire::Fixed64 checksum_of(peer::Chunk chunk) {
 
 }  // namespace
 
-void Download::fetch(Duration patience) {
-    patience_ = std::min(patience, lane_.tuning.longest_retry);
-    asked_at_ = lane_.now;
-    asked_ = std::min(length_, lane_.copy_pace.bytes_on_order());
-    lane_.send(source_, peer::Fetch{shard_, epoch_, received_, lane_.copy_pace.share_of(asked_)}, Traffic::bulk);
+Download::Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<LogIndex> snapshot_from)
+    : lane_(lane), shard_(shard), source_(source), snapshot_from_(snapshot_from), ticket_{lane.ports.random_seed()} {
+    ++lane_.downloads;
+    fetch(0);
 }
 
-// Between overworked lanes every chunk is late, however small. Asking for ever less would starve the repair.
-void Download::fetch_next(Duration last_took) {
-    first_asked_at_ = lane_.now;
-    fetch(std::max(lane_.tuning.fetch_retry_after, 3 * last_took));
+void Download::fetch(std::uint64_t length) {
+    lane_.send(source_, peer::Fetch{shard_, ticket_, snapshot_from_, asked_, length, lane_.now}, Traffic::bulk);
+    asked_ += length;
+    probe_at_ = lane_.now + lane_.tuning.fetch_retry_after;
 }
 
+void Download::fill_window() {
+    const Tuning& tuning = lane_.tuning;
+    const std::uint64_t for_the_link = tuning.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1);
+    const std::uint64_t for_the_lane =
+        std::clamp(for_the_link, fewest_on_order * tuning.chunk_bytes, most_on_order * tuning.chunk_bytes);
+    window_ = std::min(window_ + tuning.chunk_bytes, for_the_lane / lane_.downloads + 1);
+    while (asked_ < whole_->view().size() && asked_ - received_ < window_) fetch(tuning.chunk_bytes);
+}
+
+// The probe's answer follows every chunk that was on its way, so it shows whether any was lost.
 void Download::retry_if_overdue() {
-    if (lane_.now < asked_at_ + patience_) return;
-    length_ = std::max(asked_ / 2, lane_.tuning.chunk_bytes / 32);
-    fetch(2 * patience_);
+    if (lane_.now >= probe_at_) fetch(0);
 }
 
-bool Download::ends_within(Duration limit) const {
-    if (received_ == 0) return false;
-    const Duration patience = lane_.tuning.slow_copy_patience;
-    const Duration spent = first_asked_at_ - began_;
-    const auto time_for = [&](std::uint64_t bytes) { return Duration{spent * bytes / received_}; };
-    const std::uint64_t total = whole_->view().size();
-    const bool has_stopped = lane_.now - first_asked_at_ > patience + time_for(std::min(asked_, total - received_));
-    // The limit grows with what has been spent, or an estimate near it would give up at the worst time.
-    return !has_stopped && time_for(total) < std::max(limit, 2 * spent);
+void Download::go_back() {
+    asked_ = received_;
+    window_ = 0;
+    went_back_at_ = lane_.now;
+    fill_window();
 }
 
 std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) {
-    if (from != source_ || chunk.epoch != epoch_) return std::nullopt;
+    if (from != source_ || chunk.ticket != ticket_) return std::nullopt;
     if (checksum_of(chunk) != chunk.checksum) {
         TANDEM_RARE("transfer failed its checksum");
-        fetch(patience_);
+        fetch(0);
         return std::nullopt;
     }
-    if (!whole_ || upload_ != chunk.upload) {
+    heard_at_ = lane_.now;
+    round_trip_ = std::min(round_trip_, lane_.now - chunk.stamp);
+    if (chunk.upload == wire::Fixed64{}) return std::nullopt;
+    if (std::exchange(upload_, chunk.upload) != chunk.upload) {
         if (!whole_) whole_ = lane_.ports.shelf().take_bin();
         memory_ = whole_->open(chunk.total);
-        upload_ = chunk.upload;
         received_ = 0;
+        go_back();
     }
+    if (chunk.offset > received_ && chunk.stamp >= went_back_at_ && went_back_at_ < lane_.now) go_back();
     if (chunk.offset != received_) return std::nullopt;
-    if (asked_at_ == first_asked_at_) length_ = std::min(2 * length_, lane_.tuning.largest_chunk());
-    const Duration took = lane_.now - first_asked_at_;
-    if (received_ != 0) lane_.copy_pace.note_round_trip(took);  // The first chunk also waits for a snapshot.
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
+    asked_ = std::max(asked_, received_);
     lane_.figures.bytes_copied += chunk.bytes.size();
-    lane_.copy_pace.on_chunk(source_, chunk.bytes.size(), received_ == chunk.total, lane_.now);
-    if (received_ < chunk.total) {
-        fetch_next(took);
+    if (received_ < whole_->view().size()) {
+        fill_window();
         return std::nullopt;
     }
-    lane_.send(source_, peer::Fetched{shard_, epoch_}, Traffic::bulk);
+    lane_.send(source_, peer::Fetched{shard_, ticket_}, Traffic::bulk);
     return ShardSnapshot{chunk.position, std::move(whole_)};
 }
 
-void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica* replica) {
+void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
+    const Log& log = replica.log();
+    const bool is_of_this_history = epoch_of(log.last_position().term) >= lane_.plan_of(fetch.shard).forked;
     const Key key{fetch.shard, from};
+    if (uploads_[key].fetch.ticket != fetch.ticket) uploads_[key] = {};
     Upload& upload = uploads_[key];
-    if (upload.epoch != fetch.epoch) upload = Upload{.epoch = fetch.epoch, .excused_at = lane_.now};
+    upload.fetch = fetch;
     upload.asked_at = lane_.now;
-    upload.length = std::min(fetch.length, lane_.tuning.largest_chunk());
-    if (upload.content.state) return send_chunk(key, upload, fetch.offset);
-    if (replica != nullptr) return replica->request_snapshot(false);
-    if (upload.read_ticket != 0) return;
-    upload.read_ticket = ++lane_.last_ticket;
-    lane_.store.read(fetch.shard, upload.read_ticket);
+    if (!upload.content.state && fetch.snapshot_from) {
+        // Silence sends the joiner to another source.
+        if (!replica.has_state() || !is_of_this_history || log.committed() < *fetch.snapshot_from)
+            return static_cast<void>(uploads_.erase(key));
+        replica.request_snapshot(false);
+    } else if (!upload.content.state && upload.read_ticket == 0) {
+        upload.unsynced = log.between(log.base().index, log.last());
+        lane_.store.read(fetch.shard, upload.read_ticket = ++lane_.last_ticket);
+    }
+    answer(key, upload);
 }
 
 void Uploads::on(BoxId from, const peer::Fetched& fetched) {
     const auto found = uploads_.find({fetched.shard, from});
-    if (found != uploads_.end() && found->second.epoch == fetched.epoch) uploads_.erase(found);
+    if (found != uploads_.end() && found->second.fetch.ticket == fetched.ticket) uploads_.erase(found);
 }
 
 void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
     for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
-        // A snapshot from an earlier epoch might end before the joiner's log begins.
         Upload& upload = at->second;
-        if (!upload.content.state && upload.epoch == epoch_of(snapshot.position.term))
-            begin(at->first, upload, snapshot);
+        const std::optional<LogIndex> from = upload.fetch.snapshot_from;
+        if (!upload.content.state && from && snapshot.position.index >= *from) begin(at->first, upload, snapshot);
     }
 }
 
 void Uploads::on_read(std::uint64_t ticket, const Holdings& holdings) {
     for (auto& [key, upload] : uploads_) {
         if (upload.read_ticket != ticket) continue;
-        begin(key, upload, {Position{}, lane_.ports.shelf().shelve(wire::encode(holdings))});
+        Holdings all = holdings;
+        all.entries += std::exchange(upload.unsynced, {});
+        begin(key, upload, {Position{}, lane_.ports.shelf().shelve(wire::encode(all))});
     }
 }
 
 void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
     upload.content = content;
-    upload.id = wire::Fixed64{lane_.ports.random_seed()};
-    send_chunk(key, upload, 0);
+    upload.id = wire::Fixed64{lane_.ports.random_seed() | 1U};
+    upload.fetch.offset = upload.fetch.length = 0;
+    answer(key, upload);
 }
 
-void Uploads::send_chunk(Key key, const Upload& upload, std::uint64_t offset) {
-    const ByteView whole = upload.content.state->view();
-    if (offset > whole.size()) offset = 0;
-    peer::Chunk chunk{key.first, upload.epoch, upload.content.position, whole.size(), upload.id, offset};
-    chunk.bytes = whole.substr(offset, upload.length);
+void Uploads::answer(Key key, const Upload& upload) {
+    const ByteView whole = upload.content.state ? upload.content.state->view() : ByteView{};
+    const peer::Fetch& fetch = upload.fetch;
+    peer::Chunk chunk{key.first,    fetch.ticket, upload.id,  upload.content.position,
+                      whole.size(), fetch.offset, fetch.stamp};
+    chunk.bytes = whole.substr(std::min(fetch.offset, whole.size()), std::min(fetch.length, lane_.tuning.chunk_bytes));
     chunk.checksum = checksum_of(chunk);
     lane_.send(key.second, chunk, Traffic::bulk);
 }
 
-void Uploads::sweep(const std::function<bool(ShardId)>& has_taken_snapshot) {
-    std::erase_if(uploads_, [&](const auto& item) {
-        const auto& [key, upload] = item;
-        return upload.epoch != lane_.map->shards[key.first].epoch ||
-               lane_.now - upload.asked_at > lane_.tuning.upload_lifetime;
-    });
-    for (auto& [key, upload] : uploads_) {
-        if (upload.content.state || lane_.now - upload.excused_at < lane_.tuning.slow_copy_patience / 4) continue;
-        upload.excused_at = lane_.now;
-        if (upload.read_ticket != 0) lane_.copy_pace.excuse_disk(lane_.now);  // Saves queue behind the read.
-        if (!has_taken_snapshot(key.first)) lane_.send(key.second, peer::Preparing{}, Traffic::bulk);
-    }
+void Uploads::sweep() {
+    std::erase_if(uploads_,
+                  [&](const auto& item) { return lane_.now - item.second.asked_at > lane_.tuning.upload_lifetime; });
 }
 
 }  // namespace tandem

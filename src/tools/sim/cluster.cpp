@@ -1,6 +1,8 @@
 #include "tools/sim/cluster.hpp"
 
+#include "base/box_ids.hpp"
 #include "base/check.hpp"
+#include "cluster/health.hpp"
 
 namespace tandem::sim {
 
@@ -24,14 +26,32 @@ bool Cluster::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 bool Cluster::healthy() const {
-    const auto holds_a_copy = [&](const Member& member) {
-        const Host* host = hosts_[member.box];
-        return member.complete && host != nullptr && !host->frozen() && host->may_serve() &&
-               map().boxes[member.box].serves();
-    };
-    return map_store_.has_every_seat() && std::ranges::all_of(map().shards, [&](const ShardPlan& plan) {
-               return std::cmp_greater_equal(std::ranges::count_if(plan.members, holds_a_copy), copies_per_shard);
+    Map seen = map();
+    for (const BoxId box : box_ids(seen.boxes.size())) {
+        const Host* host = box < hosts_.size() ? hosts_[box] : nullptr;
+        const bool runs = host != nullptr && !host->frozen() && host->may_serve();
+        if (!runs && seen.boxes[box].serves()) seen.boxes[box].state = BoxState::down;
+    }
+    return map_store_.has_every_seat() && health_of(seen).healthy;
+}
+
+bool Cluster::at_rest() const {
+    const auto up = static_cast<std::size_t>(std::ranges::count(map().boxes, BoxState::up, &Box::state));
+    return healthy() && std::ranges::all_of(map().shards, [&](const ShardPlan& plan) {
+               const bool home_is_up = map().boxes[plan.home].state == BoxState::up;
+               return plan.members().size() == std::min(up, map().members_per_shard()) &&
+                      plan.complete_count() == plan.members().size() && epoch_of(plan.led) == plan.epoch &&
+                      (!home_is_up || plan.primary() == plan.home);
            });
+}
+
+std::optional<BoxId> Cluster::primary_of(std::string_view process) const {
+    const ShardId shard = shard_of(process);
+    std::optional<Term> latest;
+    for (Host* host : hosts_) {
+        if (host != nullptr) latest = std::max(latest, host->lane(map().lane_of(shard)).term_led(shard));
+    }
+    return latest ? std::optional(box_of(*latest)) : std::nullopt;
 }
 
 Client& Cluster::add_client(std::string_view name, BoxId box) {

@@ -20,6 +20,10 @@ public:
     bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::seconds(60));
     // Every shard has three complete copies on running hosts, and the map store has its seats.
     [[nodiscard]] bool healthy() const;
+    // It is healthy, every shard has its spare, and each is led by its home box if that is up.
+    [[nodiscard]] bool at_rest() const;
+    // The running box that leads the process's shard in the latest term.
+    [[nodiscard]] std::optional<BoxId> primary_of(std::string_view process) const;
 
     // It lives as long as the cluster.
     Client& add_client(std::string_view name, BoxId box = 0);

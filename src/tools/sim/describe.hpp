@@ -13,13 +13,15 @@ namespace tandem::sim {
 // The fields in order. Bytes and lists show only their size.
 template <class T>
 std::string describe(const T& value) {
-    if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
+    if constexpr (std::is_same_v<T, Term>) {
+        return fmt::format(" {}.{}.b{}", static_cast<std::uint32_t>(epoch_of(value)), round_of(value), box_of(value));
+    } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
         return fmt::format(" {}", static_cast<std::uint64_t>(value));
     } else if constexpr (wire::Text<T> || wire::List<T>) {
         return fmt::format(" [{}]", value.size());
     } else if constexpr (wire::Optional<T>) {
         return value ? describe(*value) : " -";
-    } else if constexpr (wire::Moment<T>) {
+    } else if constexpr (wire::Moment<T> || wire::Span<T>) {
         return " time";
     } else {
         std::string text;
@@ -38,12 +40,15 @@ std::string describe_frames(ByteView frames) {
     return text;
 }
 
-// A joiner has a question mark.
+// A member that is not complete has a question mark.
 inline std::string describe_plan(const ShardPlan& plan) {
-    std::string text = fmt::format("epoch {}", static_cast<std::uint32_t>(plan.epoch));
-    if (plan.phase != Phase::running) text += plan.phase == Phase::unborn ? " unborn" : " recovering";
-    for (const Member& member : plan.members) text += fmt::format(" b{}{}", member.box, member.complete ? "" : "?");
-    if (!plan.keepers.empty()) text += fmt::format(", kept by b{}", fmt::join(plan.keepers, " b"));
+    std::string text = fmt::format("epoch {}, led in{}", static_cast<std::uint32_t>(plan.epoch), describe(plan.led));
+    for (const LineUp& line_up : plan.line_ups) {
+        text += fmt::format(", from {}:", static_cast<std::uint32_t>(line_up.since));
+        for (const Member& member : line_up.members)
+            text += fmt::format(" b{}{}", member.box, member.complete ? "" : "?");
+    }
+    if (!plan.former.empty()) text += fmt::format(", formerly b{}", fmt::join(plan.former, " b"));
     return text;
 }
 

@@ -50,7 +50,6 @@ void Host::freeze_until(Instant end) {
 }
 
 void Host::overwork_until(Instant end) {
-    overworked_until_ = end;
     for (const auto& lane : lanes_) lane->pause_until(end);
 }
 

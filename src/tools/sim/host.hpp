@@ -43,8 +43,6 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
-    bool is_lane_running(LaneId /*lane*/) override { return world().now() < overworked_until_; }
-    std::int64_t packets_lost(BoxId to) override { return site_.network.control_packets_lost(site_.box, to); }
     void note(std::string_view line) override;
 
     Site site_;
@@ -57,7 +55,6 @@ private:
     Instant journal_slow_until_;
     bool disk_stuck_ = false;
     Instant frozen_until_;
-    Instant overworked_until_;
 };
 
 }  // namespace tandem::sim

@@ -100,10 +100,10 @@ NodeThread* LaneThread::start_node() {
 }
 
 void LaneThread::deliver(Packet packet, Instant at) {
-    post(at, [this, from = packet.from, bytes = std::move(packet.bytes)] {
+    post(at, [this, from = packet.from, service = packet.service, bytes = std::move(packet.bytes)] {
         if (world().traces(Trace::frames))
             world().trace("b{} from b{}:{}", self_.box, from.box, describe_frames<peer::Any>(bytes));
-        lane_.on_packet(from, bytes);
+        lane_.on_packet(from, bytes, service == Service::log ? Traffic::log : Traffic::bulk);
     });
 }
 

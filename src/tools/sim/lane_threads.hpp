@@ -97,6 +97,7 @@ public:
     NodeThread& node(NodeId id) { return *nodes_[id]; }
     HeapShelf& shelf() override { return shelf_; }
     SimStore& store() { return store_; }
+    [[nodiscard]] std::optional<Term> term_led(ShardId shard) const { return lane_.term_led(shard); }
     LaneFigures figures() { return lane_.take_figures(); }
 
 private:

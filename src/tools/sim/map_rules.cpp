@@ -1,61 +1,46 @@
 #include "tools/sim/map_rules.hpp"
 
+#include <set>
+
 #include "tools/sim/describe.hpp"
 
 namespace tandem::sim {
 namespace {
 
-struct Step {
-    const Map& old_map;
-    const Map& new_map;
-    const ShardPlan& before;
-    const ShardPlan& after;
-
-    [[nodiscard]] bool raised() const { return after.epoch > before.epoch; }
-    [[nodiscard]] bool restarted(BoxId box) const {
-        return box >= old_map.boxes.size() || old_map.boxes[box].incarnation != new_map.boxes[box].incarnation;
-    }
-    [[nodiscard]] bool stayed_complete(BoxId box) const {
-        return before.find(box) != nullptr && before.find(box)->complete && !restarted(box);
-    }
-    [[nodiscard]] bool may_forget(BoxId box) const {
-        return after.is_keeper(box) || before.phase == Phase::unborn || after.complete_count() >= copies_per_shard ||
-               new_map.boxes[box].state == BoxState::removed;
-    }
-};
-
-const char* breach_by_members(const Step& step) {
-    const auto& [old_map, new_map, before, after] = step;
-    for (const Member& member : before.members) {
-        const bool left = after.find(member.box) == nullptr || step.restarted(member.box);
-        if (left && !step.raised()) return "a member left or restarted within an epoch";
-        if (left && !step.may_forget(member.box)) return "a member left without keeping its files";
-    }
-    for (const Member& member : after.members) {
-        const bool recovered =
-            before.phase == Phase::recovering && before.find(member.box) != nullptr && !step.restarted(member.box);
-        if (member.complete && step.raised() && !step.stayed_complete(member.box) && !recovered) {
-            return "a copy entered an epoch as complete without having been so";
+// Whether `after` still makes a claim ask the boxes that `before` did for each epoch from `from` on.
+bool keeps_line_ups(const ShardPlan& before, const ShardPlan& after, Epoch from) {
+    const auto boxes_in = [](const ShardPlan& plan, Epoch epoch) {
+        std::set<BoxId> boxes;
+        for (const LineUp& line_up : plan.line_ups) {
+            if (line_up.since > epoch) break;
+            boxes.clear();
+            for (const Member& member : line_up.members) boxes.insert(member.box);
         }
-        if (before.find(member.box) == nullptr && !new_map.boxes[member.box].serves())
-            return "a box that is down joined";
+        return boxes;
+    };
+    for (Epoch epoch = from; epoch <= before.epoch; epoch = next(epoch)) {
+        if (boxes_in(before, epoch) != boxes_in(after, epoch)) return false;
     }
-    const bool keepers_kept = std::ranges::all_of(before.keepers, [&](BoxId box) { return step.may_forget(box); });
-    return keepers_kept ? nullptr : "a keeper was let go before three members were complete";
+    return true;
 }
 
-const char* breach_of(const Step& step) {
-    const auto& [old_map, new_map, before, after] = step;
+const char* breach_of(const Map& old_map, const Map& new_map, const ShardPlan& before, const ShardPlan& after) {
     if (after.epoch < before.epoch) return "the epoch fell";
-    if (step.raised() && new_map.epoch_version != new_map.version) return "epoch_version did not follow";
-    if (before.phase != Phase::unborn && after.phase == Phase::unborn) return "a born shard became unborn";
-    const bool birth = before.phase == Phase::unborn && after.phase == Phase::running;
-    const bool same_members = std::ranges::equal(before.members, after.members, {}, &Member::box, &Member::box);
-    if (!step.raised() && (!same_members || (before.phase != after.phase && !birth)))
-        return "it changed within an epoch";
-    const bool new_primary = after.has_primary() && (!before.has_primary() || before.primary() != after.primary());
-    if (new_primary && after.reign != after.epoch) return "a new primary has no new reign";
-    return breach_by_members(step);
+    if (after.led < before.led) return "the term fell";
+    if (after.is_placed() && after.members().size() < copies_per_shard) return "it has too few members";
+    if (!after.is_placed()) return before.is_placed() ? "it lost its line-ups" : nullptr;
+    const Epoch first = after.line_ups.front().since;
+    if (before.is_placed() && first > std::max(before.line_ups.front().since, epoch_of(after.led)))
+        return "a line-up went before a later term had committed";
+    if (before.is_placed() && !keeps_line_ups(before, after, first)) return "the members of an epoch changed";
+    for (const Member& member : after.members()) {
+        const Box& box = new_map.boxes[member.box];
+        const bool restarted =
+            member.box >= old_map.boxes.size() || old_map.boxes[member.box].incarnation != box.incarnation;
+        if (restarted && after.epoch == before.epoch) return "a member restarted within an epoch";
+        if (before.find(member.box) == nullptr && !box.serves()) return "a box that is down joined";
+    }
+    return nullptr;
 }
 
 }  // namespace
@@ -64,10 +49,11 @@ std::vector<std::string> breaches_of_rules(const Map& before, const Map& after) 
     std::vector<std::string> breaches;
     if (after.version != before.version + 1) breaches.emplace_back("the version did not rise by one");
     for (ShardId shard = 0; shard < after.shards.size(); ++shard) {
-        const Step step{before, after, before.shards[shard], after.shards[shard]};
-        if (const char* breach = breach_of(step)) {
-            breaches.push_back(fmt::format("shard {} went from ({}) to ({}): {}", shard, describe_plan(step.before),
-                                           describe_plan(step.after), breach));
+        const ShardPlan& old_plan = before.shards[shard];
+        const ShardPlan& new_plan = after.shards[shard];
+        if (const char* breach = breach_of(before, after, old_plan, new_plan)) {
+            breaches.push_back(fmt::format("shard {} went from ({}) to ({}): {}", shard, describe_plan(old_plan),
+                                           describe_plan(new_plan), breach));
         }
     }
     return breaches;

@@ -18,7 +18,9 @@ Map new_cluster(const Options& options) {
     std::vector<Box> founders;
     for (BoxId box = 0; box < options.boxes; ++box)
         founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
-    return first_map(std::move(founders), options.shards, options.lanes, "first");
+    Map map = first_map(std::move(founders), options.shards, options.lanes, "first");
+    map.spares = options.spares;
+    return map;
 }
 
 }  // namespace

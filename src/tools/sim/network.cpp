@@ -41,7 +41,6 @@ void Network::carry(Packet packet) {
     Instant at = world_.now() + weather.delay + random.between(options_.network_delay / 4, options_.network_delay);
     // A packet that follows a lost one gives its loss away. Otherwise only a timeout does, and that doubles.
     if (random.chance(weather.loss)) {
-        if (packet.service == Service::control) ++control_packets_lost_[{packet.from.box, packet.to.box}];
         at += random.chance(0.5) ? random.between(1ms, 50ms) : retransmission_timeout;
         for (Duration wait = 2 * retransmission_timeout; wait <= longest_retransmission && random.chance(weather.loss);
              wait *= 2)
@@ -58,11 +57,6 @@ void Network::carry(Packet packet) {
     last = std::max(last, at) + Duration(1s) * packet.bytes.size() / options_.link_bytes_per_second;
     last += weather.per_kilobyte * packet.bytes.size() / 1000;
     receiver_.deliver(std::move(packet), last);
-}
-
-std::int64_t Network::control_packets_lost(BoxId from, BoxId to) const {
-    const auto lost = control_packets_lost_.find({from, to});
-    return lost == control_packets_lost_.end() ? 0 : lost->second;
 }
 
 bool Network::is_congested(Endpoint from, Endpoint to) const {

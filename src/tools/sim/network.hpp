@@ -57,7 +57,6 @@ public:
 
     // Payload only, by sender.
     [[nodiscard]] std::uint64_t control_bytes(BoxId box) { return control_bytes_[box]; }
-    [[nodiscard]] std::int64_t control_packets_lost(BoxId from, BoxId to) const;
 
 private:
     [[nodiscard]] Weather weather_between(BoxId one, BoxId other) const;
@@ -70,7 +69,6 @@ private:
     std::map<BoxId, Weather> weather_;
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
-    std::map<std::pair<BoxId, BoxId>, std::int64_t> control_packets_lost_;
 };
 
 }  // namespace tandem::sim

@@ -21,6 +21,7 @@ struct Options {
     LaneId lanes = 1;
     NodeId nodes_per_lane = 2;
     std::uint32_t shards = 10;
+    std::uint8_t spares = 1;
     std::shared_ptr<const Module> module;                                   // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
     Trace trace = Trace::off;

@@ -122,11 +122,9 @@ void TestCluster::skip(std::chrono::microseconds time) {
 
 int TestCluster::primary_of(std::string_view process) {
     const sim::Cluster& cluster = simulation_->cluster;
-    simulation_->wait(fmt::format("{} to have a primary", process), [&] {
-        const ShardPlan& plan = cluster.plan_of(process);
-        return plan.has_primary() && cluster.host(plan.primary()) != nullptr;
-    });
-    return cluster.plan_of(process).primary();
+    simulation_->wait(fmt::format("{} to have a primary", process),
+                      [&] { return cluster.primary_of(process).has_value(); });
+    return *cluster.primary_of(process);
 }
 
 void TestCluster::kill(int box) {

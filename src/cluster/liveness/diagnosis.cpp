@@ -1,0 +1,175 @@
+#include "cluster/liveness/diagnosis.hpp"
+
+#include <fmt/core.h>
+
+#include "base/box_ids.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::size_t fewest_accusers = 2;
+constexpr std::size_t enough_accusers = faulty_at_once + 1;
+constexpr int reports_missed = 3;
+constexpr int outlier_factor = 3;
+constexpr std::chrono::seconds stalls_remembered{2};
+
+Duration own_stall(const agent_frame::Report& report) {
+    return std::max(report.disk_stall, report.lane_stall);
+}
+
+bool has_returned(const Box& before, const Box& after) {
+    const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
+    return restarted || (after.serves() && !before.serves() && after.strikes > 0);
+}
+
+}  // namespace
+
+Diagnosis::Witness& Diagnosis::witness_of(BoxId box) {
+    if (box >= witnesses_.size()) witnesses_.resize(std::size_t{box} + 1);
+    return witnesses_[box];
+}
+
+bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
+    Witness& witness = witness_of(from);
+    const agent_frame::Report& last = witness.report;
+    if (report.incarnation == last.incarnation && report.sequence <= last.sequence) return false;
+    if (report.incarnation != last.incarnation || now - witness.received > reports_missed * tuning_.report) {
+        witness.well_since = far_ahead;
+    }
+    const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
+                      report.in_touch != last.in_touch || report.incarnation != report.recorded ||
+                      own_stall(report) >= stall_limit_;
+    witness.report = std::move(report);
+    witness.received = now;
+    return news;
+}
+
+void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
+    if (before == nullptr || before->boxes != map.boxes) boxes_changed_at_ = now;
+    for (const BoxId box : box_ids(map.boxes.size())) {
+        witness_of(box).is_down = map.boxes[box].state == BoxState::down;
+        const bool known = before != nullptr && box < before->boxes.size();
+        // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
+        if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
+    }
+}
+
+bool Diagnosis::hears_majority(Instant now) const {
+    const auto count = std::ranges::count_if(roster_.counted(), [&](BoxId box) {
+        return box < witnesses_.size() && now - witnesses_[box].received < tuning_.silence / 2;
+    });
+    return roster_.is_majority(static_cast<std::size_t>(count));
+}
+
+std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
+    witnesses_.resize(std::max(witnesses_.size(), map.boxes.size()));
+    std::vector<Condition> conditions(map.boxes.size());
+    for (const BoxId box : roster_.boxes()) {
+        const Witness& witness = witnesses_[box];
+        if (now - witness.received <= reports_missed * tuning_.report) conditions[box].report = &witness.report;
+    }
+    for (const BoxId box : roster_.boxes()) {
+        if (is_silent(box, map, conditions, now)) conditions[box].fault = BoxFault::silent;
+    }
+    judge_stalls(map, conditions, now);
+    for (const BoxId box : roster_.boxes()) {
+        Condition& condition = conditions[box];
+        const agent_frame::Report* report = condition.report;
+        Witness& witness = witnesses_[box];
+        if (condition.fault != BoxFault::none) witness.at_fault = now;
+        // A report from before the fault may be the last words of a host that has since been replaced.
+        condition.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
+                         report->ready && own_stall(*report) < stall_limit_;
+        witness.well_since = condition.well ? std::min(witness.well_since, now) : far_ahead;
+        // Only up to its last word, or a box that has died since would end its probation.
+        condition.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
+    }
+    return conditions;
+}
+
+bool Diagnosis::is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions, Instant now) const {
+    const auto takes_part = [&](BoxId witness) {
+        return conditions[witness].report != nullptr && conditions[witness].report->in_touch;
+    };
+    // This catches a box whose observers are gone with it. News over many slow hops must not outweigh its own word.
+    const Duration calm_for = now - std::max(calm_since_, boxes_changed_at_);
+    if (!roster_.hears_of(box, now) && !takes_part(box) && calm_for > tuning_.out_of_touch) return true;
+    if (now - witnesses_[box].returned < tuning_.silence) return false;
+    std::size_t observers = 0;
+    std::size_t accusers = 0;
+    for (const BoxId neighbour : roster_.neighbours(box)) {
+        // Those unheard count too, or two boxes that were cut off together would be enough on their return.
+        if (!map.boxes[neighbour].serves() && !roster_.hears_of(neighbour, now)) continue;
+        ++observers;
+        if (takes_part(neighbour) && std::ranges::count(conditions[neighbour].report->accused, box) > 0) ++accusers;
+    }
+    return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers);
+}
+
+std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<Condition>& conditions,
+                                              Instant now) const {
+    // A box that is silent or has restarted is about to be taken down, and explains every stall with it.
+    const auto is_at_work = [&](BoxId box) {
+        if (box >= conditions.size() || !map.boxes[box].serves() || conditions[box].fault != BoxFault::none)
+            return false;
+        return conditions[box].report == nullptr || conditions[box].report->incarnation == map.boxes[box].incarnation;
+    };
+    std::vector<Trouble> troubles;
+    const auto add = [&](Trouble trouble) {
+        const Witness& waiting = witnesses_[trouble.waiting];
+        const Witness& awaited = witnesses_[trouble.awaited];
+        const Instant explained =
+            std::max({calm_since_, waiting.at_fault, waiting.returned, awaited.at_fault, awaited.returned});
+        trouble.length = std::min(trouble.length, now - explained);
+        trouble.may_blame_waiter = now - awaited.received < trouble.length;
+        if (trouble.length > LaneReport::worth_reporting) troubles.push_back(trouble);
+    };
+    for (const BoxId box : roster_.boxes()) {
+        const agent_frame::Report* report = conditions[box].report;
+        if (report == nullptr || !is_at_work(box)) continue;
+        const bool is_disk = report->disk_stall >= report->lane_stall;
+        add({box, box, own_stall(*report), is_disk ? BoxFault::stuck_disk : BoxFault::stuck_lane});
+        for (const Stall& stall : report->stalls) {
+            if (stall.box != box && is_at_work(stall.box)) add({box, stall.box, stall.length});
+        }
+    }
+    return troubles;
+}
+
+// Only two boxes are taken to be faulty, so the worst trouble that they cannot explain is what a sound box suffers.
+void Diagnosis::learn_stall_limit(const std::vector<Trouble>& troubles, Instant now) {
+    const Duration common = longest_unexplained(troubles, faulty_at_once);
+    while (!common_stalls_.empty() && common_stalls_.back().second <= common) common_stalls_.pop_back();
+    common_stalls_.emplace_back(now, common);
+    while (now - common_stalls_.front().first > stalls_remembered) common_stalls_.pop_front();
+    stall_limit_ = std::clamp(outlier_factor * common_stalls_.front().second, tuning_.stall, tuning_.longest_stall);
+}
+
+void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
+    std::vector<Trouble> troubles = find_troubles(map, conditions, now);
+    learn_stall_limit(troubles, now);
+    // A link gets twice as long, so that a box's word on itself, which says which end is at fault, comes first.
+    std::erase_if(troubles, [&](const Trouble& each) { return each.length < (each.is_own() ? 1 : 2) * stall_limit_; });
+    // One that is on probation is let in as soon as it is needed.
+    auto at_hand = std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
+        const bool waits =
+            witnesses_[box].is_down && conditions[box].report != nullptr && witnesses_[box].well_since != far_ahead;
+        return conditions[box].fault == BoxFault::none && (map.boxes[box].serves() || waits);
+    });
+    // A slow box is better than too few.
+    for (std::size_t taken = 0; taken < faulty_at_once && std::cmp_greater(at_hand--, copies_per_shard); ++taken) {
+        const auto own = std::ranges::find_if(troubles, &Trouble::is_own);
+        const std::optional<BoxId> culprit = own != troubles.end() ? own->waiting : likeliest_culprit(troubles, map);
+        if (!culprit) return;
+        const auto involved = [&](const Trouble& each) { return each.involves(*culprit); };
+        const Trouble trouble = own != troubles.end() ? *own : *std::ranges::find_if(troubles, involved);
+        const std::string pair =
+            fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
+        conditions[*culprit].fault = trouble.fault;
+        conditions[*culprit].evidence =
+            fmt::format(" ({}for {} ms)", trouble.is_own() ? "" : pair, trouble.length / std::chrono::milliseconds(1));
+        forget_troubles_of(*culprit, troubles);
+    }
+}
+
+}  // namespace tandem

@@ -1,0 +1,68 @@
+// Weighs the boxes' reports, and says which boxes should be taken down and which are fit for work.
+// A shard hides one late member by itself, so nothing here is urgent, and a wrong verdict costs no copy. A box is down
+// if
+//  - several of its neighbours, or all the cluster, cannot hear it;
+//  - its disk, a lane or its links have stood still for long, and for much longer than those of sound boxes.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "cluster/frames.hpp"
+#include "cluster/liveness/roster.hpp"
+#include "cluster/liveness/troubles.hpp"
+#include "cluster/post.hpp"
+
+namespace tandem {
+
+struct Condition {
+    BoxFault fault = BoxFault::none;              // Why it should stop serving.
+    std::string evidence;                         // Of a stall, for the log.
+    bool well = false;                            // It reports, is in touch, and nothing counts against it.
+    Duration well_for{};                          // How long that had been so at its last report.
+    const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until another is taken.
+};
+
+class Diagnosis {
+public:
+    Diagnosis(const ClusterTuning& tuning, const Roster& roster) : tuning_(tuning), roster_(roster) {}
+
+    // True if the report has anything in it that may call for a new map soon.
+    bool take(BoxId from, agent_frame::Report report, Instant now);
+    void on_new_map(const Map* before, const Map& map, Instant now);
+    // Stalls and absences count only from now: they may stem from this box's own pause.
+    void start_afresh(Instant now) { calm_since_ = now; }
+
+    // By BoxId.
+    std::vector<Condition> judge(const Map& map, Instant now);
+    // Whether a majority has reported so lately that it cannot be beyond a partition that silenced the accused.
+    [[nodiscard]] bool hears_majority(Instant now) const;
+
+private:
+    struct Witness {
+        agent_frame::Report report;
+        Instant received = long_ago;
+        Instant well_since = far_ahead;
+        Instant at_fault = long_ago;
+        Instant returned = long_ago;
+        bool is_down = false;
+    };
+
+    Witness& witness_of(BoxId box);
+    [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions,
+                                 Instant now) const;
+    [[nodiscard]] std::vector<Trouble> find_troubles(const Map& map, const std::vector<Condition>& conditions,
+                                                     Instant now) const;
+    void learn_stall_limit(const std::vector<Trouble>& troubles, Instant now);
+    void judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
+
+    ClusterTuning tuning_;
+    const Roster& roster_;
+    std::vector<Witness> witnesses_;
+    std::deque<std::pair<Instant, Duration>> common_stalls_;  // Of sound boxes: ever newer and ever shorter.
+    Duration stall_limit_ = tuning_.stall;
+    Instant calm_since_ = long_ago;
+    Instant boxes_changed_at_ = long_ago;
+};
+
+}  // namespace tandem

@@ -1,0 +1,100 @@
+#include "replication/election/claim.hpp"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/rare.hpp"
+
+namespace tandem {
+
+Claim::Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch)
+    : lane_(lane), replica_(replica), term_(term) {
+    votes_.push_back({lane.self.box, first_epoch, replica.reach().value(), replica.has_lost_entries()});
+}
+
+template <class Frame>
+void Claim::send_to_all(const Frame& frame) {
+    std::set<BoxId> boxes;
+    for (const LineUp& line_up : lane_.plan_of(replica_.shard()).line_ups) {
+        for (const Member& member : line_up.members) boxes.insert(member.box);
+    }
+    for (const BoxId box : boxes) {
+        if (box != lane_.self.box && lane_.map->boxes[box].state != BoxState::removed) lane_.send(box, frame);
+    }
+}
+
+void Claim::withdraw() {
+    send_to_all(peer::Resign{replica_.shard(), term_});
+}
+
+void Claim::on(BoxId from, const peer::Promise& promise) {
+    if (promise.term != term_ || std::ranges::count(votes_, from, &Vote::box) > 0) return;
+    votes_.push_back({from, promise.first_epoch, promise.reach, promise.has_lost_entries});
+    // These are what the old primary sent to that box and not to this one. They are taken as if they had come late.
+    for_each_entry(promise.entries, [&](const Entry& entry, ByteView bytes) {
+        if (Position{entry.previous_term, entry.position.index - 1} != replica_.log().last_position()) return;
+        TANDEM_RARE("a claimant takes entries that it lacks");
+        replica_.append(entry, bytes);
+    });
+}
+
+void Claim::on(BoxId from, const peer::Chunk& chunk) {
+    if (recovery_) recovery_->on(from, chunk);
+}
+
+// Any quorum will do, so a box that is further on, with entries that are not committed, can be left out.
+bool Claim::wins_with_own_log() const {
+    const ShardPlan& plan = lane_.plan_of(replica_.shard());
+    const Position last = replica_.log().last_position();
+    if (!replica_.has_state() || replica_.reach() != last || last.term < plan.led) return false;
+    std::vector<Vote> not_further;
+    std::ranges::copy_if(votes_, std::back_inserter(not_further), [&](const Vote& vote) { return vote.reach <= last; });
+    return quorum_of(*lane_.map, plan, epoch_of(last.term), not_further) == Quorum::reached;
+}
+
+void Claim::advance() {
+    if (lane_.now >= repeat_at_) {
+        repeat_at_ =
+            lane_.now + std::clamp(lane_.now - began_, lane_.tuning.claim_stagger / 2, lane_.tuning.probe_after);
+        send_to_all(peer::Claim{replica_.shard(), term_, replica_.log().last_position(), replica_.has_state()});
+    }
+    // Alone it could be a quorum of three members, and would then fence itself whenever it was cut off.
+    if (state_ != State::open || votes_.size() == 1) return;
+    if (wins_with_own_log()) {
+        state_ = State::won;
+    } else {
+        splice_from_disks();
+    }
+}
+
+void Claim::splice_from_disks() {
+    const Map& map = *lane_.map;
+    const ShardPlan& plan = lane_.plan_of(replica_.shard());
+    const Epoch from = replica_.has_state() ? epoch_of(replica_.log().last_position().term) : Epoch{};
+    const Quorum quorum = quorum_of(map, plan, from, votes_);
+    const bool is_all = has_heard_all(map, plan, from, votes_);
+    // Another answer may yet make a quorum that needs no disk.
+    if (quorum == Quorum::lacking || (!is_all && lane_.now - began_ < 2 * lane_.peers.patience())) return;
+
+    if (!recovery_) recovery_.emplace(lane_, replica_.shard());
+    const std::optional<Recovery::Result> result = recovery_->advance(votes_);
+    if (!result || result->furthest.term >= term_) return;  // In the second case a later term is about to end this one.
+    const Position promised = std::ranges::max(votes_, {}, &Vote::reach).reach;
+    const bool is_whole = quorum == Quorum::reached && result->chain.end >= std::max(result->furthest, promised) &&
+                          result->chain.end.term >= plan.led;
+    const bool may_fork = is_all && epoch_of(std::max(result->furthest.term, plan.led)) < plan.forked;
+    if (is_whole || may_fork) {
+        TANDEM_RARE("shard recovered from disks");
+        replica_.adopt(result->chain);
+        state_ = State::won;
+    } else if (is_all) {
+        TANDEM_RARE("recovery found a hole");
+        state_ = State::lost_entries;
+        recovery_.reset();
+        lane_.new_petition = true;
+        lane_.alert(fmt::format("shard {} is stopped: the disks that held it lack part of its log", replica_.shard()));
+    }
+}
+
+}  // namespace tandem

@@ -1,0 +1,48 @@
+// One box's bid to lead a shard in a new term. It wins once a quorum has promised, and its own log is the furthest
+// among them. The claimant binds itself only then, so a claim that nobody answers disturbs nothing.
+#pragma once
+
+#include "replication/election/quorum.hpp"
+#include "replication/repair/recovery.hpp"
+
+namespace tandem {
+
+class Claim {
+public:
+    enum class State : std::uint8_t {
+        open,
+        won,
+        lost_entries,  // Every disk has answered, and part of the log is on none.
+    };
+
+    // The replica must have read its disk.
+    Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch);
+
+    [[nodiscard]] Term term() const { return term_; }
+    [[nodiscard]] State state() const { return state_; }
+    [[nodiscard]] std::span<const Vote> votes() const { return votes_; }
+
+    void on(BoxId from, const peer::Promise& promise);
+    void on(BoxId from, const peer::Chunk& chunk);
+    // Repeats the claim when that is due, and decides it when it can.
+    void advance();
+    // Frees those who have promised to answer another.
+    void withdraw();
+
+private:
+    template <class Frame>
+    void send_to_all(const Frame& frame);
+    [[nodiscard]] bool wins_with_own_log() const;
+    void splice_from_disks();
+
+    LaneContext& lane_;
+    Replica& replica_;
+    Term term_;
+    State state_ = State::open;
+    std::vector<Vote> votes_;  // The claimant's own comes first.
+    std::optional<Recovery> recovery_;
+    Instant began_ = lane_.now;
+    Instant repeat_at_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,51 @@
+#include "replication/election/quorum.hpp"
+
+namespace tandem {
+namespace {
+
+struct Count {
+    std::size_t vouching = 0;
+    std::size_t silent = 0;
+    std::size_t bad_disks = 0;
+};
+
+Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const Vote> votes) {
+    Count count;
+    for (const Member& member : line_up.members) {
+        const auto vote = std::ranges::find(votes, member.box, &Vote::box);
+        if (vote == votes.end()) {
+            ++(map.boxes[member.box].state == BoxState::removed ? count.bad_disks : count.silent);
+        } else if (vote->first_epoch <= std::max(from, line_up.since)) {
+            ++count.vouching;
+        } else if (vote->has_lost_entries || (member.has_held && vote->reach == Position{})) {
+            ++count.bad_disks;
+        }
+    }
+    return count;
+}
+
+std::span<const LineUp> line_ups_from(const ShardPlan& plan, Epoch from) {
+    std::span<const LineUp> line_ups(plan.line_ups);
+    while (line_ups.size() > 1 && line_ups[1].since <= from) line_ups = line_ups.subspan(1);
+    return line_ups;
+}
+
+}  // namespace
+
+Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes) {
+    Quorum quorum = Quorum::reached;
+    for (const LineUp& line_up : line_ups_from(plan, from)) {
+        const auto [vouching, silent, bad_disks] = count(map, line_up, from, votes);
+        if (vouching > 0 && vouching + copies_per_shard > line_up.members.size()) continue;
+        if (silent > 0) return Quorum::lacking;
+        if (bad_disks >= copies_per_shard) quorum = Quorum::unsound;
+    }
+    return quorum;
+}
+
+bool has_heard_all(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes) {
+    return std::ranges::all_of(line_ups_from(plan, from),
+                               [&](const LineUp& line_up) { return count(map, line_up, from, votes).silent == 0; });
+}
+
+}  // namespace tandem

@@ -1,0 +1,54 @@
+#include "replication/election/succession.hpp"
+
+#include "cluster/liveness/ring.hpp"
+
+namespace tandem {
+namespace {
+
+using Follower = Replicator::Follower;
+
+// A backup that has yet to hear of a verdict is about to be loaded again too.
+bool can_lead(const LaneContext& lane, const Replica& replica, const Follower& follower) {
+    return follower.readiness == peer::Readiness::ready && follower.unbroken &&
+           follower.knows_committed >= replica.latest_verdict() && !lane.peers.misses(follower.box, lane.now) &&
+           lane.plan_of(replica.shard()).find(follower.box) != nullptr &&
+           lane.map->boxes[follower.box].state == BoxState::up;
+}
+
+template <class Suits>
+std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
+                             Suits&& suits) {
+    const auto rank = [&](const Follower& follower) {
+        return std::tuple(follower.held < replica.log().committed(), follower.box != lane.plan_of(replica.shard()).home,
+                          mix(replica.shard(), follower.box));
+    };
+    const Follower* best = nullptr;
+    for (const Follower& follower : replicator.followers()) {
+        if (can_lead(lane, replica, follower) && suits(follower) && (best == nullptr || rank(follower) < rank(*best)))
+            best = &follower;
+    }
+    return best == nullptr ? std::nullopt : std::optional(best->box);
+}
+
+}  // namespace
+
+std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
+    return best_of(lane, replica, replicator, [](const Follower& /*any*/) { return true; });
+}
+
+std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
+                                   Duration settle) {
+    if (!replicator.term_has_committed() || replica.fault()) return std::nullopt;
+    if (replica.state() == Replica::State::reading || lane.map->boxes[lane.self.box].state != BoxState::up)
+        return best_successor(lane, replica, replicator);
+    if (replica.lag() > lane.tuning.lag_that_unseats) {
+        return best_of(lane, replica, replicator,
+                       [&](const Follower& follower) { return follower.executed > replica.executed(); });
+    }
+    if (lane.now < lane.hand_home_at) return std::nullopt;
+    return best_of(lane, replica, replicator, [&](const Follower& follower) {
+        return follower.box == lane.plan_of(replica.shard()).home && lane.now - follower.steady_since >= settle;
+    });
+}
+
+}  // namespace tandem

@@ -1,0 +1,16 @@
+// When a primary should hand its shard to a backup, and to which.
+#pragma once
+
+#include "replication/log/replicator.hpp"
+
+namespace tandem {
+
+// The backup that is fittest to lead, if any is.
+std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator);
+
+// Empty if the primary does best to go on. It yields if its node is being loaded or lags, if its box is to stop
+// leading, or if the shard's home box has kept up for `settle`.
+std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
+                                   Duration settle);
+
+}  // namespace tandem

@@ -1,0 +1,155 @@
+#include "replication/peer_watch.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration idle_after = 1s;
+constexpr Duration stranger_interval = 400ms;  // Between heartbeats to a lane that is no partner.
+constexpr Duration time_to_connect = 300ms;
+constexpr Duration longest_patience = 1s;
+constexpr int lateness_fade = 128;  // By this fraction in each sweep, so that it halves in two seconds.
+
+}  // namespace
+
+PeerWatch::Peer& PeerWatch::of(Endpoint endpoint) {
+    Peer& peer = peers_[std::size_t{endpoint.box} * lanes_ + endpoint.lane];
+    peer.endpoint = endpoint;
+    return peer;
+}
+
+void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant now) {
+    lanes_ = map.lanes;
+    map_version_ = map.version;
+    peers_.resize(std::max(peers_.size(), map.boxes.size() * lanes_));
+    for (const Endpoint endpoint : partners) {
+        Peer& peer = of(endpoint);
+        if (!peer.is_partner) {
+            peer.heard_at = peer.echoed = now;
+            peer.gap = time_to_connect;
+            peer.owes = false;
+        }
+        peer.sent_at = peer.heartbeat_at = {};  // A primary waits to hear that its members have this map.
+    }
+    for (const Endpoint endpoint : partners_) of(endpoint).is_partner = false;
+    partners_ = std::move(partners);
+    for (const Endpoint endpoint : partners_) of(endpoint).is_partner = true;
+}
+
+void PeerWatch::excuse(Duration own_stall, Instant now) {
+    for (Peer& peer : peers_) {
+        for (Instant* time : {&peer.heard_at, &peer.echoed, &peer.asked_at}) *time = std::min(now, *time + own_stall);
+    }
+}
+
+void PeerWatch::on_packet(Endpoint from, Instant now) {
+    Peer& peer = of(from);
+    // One long gap may be an outage. Only lateness that comes again and again earns much patience.
+    const Duration late = now - std::exchange(peer.heard_at, now) - peer.gap;
+    peer.lateness = std::clamp(late, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
+}
+
+std::optional<peer::Heartbeat> PeerWatch::on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now) {
+    Peer& peer = of(from);
+    peer.their_stamp = heartbeat.stamp;
+    peer.map_version = heartbeat.map_version;
+    // An echo from the future is meant for an earlier run of this machine.
+    if (heartbeat.echo <= now && heartbeat.echo > peer.echoed) {
+        // An echo waits for a heartbeat at each end. What it takes beyond that is the link's delay.
+        const Duration delay = (now - heartbeat.echo - 2 * peer.gap - 2 * announced_gap_) / 2;
+        peer.lateness = std::clamp(delay, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
+        peer.echoed = heartbeat.echo;
+    }
+    peer.owes = peer.owes && !(heartbeat.echo <= now && heartbeat.echo >= peer.asked_at - stranger_interval / 2);
+    if (heartbeat.gap == Duration{}) return std::nullopt;
+    // While it was idle it echoed seldom, and that is not to count against it now that it has work.
+    if (heartbeat.gap < peer.gap) peer.echoed = std::min(now, peer.echoed + (peer.gap - heartbeat.gap));
+    peer.gap = heartbeat.gap;
+    if (peer.is_partner) return std::nullopt;
+    return peer::Heartbeat{now, peer.their_stamp, {}, map_version_};
+}
+
+Duration PeerWatch::own_gap(Instant now) const {
+    return now - worked_at_ < idle_after ? tuning_.heartbeat : tuning_.idle_heartbeat;
+}
+
+std::optional<peer::Heartbeat> PeerWatch::on_sending(Endpoint to, Instant now) {
+    Peer& peer = of(to);
+    peer.sent_at = now;
+    if (now < peer.heartbeat_at) return std::nullopt;
+    peer.heartbeat_at = now + (peer.is_partner ? tuning_.heartbeat : stranger_interval);
+    if (!peer.is_partner && !std::exchange(peer.owes, true)) peer.asked_at = now;
+    return peer::Heartbeat{now, peer.their_stamp, peer.is_partner ? announced_gap_ : stranger_interval, map_version_};
+}
+
+std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
+    const Duration gap = own_gap(now);
+    const Duration before = std::exchange(announced_gap_, gap);
+    std::vector<Endpoint> owed;
+    for (const Endpoint endpoint : partners_) {
+        Peer& peer = of(endpoint);
+        if (gap == before && now - peer.sent_at < gap) continue;
+        if (gap < before) peer.echoed = std::min(now, peer.echoed + (before - gap));
+        peer.heartbeat_at = now;
+        owed.push_back(endpoint);
+    }
+    // Repeated quickly, so that a few lost heartbeats do not pass for a cut.
+    for (const Endpoint endpoint : std::exchange(overdue_, {})) {
+        Peer& peer = of(endpoint);
+        const Instant asked_again = peer.heartbeat_at - stranger_interval;
+        if (!peer.owes || now - peer.asked_at < stranger_interval || now - asked_again < stranger_interval / 4)
+            continue;
+        peer.heartbeat_at = now;
+        owed.push_back(endpoint);
+    }
+    return owed;
+}
+
+Instant PeerWatch::deadline(const Peer& peer, Duration patience) const {
+    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + announced_gap_;
+    return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
+}
+
+Instant PeerWatch::next_due(Instant now) const {
+    Instant due = Instant::max();
+    for (const Endpoint endpoint : partners_) {
+        const Peer& peer = of(endpoint.box);
+        due = std::min(due, peer.sent_at + announced_gap_);
+        if (const Instant missed = deadline(peer, patience_); missed > now) due = std::min(due, missed);
+    }
+    return due;
+}
+
+bool PeerWatch::misses(BoxId box, Instant now, Duration patience) const {
+    return box != self_.box && (!of(box).is_partner || now >= deadline(of(box), patience));
+}
+
+bool PeerWatch::misses_any(Instant now) const {
+    return std::ranges::any_of(partners_, [&](Endpoint partner) { return misses(partner.box, now); });
+}
+
+// The middle partner decides, so that a sick one earns no patience and a noisy fleet does.
+void PeerWatch::sweep(const Map& map) {
+    std::vector<Duration> latenesses;
+    for (Peer& peer : peers_) {
+        peer.lateness -= peer.lateness / lateness_fade;
+        peer.owes = peer.owes && map.boxes[peer.endpoint.box].serves();
+        if (peer.owes) overdue_.push_back(peer.endpoint);
+        if (peer.is_partner) latenesses.push_back(peer.lateness);
+    }
+    if (latenesses.empty()) return;
+    const auto middle = latenesses.begin() + (std::ssize(latenesses) - 1) / 2;
+    std::ranges::nth_element(latenesses, middle);
+    patience_ = std::clamp(2 * *middle, tuning_.least_patience, longest_patience);
+}
+
+void PeerWatch::add_to(LaneReport& report, Instant now) const {
+    for (const Peer& peer : peers_) {
+        if (!peer.is_partner && !peer.owes) continue;
+        const Duration length = now - (peer.is_partner ? deadline(peer, {}) : peer.asked_at);
+        if (length > LaneReport::worth_reporting) note_stall(report.stalls, peer.endpoint.box, length);
+    }
+}
+
+}  // namespace tandem

@@ -1,0 +1,45 @@
+// Where each shard's primary is, as far as this lane has heard: from the primary itself, or later from the map.
+// A wrong route costs time only, since a box that does not lead takes nothing.
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "cluster/map/map.hpp"
+
+namespace tandem {
+
+class Routes {
+public:
+    static constexpr Endpoint nowhere{std::numeric_limits<BoxId>::max(), 0};
+
+    void follow(const Map& map) {
+        lanes_ = map.lanes;
+        terms_.resize(map.shards.size());
+        primaries_.resize(map.shards.size(), nowhere);
+        for (ShardId shard = 0; shard < size(); ++shard) {
+            if (map.shards[shard].primary()) learn(shard, map.shards[shard].led, false);
+        }
+    }
+
+    void learn(ShardId shard, Term term, bool is_new) {
+        if (term < terms_[shard]) return;
+        terms_[shard] = term;
+        const Endpoint primary{box_of(term), static_cast<LaneId>(shard % lanes_)};
+        if (std::exchange(primaries_[shard], primary) != primary || is_new) changed_.push_back(shard);
+    }
+
+    [[nodiscard]] std::size_t size() const { return primaries_.size(); }
+    [[nodiscard]] Endpoint operator[](ShardId shard) const { return primaries_[shard]; }
+    // The shards to which all that is unanswered must be sent again.
+    std::vector<ShardId> take_changed() { return std::exchange(changed_, {}); }
+    [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
+
+private:
+    LaneId lanes_ = 1;
+    std::vector<Endpoint> primaries_;  // Apart from the terms, to stay in the cache.
+    std::vector<Term> terms_;
+    std::vector<ShardId> changed_;
+};
+
+}  // namespace tandem
