@@ -158,7 +158,7 @@ struct Chunk {
     ShardId shard = 0;
     wire::Fixed64 ticket{};
     wire::Fixed64 upload{};  // Drawn at random for the whole, so that chunks of two are never mixed. Zero: not yet.
-    Position position;
+    Position position;       // Of the snapshot, or else the sender's reach.
     std::uint64_t total = 0;
     std::uint64_t offset = 0;
     Instant stamp;             // Of the Fetch.

@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 
 constexpr unsigned most_claim_doublings = 5;
 constexpr Duration hand_home_gap = 20ms;
-constexpr Duration source_patience = 1s;
 
 }  // namespace
 
@@ -180,6 +179,7 @@ void Membership::start_claim() {
 
 void Membership::advance_claim() {
     claim_->advance();
+    if (claim_->state() == Claim::State::outdated) return end_claim();
     if (claim_->state() != Claim::State::won) return;
     const Term term = claim_->term();
     voter_.promise(term);
@@ -259,7 +259,7 @@ void Membership::on_synced(WriteNumber through) {
 void Membership::sweep() {
     if (backup_) backup_->sweep();
     if (primary) primary->sweep();
-    if (download_ && (download_->silence() > source_patience || !is_member())) {
+    if (download_ && (download_->is_abandoned() || !is_member())) {
         TANDEM_RARE("a copy is fetched from another box");
         ++sources_tried_;
         download_.reset();
@@ -279,14 +279,14 @@ void Membership::add_to(LaneReport& report) const {
     if (!primary || !primary->replicator().term_has_committed()) return;
     const Replicator& replicator = primary->replicator();
     Petition petition{replica.shard(), primary->term(), false, takes_over_, replicator.saved() != LogIndex{}};
-    if (replica.is_unbroken()) petition.complete.push_back(lane_.self.box);
-    for (const Replicator::Follower& follower : replicator.followers()) {
+    const auto add = [&](BoxId box, LogIndex held, bool unbroken) {
         // One that has yet to reach this term stays as the map has it.
-        const Member* listed = plan().find(follower.box);
-        const bool is_known = follower.held >= replicator.first_of_term();
-        if (is_known ? follower.unbroken : listed != nullptr && listed->complete)
-            petition.complete.push_back(follower.box);
-    }
+        const Member* listed = plan().find(box);
+        if (held >= replicator.first_of_term() ? unbroken : listed != nullptr && listed->complete)
+            petition.complete.push_back(box);
+    };
+    add(lane_.self.box, replica.log().durable(), replica.is_unbroken());
+    for (const Replicator::Follower& each : replicator.followers()) add(each.box, each.held, each.unbroken);
     ShardPlan recorded = plan();
     record(recorded, petition);
     if (recorded != plan()) report.petitions.push_back(std::move(petition));

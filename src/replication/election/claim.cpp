@@ -77,12 +77,23 @@ void Claim::splice_from_disks() {
     // Another answer may yet make a quorum that needs no disk.
     if (quorum == Quorum::lacking || (!is_all && lane_.now - began_ < 2 * lane_.peers.patience())) return;
 
-    if (!recovery_) recovery_.emplace(lane_, replica_.shard());
+    if (!recovery_) {
+        recovery_.emplace(lane_, replica_.shard());
+        saved_before_ = replica_.last_saved();
+    }
     const std::optional<Recovery::Result> result = recovery_->advance(votes_);
+    if (recovery_->is_abandoned()) state_ = State::outdated;
     if (!result || result->furthest.term >= term_) return;  // In the second case a later term is about to end this one.
-    const Position promised = std::ranges::max(votes_, {}, &Vote::reach).reach;
-    const bool is_whole = quorum == Quorum::reached && result->chain.end >= std::max(result->furthest, promised) &&
-                          result->chain.end.term >= plan.led;
+    const bool is_whole =
+        quorum == Quorum::reached && result->chain.end >= result->furthest && result->chain.end.term >= plan.led;
+    // Since the disks were read, this box may have taken more from the old primary, or saved a later snapshot. A voter
+    // may have restarted, and lost what it had not synced.
+    const Position promised = std::max(std::ranges::max(votes_, {}, &Vote::reach).reach, replica_.reach().value());
+    if (promised > result->furthest || replica_.last_saved() != saved_before_) {
+        TANDEM_RARE("a recovery starts again");
+        state_ = State::outdated;
+        return;
+    }
     const bool may_fork = is_all && epoch_of(std::max(result->furthest.term, plan.led)) < plan.forked;
     if (is_whole || may_fork) {
         TANDEM_RARE("shard recovered from disks");

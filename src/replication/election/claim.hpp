@@ -12,6 +12,7 @@ public:
     enum class State : std::uint8_t {
         open,
         won,
+        outdated,      // What it has gathered no longer stands, so a new claim must be made.
         lost_entries,  // Every disk has answered, and part of the log is on none.
     };
 
@@ -41,6 +42,7 @@ private:
     State state_ = State::open;
     std::vector<Vote> votes_;  // The claimant's own comes first.
     std::optional<Recovery> recovery_;
+    Position saved_before_;  // The claimant's latest snapshot when the recovery began.
     Instant began_ = lane_.now;
     Instant repeat_at_;
 };

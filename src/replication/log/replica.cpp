@@ -26,6 +26,7 @@ Replica::Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_fi
 void Replica::open(const Holdings& holdings) {
     opening_ticket_ = 0;
     reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
+    has_lost_entries_ = holdings.may_lack_entries;
     if (state_ != State::opening) return;
     const Chain chain = longest_chain({&holdings, 1});
     log_.start_after(chain.start);
@@ -243,6 +244,7 @@ void Replica::install(const ShardSnapshot& snapshot) {
 }
 
 void Replica::save(const ShardSnapshot& snapshot) {
+    last_saved_ = snapshot.position;
     lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
 }
 

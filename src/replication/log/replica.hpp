@@ -41,6 +41,8 @@ public:
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
     [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+    // Of the latest snapshot that this run has given to the disk.
+    [[nodiscard]] Position last_saved() const { return last_saved_; }
     // The earliest place from which a snapshot would give it state again.
     [[nodiscard]] LogIndex snapshot_needed_from() const { return snapshot_needed_from_; }
     [[nodiscard]] const Log& log() const { return log_; }
@@ -132,6 +134,7 @@ private:
     std::uint64_t opening_ticket_ = 0;
     Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
     bool has_lost_entries_ = false;
+    Position last_saved_;
     LogIndex snapshot_needed_from_{};
     LogIndex kept_after_{};
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.

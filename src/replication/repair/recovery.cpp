@@ -7,7 +7,7 @@ std::optional<Recovery::Result> Recovery::advance(std::span<const Vote> votes) {
     for (; asked_ < votes.size(); ++asked_) downloads_.emplace_back(lane_, shard_, votes[asked_].box, std::nullopt);
     for (Download& download : downloads_) download.retry_if_overdue();
     if (!downloads_.empty() || std::exchange(spliced_, asked_) == asked_) return std::nullopt;
-    return Result{longest_chain(disks_), furthest_position(disks_)};
+    return Result{longest_chain(disks_), std::max(furthest_position(disks_), furthest_reach_)};
 }
 
 void Recovery::on(BoxId from, const peer::Chunk& chunk) {
@@ -16,6 +16,7 @@ void Recovery::on(BoxId from, const peer::Chunk& chunk) {
     const auto whole = download->on(from, chunk);
     if (!whole) return;
     disks_.push_back(wire::decode<Holdings>(whole->state->view()).value_or(Holdings{}));
+    furthest_reach_ = std::max(furthest_reach_, whole->position);
     downloads_.erase(download);
 }
 

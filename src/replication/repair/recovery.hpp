@@ -22,6 +22,7 @@ public:
     // Fetches from each box that has voted. Gives a result once, each time that all of them have been heard.
     std::optional<Result> advance(std::span<const Vote> votes);
     void on(BoxId from, const peer::Chunk& chunk);
+    [[nodiscard]] bool is_abandoned() const { return std::ranges::any_of(downloads_, &Download::is_abandoned); }
 
 private:
     LaneContext& lane_;
@@ -30,6 +31,7 @@ private:
     std::size_t spliced_ = 0;
     std::list<Download> downloads_;
     std::vector<Holdings> disks_;
+    Position furthest_reach_;
 };
 
 }  // namespace tandem

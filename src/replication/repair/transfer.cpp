@@ -9,6 +9,7 @@ namespace {
 // Few chunks keep each turn of the sender short, so a lane orders more only as far as the round trip calls for it.
 constexpr std::uint64_t fewest_on_order = 8;
 constexpr std::uint64_t most_on_order = 128;
+constexpr std::chrono::seconds source_patience{1};
 
 wire::Fixed64 checksum_of(peer::Chunk chunk) {
     chunk.checksum = wire::Fixed64{hash64(std::exchange(chunk.bytes, {}))};
@@ -27,6 +28,10 @@ void Download::fetch(std::uint64_t length) {
     lane_.send(source_, peer::Fetch{shard_, ticket_, snapshot_from_, asked_, length, lane_.now}, Traffic::bulk);
     asked_ += length;
     probe_at_ = lane_.now + lane_.tuning.fetch_retry_after;
+}
+
+bool Download::is_abandoned() const {
+    return lane_.now - std::max(heard_at_, lane_.awake_since) > source_patience;
 }
 
 void Download::fill_window() {
@@ -93,6 +98,7 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
             return static_cast<void>(uploads_.erase(key));
         replica.request_snapshot(false);
     } else if (!upload.content.state && upload.read_ticket == 0) {
+        upload.content.position = replica.reach().value_or(Position{});
         upload.unsynced = log.between(log.base().index, log.last());
         lane_.store.read(fetch.shard, upload.read_ticket = ++lane_.last_ticket);
     }
@@ -117,7 +123,7 @@ void Uploads::on_read(std::uint64_t ticket, const Holdings& holdings) {
         if (upload.read_ticket != ticket) continue;
         Holdings all = holdings;
         all.entries += std::exchange(upload.unsynced, {});
-        begin(key, upload, {Position{}, lane_.ports.shelf().shelve(wire::encode(all))});
+        begin(key, upload, {upload.content.position, lane_.ports.shelf().shelve(wire::encode(all))});
     }
 }
 

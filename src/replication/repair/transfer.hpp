@@ -19,7 +19,8 @@ public:
 
     [[nodiscard]] BoxId source() const { return source_; }
     [[nodiscard]] std::optional<LogIndex> snapshot_from() const { return snapshot_from_; }
-    [[nodiscard]] Duration silence() const { return lane_.now - std::max(heard_at_, lane_.awake_since); }
+    // The source says nothing, not even that the copy is being made.
+    [[nodiscard]] bool is_abandoned() const;
     // Returns the whole with its last chunk.
     std::optional<ShardSnapshot> on(BoxId from, const peer::Chunk& chunk);
     void retry_if_overdue();
