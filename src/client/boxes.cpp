@@ -40,6 +40,7 @@ Boxes::Boxes(const Access& access, const ClientOptions& options, std::string pro
 
 Boxes::Change Boxes::tend(Instant now, bool is_awaited) {
     Change change;
+    if (current() != nullptr) history_ = current()->keep_to_history(history_);
     if (current() != nullptr && !current()->failure().empty()) leave(now, change);
     if (former_) hear_former(now);
     const Duration silence = awaited_silence(is_awaited);
@@ -72,6 +73,7 @@ void Boxes::hear_attempts(Instant now, Change& change) {
     for (Attempt& attempt : attempts_) {
         Connection& connection = *attempt.connection;
         if (connection.receive(now, [](const auto&) {}) && connection.is_welcomed()) attempt.has_answered = true;
+        history_ = connection.keep_to_history(history_);
         connection.send();
         if (!connection.failure().empty()) give_up(attempt, now, change);
     }
@@ -136,6 +138,7 @@ void Boxes::start_attempt(Instant now, Change& change) {
         if (is_searching_ && std::exchange(boxes_[box].may_have_moved, false)) find_address(boxes_[box].target);
         Attempt attempt{box, std::make_unique<Connection>(boxes_[box].target, from_client::Hello{token_, producer_},
                                                           silence_, now)};
+        attempt.connection->keep_to_history(history_);
         attempt.connection->send();
         if (attempt.connection->failure().empty()) return attempts_.push_back(std::move(attempt));
         give_up(attempt, now, change);

@@ -78,6 +78,7 @@ private:
     std::vector<pollfd> descriptors_;
     bool is_searching_ = true;
     std::uint64_t moves_ = 0;
+    std::uint64_t history_ = 0;  // The latest that any box has told of.
     std::string trouble_;
 };
 

@@ -22,6 +22,12 @@ void Connection::ping() {
     send();
 }
 
+std::uint64_t Connection::keep_to_history(std::uint64_t latest) {
+    if (!history_) outbox_.put(from_client::History{history_.emplace(latest)});
+    if (*history_ < latest) fail("the cluster has been recovered, and it has not heard of that");
+    return std::max(*history_, latest);
+}
+
 pollfd Connection::interest() const {
     pollfd wanted{.fd = socket_.fd(), .events = POLLIN};
     if (socket_.is_blocked()) wanted.events |= POLLOUT;

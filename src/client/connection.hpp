@@ -51,12 +51,16 @@ public:
     void send();
     // Asks the gateway to speak now.
     void ping();
+    // Boxes that `tandem recover` has removed may run on, with an earlier history. The first call asks the gateway for
+    // its own, and a later one fails the connection if that is before `latest`. Returns the later of the two.
+    std::uint64_t keep_to_history(std::uint64_t latest);
 
-    // Calls `handle` with each frame but Welcome and Goodbye, and returns whether any bytes had arrived.
+    // Calls `handle` with each frame but Welcome, History and Goodbye, and returns whether any bytes had arrived.
     template <class Handler>
     bool receive(Instant now, Handler&& handle) {
         const bool heard = listen(now);
         const wire::Overloaded take{[this](const to_client::Welcome&) { is_welcomed_ = true; },
+                                    [this](const to_client::History& told) { history_ = told.history; },
                                     [this](const to_client::Goodbye& goodbye) { on(goodbye); },
                                     [&](const auto& frame) { handle(frame); }};
         while (const auto frames = next_frames()) {
@@ -94,6 +98,7 @@ private:
     Duration broken_silence_{};
     std::optional<std::uint64_t> arrivals_;  // The socket's count, if it has been looked at in this silence.
     Instant listened_;
+    std::optional<std::uint64_t> history_;  // The gateway has this one or a later.
     bool is_welcomed_ = false;
     bool is_turned_away_ = false;
     std::string failure_;

@@ -117,7 +117,12 @@ struct Received {
 // Answered at once by a Heartbeat. An idle connection stays idle.
 struct Ping {};
 
-using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping>;
+// The latest `Map::history` that the client has seen. Answered by History, or by Goodbye if the box's is earlier.
+struct History {
+    std::uint64_t seen = 0;
+};
+
+using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History>;
 
 }  // namespace from_client
 
@@ -200,8 +205,12 @@ struct Reset {
     std::uint64_t after = 0;
 };
 
-using Any =
-    std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State, Reset>;
+struct History {
+    std::uint64_t history = 0;
+};
+
+using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
+                         Reset, History>;
 
 }  // namespace to_client
 }  // namespace tandem

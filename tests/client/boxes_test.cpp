@@ -122,6 +122,19 @@ TEST_F(TwoBoxes, TheStandbyIsOpenBeforehandAndMustAnswerItsPing) {
     EXPECT_EQ(boxes.endpoint(), 1);
 }
 
+TEST_F(TwoBoxes, ABoxThatAnswersIsLeftOnceAnotherTellsOfARecovery) {
+    second.answer();
+    second.say(to_client::History{7});
+    ASSERT_TRUE(until([&] {
+        now += step;
+        if (boxes.moves() == 0) first.say(to_client::Heartbeat{});
+        return boxes.moves() == 1;
+    }));
+    second.say(to_client::Heartbeat{});
+    ASSERT_TRUE(until([&] { return boxes.is_in_touch(); }));
+    EXPECT_EQ(boxes.endpoint(), 1);
+}
+
 TEST_F(TwoBoxes, ANeedlessMoveTeachesPatience) {
     pass(80ms);
     second.answer();

@@ -101,6 +101,13 @@ TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
     EXPECT_EQ(client.next<to_client::Reset>().after, 1);
 }
 
+TEST_F(Binary, TurnsAwayAClientThatHasSeenALaterRecovery) {
+    Speaker client(connect(), admin_token());
+    client.say(from_client::History{0}, from_client::History{1});
+    EXPECT_EQ(client.next<to_client::History>().history, 0);
+    EXPECT_EQ(client.next<to_client::Goodbye>().fault, Fault::busy);
+}
+
 TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {
     Speaker client(connect(), admin_token());
     const std::string old = encode_message(older::Add{3});

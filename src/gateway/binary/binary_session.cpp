@@ -242,6 +242,11 @@ private:
         send(to_client::Welcome{config.boxes.at(config.self).name, config.shards});
     }
 
+    void on_frame(const from_client::History& history) {
+        services_.require_history(history.seen);
+        send(to_client::History{services_.history()});
+    }
+
     void on_frame(const from_client::Ping& /*ping*/) { send(to_client::Heartbeat{}); }
 
     void on_frame(const from_client::Describe& describe) {
