@@ -1,71 +1,92 @@
 # The Spin model
 
-**Problem.** The simulator samples schedules. The rules for commit, promotion, joining and recovery meet in orders that
+**Problem.** The simulator samples schedules. The rules for commits, claims, restarts and line-ups meet in orders that
 are too rare to sample, so `model/` checks every order of a small case. `ctest --test-dir build -R '^model'` runs it.
 
 ## What it is
 
-One shard, transcribed from `src/replication` and `src/cluster`; each step names the function that it stands for. In one
-swap the map may suspect any boxes, record any restarts, promote any complete member and add any joiners. A restarted
-box has lost its unsynced writes, and up to two disks come back empty or old between one time that three members are
-complete and the next. Spin checks that:
+One shard under "commit on any three of four", transcribed from `src/replication` and `src/cluster`. Each step names the
+function that it stands for. The map may pick any three or four boxes as members, any member may claim at any time, and
+a restart loses unsynced writes and may bring back an old or empty disk. In every state Spin checks these:
 
-- nothing revealed is contradicted, and every new primary has all of it;
-- each complete member's disk alone can rebuild it;
-- a blackout at any commit or change of the map would meet no hole and lose none of it;
-- a backup that compares only epochs, as the code does, ends up with the primary's very log.
+| Assertion | Meaning |
+|---|---|
+| `no_commit_is_contradicted` | Each term's log has everything that an earlier term has committed or ever will |
+| `commits_are_on_three_disks` | Of boxes that the map still lists, less one for each bad disk so far |
+| `saved_inputs_are_unbroken_on_three_disks` | Each of those three could rebuild an acknowledged input alone |
+| `one_primary_for_each_term` | A box that restarts can never draw a term that it has already led |
+| `logs_are_chains` | Each entry of a log in memory follows the one that it names |
+| `shard_is_not_lost` | No claim gives up, and the next would meet no hole if all boxes answered, even after a blackout |
 
-There are no message queues. A box looks at its sender's state, whenever it likes or never. That a late frame adds no
-outcome is an argument, given atop `shard.pml`, and not something that Spin checked. Left out: a shard's birth, messages
-between shards, parking, `tandem recover`, refounding the map store, damage to a running disk, and liveness. An old disk
-is always the one from just after birth. Nothing keeps the model in step with the code but the person who changes it.
+There are no queues. A box may take any part of any term's log whenever its promises allow, even after that primary has
+gone, and may claim or erase on any map that it could still hold. An entry counts as committed as soon as three boxes have
+acknowledged it, whether or not the primary hears them. The primary takes its own entries like a backup. All of that
+allows more than the code does.
+
+**Left out.** Timers, and so whether claims in fact come to an end: the simulator checks progress. The claim that
+begins a shard. Former members, who only keep their files for longer. Removed boxes, `tandem recover`, and the count of
+disks that are visibly bad. Refounding the map store, and so the rule that a box journals a map before acting on it. Torn
+writes. A snapshot is saved in one step, a claimant reads all disks in one step, and a backup takes nothing from a
+primary whose log lacks that backup's snapshot. A term has two entries at most. Nothing keeps the model in step with
+the code but the person who changes it.
 
 ## What it found
 
-No broken promise. Times include compiling, four runs at once on a busy EPYC machine; the sixteen tests took 48 s.
+The rules held, but their first draft in C++ had six faults, all in what a claimant does when it must splice a log from
+disks. All six were seen while transcribing the code. Spin confirmed the first three, and they stay as planted bugs.
 
-| Boxes | Changes | Inputs | Bad disks | Also | States | Time, s | In the tests |
+| Fault | Cure |
+|---|---|
+| The claimant fences itself last, but read its own disk early. It could acknowledge one more entry to the old primary, which committed it, and then adopt a log without it | Claim afresh if its own reach has passed the spliced log |
+| In the same interval it could save a snapshot. The spliced log's older snapshot then replaced that, and the entries between were on two disks until the next sync | Claim afresh |
+| A box of an earlier line-up promised an unsynced entry and restarted. That raises no epoch, so the claim found less than was promised and declared the shard lost for good | Claim afresh. Ignoring the promise instead loses a commit |
+| A claim waited for ever for the disk of a voter that had died, or erased its copy | Claim afresh when a source is silent |
+| A primary was reported complete before its own disk had anything. After a blackout it looked like a third bad disk | Report it only once its `Begin` is on its disk |
+| The cure for the third could repeat for ever after three disks were lost, if a box had skipped to an entry that no disk held. The shard was then never reported lost | Treat such a reach as a hole |
+
+No assertion fails in the runs below. Each also has the term that began the shard. The boxes are four unless stated.
+
+| Claims | Changes | Restarts | Bad disks | Inputs | Gaps | Also | States |
 |---|---|---|---|---|---|---|---|
-| 3 | 2 | 0 | 2 | A snapshot | 1,304,171 | 7 | yes |
-| 4 | 2 | 0 | 2 | | 7,104,810 | 37 | yes |
-| 3 | 3 | 0 | 0 | | 3,294,821 | 15 | yes |
-| 4 | 1 | 1 | 2 | A snapshot, moves | 4,981,232 | 23 | yes |
-| 3 | 2 | 1 | 2 | After [shipping less](recovery-from-disks.md#shipping-less) | 9,412,101 | 47 | yes |
-| 3 | 3 | 0 | 2 | | 16,578,752 | 67 | no: 2.3 GB |
+| 2 | 0 | 0 | 0 | 1 | 0 | Both open at once | 259,005 |
+| 2 | 0 | 0 | 0 | 1 | 1 | | 724,286 |
+| 2 | 0 | 1 | 1 | 0 | 0 | | 138,339 |
+| 1 | 0 | 4 | 2 | 1 | 1 | | 899,659 |
+| 1 | 0 | 1 | 0 | 1 | 1 | A snapshot, a slow sync | 590,509 |
+| 1 | 1 | 1 | 1 | 1 | 1 | A slow sync | 937,146 |
+| 2 | 2 | 0 | 0 | 0 | 1 | | 191,162 |
+| 1 | 1 | 2 | 2 | 0 | 0 | Five boxes | 160,486 |
+| 1 | 1 | 2 | 2 | 0 | 1 | Three members at first | 188,342 |
 
-Runs without inputs still commit the entry that opens each epoch. The end of a recovery does not count as a change.
-The only counterexample on the way was the model's own mistake: saving an empty snapshot trimmed the first entry.
+Those nine and the thirty planted bugs are the tests. They took 113 s of processor time, and 29 s four at a time, on a
+busy machine. `tests/model/CMakeLists.txt` has the exact bounds.
 
 ## Planted bugs
 
-Each redefines one rule in `model/planted_bugs.pml`, and a test passes only if Spin then finds a violation.
+`model/planted_bugs.pml` lists thirty wrong readings. A test passes only if Spin reports the assertion that its bug
+should break. To read a counterexample, add `-DSORTED=0` to that test's command, and replay the trail with `spin -t -p`
+and the same definitions.
 
-| Bug | First caught by |
+Ten come from the design's first wording, in which line-ups named incarnations and a log could have holes. All ten have a
+meaning here, but three have shifted:
+
+- *A conflict truncates the log, as in Raft.* The log in memory is now cut just so, and that is safe. The bug is to cut
+  the disk too. It takes three terms: a box skips a gap, acknowledges an entry, restarts into its older abandoned
+  branch, and loses the entry when that branch is cut.
+- *A conflict overwrites one slot.* A disk has no slots, so the bug leaves the old tail in the log in memory.
+- *A snapshot clears the log.* The bug drops what the disk holds beyond the snapshot.
+
+## What made it fit
+
+| Step | Effect |
 |---|---|
-| Output released one entry early | A complete member's disk lacks what was revealed |
-| A confirmation sent before commit | The same. The model does not tell confirmations from other outputs |
-| Commit on two of three | The same |
-| No epoch check | The same |
-| No sync | The same |
-| A joiner called complete without a snapshot | The same |
-| An incomplete copy promoted | The new primary lacks what was revealed |
-| A restarted copy still called complete | The same |
-| Older entries commit without one of the new epoch | A blackout would pick an abandoned branch |
-| Keepers leave before three are complete | A blackout would meet a hole or lose something |
-| Recovery skips a disk | Recovery meets a hole |
-| Recovery ships none of its log | A later blackout would meet a hole. It takes an input and two bad disks |
+| Check the promises once for each state, and not after each step; try no step that plainly changes nothing | 9.5 s became 6.1 s |
+| Let nothing else happen while a claim is open | A fifth fewer states, and it hides the first three faults above. Dropped |
+| Let only some boxes skip or restart | Two planted bugs were still not found in 3 million states. Dropped |
+| Sort the boxes after each step | 1,707,828 states became 155,094, and 882,480 became 107,438 |
+| No checks on array bounds, and no division in the sort | 6.6 s became 3.1 s |
 
-Deduplication state left out of a snapshot, and a timer or seed not logged, cannot be expressed: entries have no content.
+Asking in every state what the *next* claim would find gives each run one more claim for free. `BROKEN_LOG_SKIPS_LINE_UPS`
+was not found in 3 million states without that, and is found in 73,000 with it.
 
-## What the survivors taught
-
-Three planted bugs survived at first.
-
-- *Older entries commit alone* needs four changes to do visible harm. Asking at every commit what a blackout would
-  recover catches it within two, and gives every run one more failure for free.
-- *Keepers leave early* needs two changes and a spare box, and had been given one change.
-- *Recovery ignores a hole* changed not one state. With at most two bad disks there never is a hole, because every commit
-  is on three disks that the map keeps naming. The model now asserts that. So stopping at a hole protects only against
-  losses beyond the promise, and the model says nothing about it.
-
-Spin's state compression made a run take 18 s in place of 6, so it is off.
+The model of the earlier protocol, in which a commit needed all three members, is in the history of `model/` at 0.4.0.

@@ -1,61 +1,51 @@
-/* Each of these breaks one rule. The model is worth something only if Spin then finds a broken promise. */
+/*
+ * Wrong readings of the rules. `-DBUG=NAME` plants one, and tests/model requires that Spin catch each.
+ * Every rule that one of them bends says so with PLANTED(NAME).
+ */
 
-#ifdef OUTPUT_ONE_ENTRY_EARLY
-#undef LET_OUT
-#define LET_OUT(p) (box[p].committed + 1)
-#endif
+#define NONE 0
 
-#ifdef CONFIRMATION_BEFORE_COMMIT
-#undef LETS_OUT_ON_APPEND
-#define LETS_OUT_ON_APPEND true
-#endif
+/* The log. */
+#define COMMIT_ON_TWO_DISKS 1
+#define ACK_BEFORE_SYNC 2
+#define OLDER_ENTRIES_COMMIT_ALONE 3   /* Without an entry of the primary's own term behind them. */
+#define CONFLICT_TRUNCATES_THE_DISK 4  /* From the conflict's index on, as in Raft. */
+#define CONFLICT_OVERWRITES_ONE_SLOT 5 /* And the entries after it stay in the log. */
+#define SKIP_PAST_THE_COMMIT_POINT 6
+#define GAP_COUNTS_AS_UNBROKEN 7
+#define SNAPSHOT_CLEARS_THE_LOG 8
 
-#ifdef COMMIT_ON_TWO_OF_THREE
-#undef COPIES_TO_COMMIT
-#define COPIES_TO_COMMIT(p) 2
-#endif
+/* Promises. */
+#define PROMISE_FENCES_NOTHING 9
+#define CLAIMANT_NEVER_FENCES_ITSELF 10
+#define REACH_LEAVES_OUT_UNSYNCED 11
+#define REACH_STOPS_AT_A_HOLE 12
 
-#ifdef NO_EPOCH_CHECK
-#undef HEEDS
-#define HEEDS(b, p) true
-#endif
+/* Quorums. */
+#define ANY_TWO_ANSWERS_DO 13
+#define ONE_VOUCHER_DOES 14
+#define RESTARTED_BOX_VOUCHES 15
+#define ONLY_THE_LAST_LINE_UP_IS_ASKED 16
+#define OWN_LINE_UP_IS_SKIPPED 17 /* That of the claimant's last entry. */
+#define BROKEN_LOG_SKIPS_LINE_UPS 18
+#define FURTHER_PROMISES_COUNT 19 /* Towards a win with the claimant's own log. */
 
-#ifdef NO_SYNC
-#undef SAVED
-#define SAVED(b) COUNT(box[b].log)
-#endif
+/* Splicing. */
+#define SPLICE_BY_INDEX_ALONE 20
+#define SPLICE_FORGETS_PROMISED_REACH 21
+#define SPLICE_FORGETS_OWN_LATER_ENTRIES 22
+#define SPLICE_REPLACES_A_LATER_SNAPSHOT 23
+#define LOST_IF_SHORT_OF_A_PROMISE 24
 
-#ifdef JOINER_PROMOTED
-#undef MAY_LEAD
-#define MAY_LEAD(b) HAS(members, b)
-#endif
+/* The map. */
+#define RESTART_KEEPS_THE_EPOCH 25
+#define RESTART_REFUSES_TOO_LITTLE 26 /* Only epochs before the one that the box saw at boot. */
+#define SETTLE_ON_COMMIT 27           /* Rather than on three unbroken logs. */
+#define LATE_SETTLE_KEEPS_ONLY_THE_NEWEST 28
+#define ERASE_ON_A_STALE_MAP 29
+#define ERASE_ONCE_DROPPED 30 /* While an earlier line-up still names the box. */
 
-#ifdef RESTARTED_COPY_STAYS_COMPLETE
-#undef RESTART_DISMISSES
-#define RESTART_DISMISSES false
+#ifndef BUG
+#define BUG NONE
 #endif
-
-#ifdef COMPLETE_WITHOUT_SNAPSHOT
-#undef MAY_ASK_TO_BE_COMPLETE
-#define MAY_ASK_TO_BE_COMPLETE(b) true
-#endif
-
-#ifdef OLDER_ENTRIES_COMMIT_ALONE
-#undef COMMITS_OWN_EPOCH
-#define COMMITS_OWN_EPOCH(p, length) true
-#endif
-
-#ifdef KEEPERS_LEAVE_EARLY
-#undef KEEPERS_MAY_GO
-#define KEEPERS_MAY_GO (complete != 0)
-#endif
-
-#ifdef RECOVERY_SKIPS_A_DISK
-#undef SOURCES
-#define SOURCES ((keepers & ~BIT(2)) | members)
-#endif
-
-#ifdef RECOVERY_SHIPS_NOTHING
-#undef HELD_BY_BOTH
-#define HELD_BY_BOTH(one, another) COUNT(box[self].log)
-#endif
+#define PLANTED(name) (BUG == name)

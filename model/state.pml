@@ -1,94 +1,171 @@
-/* The state of one shard: the map's plan for it, each box's copy, and what the world has been told. */
+/* The bounds of a run, and the state of one shard. */
 
 #ifndef BOXES
-#define BOXES 3
+#define BOXES 4 /* At most 5. */
 #endif
-#ifndef CHANGES
-#define CHANGES 2 /* Of the members. At most 3, so that a set of entries fits a byte. */
+#ifndef MEMBERS
+#define MEMBERS 4 /* Of the first line-up. */
+#endif
+#ifndef EPOCHS
+#define EPOCHS 1
+#endif
+#ifndef ROUNDS
+#define ROUNDS 2 /* Terms in each epoch. EPOCHS * ROUNDS is at most 8. */
+#endif
+#ifndef CLAIMS
+#define CLAIMS 1 /* Besides the one that began the shard. */
+#endif
+#ifndef OPEN_CLAIMS
+#define OPEN_CLAIMS 1 /* At the same time. */
 #endif
 #ifndef INPUTS
-#define INPUTS 1 /* Entries besides the one that opens each epoch. At most one in an epoch. */
+#define INPUTS 0 /* Terms that log an entry after their Begin. */
+#endif
+#ifndef CHANGES
+#define CHANGES 0 /* Of the members. */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0
 #endif
 #ifndef BAD_DISKS
-#define BAD_DISKS 2 /* Restarts with an empty or old disk, since three members were last complete. */
+#define BAD_DISKS 0 /* Restarts with an old or empty disk. The promises allow two. */
+#endif
+#ifndef SLOW_SYNCS
+#define SLOW_SYNCS 0 /* Every other write is synced at once. */
+#endif
+#ifndef SKIPS
+#define SKIPS 0
 #endif
 #ifndef SNAPSHOTS
-#define SNAPSHOTS 0 /* Besides those that joiners and recoverers install. */
-#endif
-#ifndef MOST_MEMBERS
-#define MOST_MEMBERS 3 /* 4 allows moves. */
+#define SNAPSHOTS 0 /* Besides those that fill a gap. */
 #endif
 
 /*
- * An entry is one bit. After c changes, bit 2c opens the epoch and bit 2c + 1 is its input, so bits sort as positions
- * do. A log is a set of entries, and an entry's index is its rank in the set. A set of boxes is a set of bits too.
+ * Term t has entries 2t, its Begin, and 2t + 1. A set of entries or of boxes is a mask of bits. A log is the set of all
+ * entries from the shard's beginning, and also stands for the position of its last entry: the greater mask is the
+ * further one by term and index.
  */
-#define ENTRIES (2 * CHANGES + 2)
+#define TERMS (EPOCHS * ROUNDS)
+#define ENTRIES (2 * TERMS)
+#if ENTRIES < 16
+#define Entries short
+#else
+#define Entries int
+#endif
+
 #define BIT(n) (1 << (n))
+#define BELOW(n) (BIT(n) - 1)
 #define HAS(set, n) (((set) >> (n)) & 1)
-#define COVERS(whole, part) (((part) & ~(whole)) == 0)
-#define COUNT(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2) + HAS(s, 3) + HAS(s, 4) + HAS(s, 5) + HAS(s, 6) + HAS(s, 7))
-#define MIN(a, b) ((a) < (b) -> (a) : (b))
-#define FIRST_ENTRY 1
+#define WITHIN(part, whole) (((part) & ~(whole)) == 0)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define BOXES_IN(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 
-mtype = { outsider, primary, backup, joiner, recoverer, rebuilt };
+#define BEGIN(term) (2 * (term))
+#define TERM_OF(entry) ((entry) / 2)
+#define EPOCH_OF(term) ((term) / ROUNDS)
+#define LOG_TO(entry) (log_of[TERM_OF(entry)] & BELOW((entry) + 1))
 
-typedef Copy {
+/* A fence is odd if it is a promise to a term, and even if it only refuses earlier epochs. */
+#define PROMISE_TO(term) (2 * (term) + 1)
+#define START_OF(epoch) (2 * (epoch) * ROUNDS)
+
+typedef Box {
+    /* On its disk. */
+    Entries journal;
+    Entries snapshot;
     /* In memory. */
-    mtype role = outsider;
-    byte epoch;     /* Of the last map that the box adopted. */
-    byte members;   /* In that map. Kept by the primary only, like `opening`. */
-    byte opening;   /* The entry that opens its epoch. */
-    byte log;       /* Empty until a joiner has heard a commit point. */
-    byte committed; /* An index, like `matched`. */
-    byte matched;
-    byte unsynced;
-    /* On disk. Abandoned branches stay in the journal. */
-    byte journal;
-    byte snapshot;  /* The log whose effects it holds. */
+    Entries unsynced;
+    Entries log;
+    Entries base;   /* Where its log starts. There is a gap if this is not the snapshot. */
+    Entries beyond; /* Replica::reach_on_disk_ */
+    Entries owed;   /* What it will acknowledge once it has synced. */
+    byte fence;
+    byte first_epoch;
+    /* What it has told primaries. */
+    Entries held;
+    Entries held_unbroken;
+    bool has_led /* In the map's latest epoch. Only the checks know this. */
+};
+Box box[BOXES];
+
+typedef Claim {
+    byte term; /* Zero if there is no claim. */
+    byte claimant; /* A set of one box. */
+    byte voters;
+    byte first_epoch[BOXES];
+    Entries reach[BOXES];
+    Entries spliced; /* Zero until it has read the voters' disks. */
+    Entries spliced_from
+};
+Claim claim[OPEN_CLAIMS];
+
+/* The map, as it was at the end of each epoch. Its line-ups are those of the epochs from `settled` on. */
+byte epoch;
+byte members[EPOCHS];
+byte settled[EPOCHS];
+
+byte rounds[EPOCHS];     /* Terms drawn so far. */
+Entries log_of[TERMS];   /* All that each term's primary ever logs. Empty unless the term was won. */
+Entries commits;         /* Entries that three disks acknowledged. Each commits all that leads to it. */
+Entries committed;
+Entries saved;           /* The log through the last entry for which a client may have an acknowledgement. */
+
+byte claims, inputs, changes, restarts, bad_disks, slow_syncs, skips, snapshots;
+
+/* The choices of the present step. They are zero between steps. */
+byte b, c, e, n;
+bool slow;
+
+/* Scratch, never live outside a d_step. */
+hidden int i, j, k, count, listed, found, result, from, since, vouching, counted, entries, start, furthest, promised;
+hidden int is_quorum, is_all;
+
+#define FOR(v, first, end) v = first; do :: v >= (end) -> break :: else ->
+#define NEXT(v) ; v++ od; skip
+#define WHEN(condition) if :: !(condition) :: else ->
+#define END fi
+
+inline choose(choice, set) {
+    if
+    :: HAS(set, 0) -> choice = 0
+    :: HAS(set, 1) -> choice = 1
+    :: HAS(set, 2) -> choice = 2
+    :: HAS(set, 3) -> choice = 3
+    :: HAS(set, 4) -> choice = 4
+    fi
 }
-Copy box[BOXES];
 
-/* The map. A box is a keeper from when it leaves until three members are complete. */
-byte epoch = 1;
-bool recovering;
-byte leader;
-byte members = 7;
-byte complete = 7;
-byte keepers;
-
-byte history[ENTRIES]; /* The log that ends in each entry: what the links between entries spell out. */
-byte revealed = FIRST_ENTRY;
-
-byte changes, inputs, bad_disks, snapshots;
-
-/* Scratch, alive within one d_step. */
-hidden byte i, j, last, part, reach, quorum, point, other;
-
-#define DURABLE(b) COUNT(box[b].log & ~box[b].unsynced)
-
-inline find_last(set) {
-    last = 0;
-    for (i : 0 .. ENTRIES - 1) { last = (HAS(set, i) -> (i) : last) };
+/* Sets `result` to the epoch of a log's last entry. */
+inline find_epoch(a_log) {
+    result = 0;
+    do
+    :: (a_log) >= BIT(START_OF(result + 1)) -> result++
+    :: else -> break
+    od;
+    skip
 }
 
-/* part = the first `length` entries of the log. */
-inline find_prefix(entries, length) {
-    part = 0;
-    for (i : 0 .. ENTRIES - 1) { part = (COUNT(part) < (length) -> part | ((entries) & BIT(i)) : part) };
+/* Sets `listed` to the boxes of the line-ups from one epoch through another. */
+inline find_listed(first_, last_) {
+    listed = 0;
+    FOR(j, first_, last_ + 1) listed = listed | members[j] NEXT(j)
 }
 
-/* reach = the entries that these disks can splice a log to: replication/chain.cpp. part = all that they name. */
-inline find_reach(disks) {
-    reach = 0;
-    part = 0;
-    for (j : 0 .. BOXES - 1) {
-        if
-        :: HAS(disks, j) -> reach = reach | box[j].snapshot; part = part | box[j].journal | box[j].snapshot
-        :: else
-        fi
-    }
-    for (i : 0 .. ENTRIES - 1) {
-        reach = (HAS(part, i) && COVERS(reach | BIT(i), history[i]) -> reach | BIT(i) : reach)
-    }
+/* longest_chain and furthest_position: set `result` and `furthest`. */
+inline find_chain(journal_, snapshot_) {
+    result = snapshot_;
+    furthest = snapshot_;
+    FOR(j, 0, ENTRIES)
+        WHEN(HAS(journal_, j))
+            found = LOG_TO(j);
+            furthest = MAX(furthest, found);
+            WHEN(WITHIN(found, journal_ | (WITHIN(snapshot_, found) -> snapshot_ : 0))) result = MAX(result, found) END
+        END
+    NEXT(j)
+}
+
+/* Sets `count` to the index of a log's last entry. */
+inline find_length(a_log) {
+    count = 0;
+    FOR(k, 0, ENTRIES) count = count + HAS(a_log, k) NEXT(k)
 }

@@ -1,0 +1,146 @@
+/* How claim `c` is opened, answered and won: src/replication/election. */
+
+#define CLAIM_EPOCH EPOCH_OF(claim[c].term)
+#define IS_CLAIMANT HAS(claim[c].claimant, b)
+#define HAS_ANSWERS (IS_CLAIMANT && claim[c].voters != 0)
+
+/* Replica::reach */
+#define REACH(x) (PLANTED(REACH_LEAVES_OUT_UNSYNCED) -> (box[x].log & ~box[x].unsynced) : MAX(box[x].log, box[x].beyond))
+
+/* Membership::start_claim, on a map of epoch `n`, which need not be the latest. */
+#define NEXT_TERM (n * ROUNDS + rounds[n])
+#define MAY_CLAIM (n <= epoch && rounds[n] < ROUNDS && HAS(members[n], b) && PROMISE_TO(NEXT_TERM) > box[b].fence)
+inline open_claim() {
+    claims++;
+    FOR(i, 0, OPEN_CLAIMS) WHEN(HAS(claim[i].claimant, b)) end_claim(i) END NEXT(i);
+    claim[c].term = NEXT_TERM;
+    claim[c].claimant = BIT(b);
+    rounds[n]++
+}
+
+/* Membership::on(Claim) */
+#define MAY_PROMISE (claim[c].term != 0 && !HAS(claim[c].claimant, b) && !HAS(claim[c].voters, b) && claim[c].spliced == 0 && \
+                     PROMISE_TO(claim[c].term) >= box[b].fence && REACH(b) < BIT(BEGIN(claim[c].term)))
+inline promise() {
+    find_listed(settled[CLAIM_EPOCH], CLAIM_EPOCH);
+    WHEN(HAS(listed, b))
+        WHEN(!PLANTED(PROMISE_FENCES_NOTHING)) raise_fence(PROMISE_TO(claim[c].term)) END;
+        claim[c].voters = claim[c].voters | BIT(b);
+        claim[c].first_epoch[b] = box[b].first_epoch;
+        claim[c].reach[b] = REACH(b)
+    END
+}
+
+/* Claim::on(Promise): it takes the entries that voter `n` sent along, with no promise to their term. */
+#define MAY_CATCH_UP (HAS(claim[c].voters, n) && claim[c].reach[n] != box[b].log && WITHIN(box[b].log, claim[c].reach[n]))
+
+/* Sets `from` to the first epoch that a claimant must ask about. The primary of its last entry asked about the earlier. */
+inline find_first_asked(claimant_) {
+    find_epoch(box[claimant_].log);
+    from = (IS_UNBROKEN(claimant_) || PLANTED(BROKEN_LOG_SKIPS_LINE_UPS) -> result : 0)
+}
+
+/* quorum_of and has_heard_all, for the claimant and the voters in `counted`: set `is_quorum` and `is_all`. */
+inline find_quorum() {
+    counted = counted | BIT(b);
+    find_first_asked(b);
+    WHEN(PLANTED(OWN_LINE_UP_IS_SKIPPED) && from < CLAIM_EPOCH) from++ END;
+    WHEN(PLANTED(ONLY_THE_LAST_LINE_UP_IS_ASKED)) from = CLAIM_EPOCH END;
+    is_quorum = true;
+    is_all = true;
+    since = MAX(from, settled[CLAIM_EPOCH]);
+    FOR(j, since, CLAIM_EPOCH + 1)
+        WHEN(members[j] != members[since]) since = j END;
+        vouching = 0;
+        FOR(k, 0, BOXES)
+            found = (k == b -> box[b].first_epoch : claim[c].first_epoch[k]);
+            WHEN(HAS(counted & members[j], k) && (found <= since || PLANTED(RESTARTED_BOX_VOUCHES))) vouching++ END
+        NEXT(k);
+        WHEN(!WITHIN(members[j], counted))
+            is_all = false;
+            is_quorum = is_quorum && vouching + (PLANTED(ONE_VOUCHER_DOES) -> 3 : 2) >= BOXES_IN(members[j])
+        END
+    NEXT(j);
+    WHEN(PLANTED(ANY_TWO_ANSWERS_DO)) is_quorum = BOXES_IN(counted) >= 2 END
+}
+
+/* Membership::advance_claim. The term logs an input after its Begin if `n` says so. */
+inline win() {
+    found = claim[c].term;
+    end_claim(c);
+    WHEN(!PLANTED(CLAIMANT_NEVER_FENCES_ITSELF)) box[b].fence = PROMISE_TO(found) END;
+    box[b].owed = 0;
+    inputs = inputs + n;
+    WHEN(EPOCH_OF(found) == epoch && restarts < RESTARTS) box[b].has_led = true END;
+    log_of[found] = box[b].log | BIT(BEGIN(found)) | (n << (BEGIN(found) + 1))
+}
+
+/* Claim::wins_with_own_log */
+inline win_with_own_log() {
+    counted = 0;
+    FOR(k, 0, BOXES)
+        WHEN(claim[c].reach[k] <= box[b].log || PLANTED(FURTHER_PROMISES_COUNT)) counted = counted | BIT(k) END
+    NEXT(k);
+    counted = counted & claim[c].voters;
+    find_quorum();
+    WHEN(is_quorum && IS_UNBROKEN(b) && REACH(b) <= box[b].log) win() END
+}
+
+/* Claim::splice_from_disks, up to the moment when the disks are read. A voter may have restarted since it promised. */
+inline splice() {
+    counted = claim[c].voters;
+    find_quorum();
+    WHEN(is_quorum)
+        entries = 0;
+        start = 0;
+        promised = 0;
+        FOR(k, 0, BOXES)
+            WHEN(HAS(counted, k))
+                entries = entries | box[k].journal | (PLANTED(REACH_LEAVES_OUT_UNSYNCED) -> 0 : box[k].unsynced);
+                start = MAX(start, box[k].snapshot);
+                promised = MAX(promised, claim[c].reach[k])
+            END
+        NEXT(k);
+        find_chain(entries, start);
+        if
+        :: furthest >= BIT(BEGIN(claim[c].term))
+        :: else ->
+            WHEN(PLANTED(SPLICE_FORGETS_PROMISED_REACH)) promised = 0 END;
+            check_not_lost(is_all && CLAIM_EPOCH == epoch,
+                           result < furthest || (PLANTED(LOST_IF_SHORT_OF_A_PROMISE) && result < promised));
+            WHEN(result >= furthest && result >= promised)
+                WHEN(PLANTED(SPLICE_BY_INDEX_ALONE)) prefer_the_longest() END;
+                forget_votes(c);
+                claim[c].spliced = result | BIT(BEGIN(claim[c].term));
+                claim[c].spliced_from = start
+            END
+        fi
+    END
+}
+
+inline prefer_the_longest() {
+    FOR(j, 0, ENTRIES)
+        WHEN(HAS(entries, j))
+            find_length(result);
+            counted = count;
+            find_length(LOG_TO(j));
+            WHEN(count > counted) result = LOG_TO(j) END
+        END
+    NEXT(j)
+}
+
+/* Replica::adopt. Since it read the disks, the claimant may have taken more from the old primary, or saved a snapshot. */
+#define SPLICED (claim[c].spliced & BELOW(BEGIN(claim[c].term)))
+#define MAY_ADOPT (IS_CLAIMANT && claim[c].spliced != 0 && \
+                   (SPLICED >= REACH(b) || PLANTED(SPLICE_FORGETS_OWN_LATER_ENTRIES)) && \
+                   (claim[c].spliced_from >= box[b].snapshot || PLANTED(SPLICE_REPLACES_A_LATER_SNAPSHOT)))
+inline adopt() {
+    start = claim[c].spliced_from;
+    entries = SPLICED;
+    box[b].owed = 0;
+    box[b].beyond = 0;
+    box[b].log = start;
+    save_snapshot(start);
+    extend_to(entries);
+    win()
+}
