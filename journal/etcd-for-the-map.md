@@ -19,6 +19,8 @@ Users never see it. Hosts start it, and talk to its JSON gateway over mutual TLS
 
 ## Hiding the election
 
+This was needed until 0.4.0. A failover now needs no map, and etcd runs [over the links, with calmer timers](etcd-over-the-links.md).
+
 An election starts when the box dies, and so does detection. If the election ends first it costs nothing, provided
 that the coordinator finds the new leader at once. A request that a follower has passed to a frozen leader hangs for
 five seconds, so the client never waits on one request. It sends the swap to the leader that it knows. After 6 ms

@@ -18,6 +18,8 @@ rolled back an acknowledged write in two starts of four.
 
 ## How
 
+This is the design as of 0.4.0. Seats are now [kept until a successor votes](etcd-over-the-links.md).
+
 The host beside etcd's leader is the *steward*. That needs no election of ours, and a steward without a quorum can
 change nothing. Four times a second it announces the roster, and the answers say which seats are alive. It then takes
 one step: remove a dead seat, promote a learner, invite a box, or retire the seat of a box that is draining.

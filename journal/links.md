@@ -37,8 +37,8 @@ may have been welcomed just before the lower end dialled. So the higher end wait
 
 ## After a partition
 
-TCP doubles its pause with each loss, so after 15 s it may wait about as long again. Links cap that pause at 1 s where
-the kernel allows, give a connection up after 3 s without progress, and dial again with a short timeout.
+TCP doubles its pause with each loss, so after 15 s it may wait about as long again. Until 0.4.0, links capped that pause at 1 s where
+the kernel allowed, gave a connection up after 3 s without progress, and dialled again with a short timeout.
 
 Two boxes in a network namespace whose loopback was taken down, Linux 7.3, one try each:
 
@@ -46,4 +46,11 @@ Two boxes in a network namespace whose loopback was taken down, Linux 7.3, one t
 |---|---|---|---|---|---|---|---|
 | Packets in both directions again after, ms | 139 | 154 | 131 | 154 | 140 | 405 | 125 |
 
-**Not measured:** loss, kernels without the cap, and the handshakes of 400 boxes, which share one thread in each box.
+That cap needs Linux 6.15, which no Debian has. So a link now watches its own delivery. After 200 ms with no byte acknowledged, and once TCP
+has had to resend, it dials a second connection and keeps whichever moves first. A call opens a new attempt every 100 ms and keeps the earlier ones,
+so one rule serves a healed network and a distant peer. Closing the old connection first would be simpler, but a lossy link would then spend its
+time in handshakes (reasoned). A peer that is only slow to read causes no resends, so it is left alone.
+
+With the options of 6.15 refused, and cuts of 0.15 to 15 s made by nftables, packets passed both ways again after 5 to 64 ms, in 19 readings.
+
+**Not measured:** the handshakes of 400 boxes, which share one thread in each box.

@@ -34,3 +34,18 @@ longer, and eight silent ones used up 40 s. It now asks all at once.
 A box that returns learns from the map that it was removed, and its lanes' packets are dropped: it may have opened epochs above
 ours, so the check on epochs alone would not fence it. Its lanes never get that map, since they would erase their shards, and
 with them the only copy of what the box acknowledged while it was cut off.
+
+## A client must not see both
+
+Nothing can stop the majority, but a client that reaches both sides need not mix them. The map's `history` is the version of the last
+recovery. Each answer carries it, a client repeats the highest that it has seen, and a box with a lower one answers 503.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Revoke every token in a recovery | Needs no change to clients, and parts them completely. But after three real deaths every client would be locked out just when it is needed |
+| A new identity in `cluster.json` | Protects only those clients that are given the new file |
+| **A number that only rises, which clients learn** | Chosen. A client that never reaches the recovered side is not helped, and cannot be |
+
+When the two sides meet, nothing that a removed box says is believed. Before, its map was taken if its version was higher, as it is once that side
+has founded etcd twice, and the recovery would have been undone (read in the code). The removed box sees from its own map whether it went on without
+the others, and since when, and both statuses say so. They give a time and not a list of inputs, since `tandem replay` reads those from its files.

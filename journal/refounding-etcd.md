@@ -17,7 +17,7 @@ than one that some box has acted on. Silence proves nothing, since a seat that i
 
 ## How
 
-The first box that has not been removed is the founder. Every box must answer anyway, so no election is needed.
+The first box that serves in the newest map is the founder. Every such box must answer anyway, so no election is needed.
 
 1. It polls every box. Any with a newer map sends it, and that map may name more boxes to poll.
 2. If no seat has had a leader for a second, it asks for a promise with a higher number. A box that promises kills its
@@ -48,9 +48,28 @@ campaigns, so it named its dead leader for ever, and step 2 never came. We had c
 and our model of etcd had learners forget. Once it did not, the random faults failed too. A follower's word now counts only
 while its host hears a steward. Asking etcd whether the seat is a learner would be 2.5 s quicker, but mends this case alone.
 
+## Who is waited for
+
+At first every box was. So one that had died a week before, or had been added and never started, held up the founding for good.
+
+A box that has never joined, or was drained, is no longer needed. A box that is down is harder, since it may have returned in a map that the
+others lack. But a map is made only with a majority in touch, and at most two disks forget. So absent boxes that are down can be left out while they
+and two more are short of a majority: none of five, one of six or seven, ten of 25. Each still has a second in which to answer.
+
+Five boxes cannot do better. Let the map say that E is down. C and D die, E returns, and A, B and E run on. After a blackout A and B come back
+with old disks and E is slow to boot. That looks exactly like the case in which E never returned. `tandem box remove` ends the doubt.
+
+**Wrong guess: that the rule could be applied to any map.** In a new cluster's first map every box is down, and the existing test of a first
+founding failed at once. An absent box may then hold the only real map, so nobody is left out of a map in which nobody serves.
+
+A founder whose etcd fails to start, as on a full disk, asks the next in line to found in its place. An election among the boxes would have
+been a second protocol, and the ballots already keep two founders apart.
+
 ## Limits
 
-- One box that stays away holds up a founding until an operator names it. A cluster that was running keeps running
+- A drained box that has since returned is missed if two others missed its return and the remaining disks are old. That is the case above, accepted
+  because an operator was told that the box may be stopped.
+- One serving box that stays away holds up a founding until an operator names it. A cluster that was running keeps running
   meanwhile, but cannot fail over.
 - If the operator names boxes that are only cut off, and they hold a quorum, there are two clusters until they meet:
   see [naming-boxes-as-gone.md](naming-boxes-as-gone.md).
