@@ -90,7 +90,7 @@ struct Promise {
 // Answers a Claim, an Append or a Probe. Either it has promised a higher term, or its log is a better one to lead with.
 struct Refusal {
     ShardId shard = 0;
-    Term term{};  // The highest that it has promised.
+    Term term{};  // The highest that it has promised or claimed.
     Term refused{};
 };
 

@@ -51,11 +51,12 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
     const std::optional<Position> reach = replica.reach();
     if (from != box_of(claim.term) || !reach) return;
     voter_.note(claim.term);
-    const auto refuse = [&] { lane_.send(from, peer::Refusal{replica.shard(), voter_.promised(), claim.term}); };
-    if (claim.term < voter_.promised() || claim.term <= reach->term) return refuse();
+    const auto refuse = [&](Term higher) { lane_.send(from, peer::Refusal{replica.shard(), higher, claim.term}); };
+    if (claim.term < voter_.promised() || claim.term <= reach->term) return refuse(std::max(voter_.promised(), reach->term));
     if (claim.term != voter_.promised()) {
         if (primary || !voter_.listens_to(from)) return;
-        if (claim_ && claim_->term() > claim.term) return;  // That box will answer this one instead.
+        // That box will answer this one instead. If it leads, it will not, and must claim a higher term.
+        if (claim_ && claim_->term() > claim.term) return refuse(claim_->term());
     }
 
     const Log& log = replica.log();
@@ -66,7 +67,7 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
         TANDEM_RARE("a claimant is refused for its log");
         voter_.take_first_turn();
         lane_.has_election = true;
-        return refuse();
+        return refuse(voter_.promised());
     }
     end_claim();
     voter_.on_claim(claim.term);

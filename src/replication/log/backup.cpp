@@ -65,7 +65,8 @@ void Backup::on(const peer::Probe& probe) {
 }
 
 LogIndex Backup::held() const {
-    return matched_ ? std::min(*matched_, replica_.log().durable()) : LogIndex{};
+    const Log& log = replica_.log();
+    return matched_ ? std::min(std::max(*matched_, log.committed()), log.durable()) : LogIndex{};
 }
 
 void Backup::acknowledge() {
