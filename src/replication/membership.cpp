@@ -52,7 +52,8 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
     if (from != box_of(claim.term) || !reach) return;
     voter_.note(claim.term);
     const auto refuse = [&](Term higher) { lane_.send(from, peer::Refusal{replica.shard(), higher, claim.term}); };
-    if (claim.term < voter_.promised() || claim.term <= reach->term) return refuse(std::max(voter_.promised(), reach->term));
+    if (claim.term < voter_.promised() || claim.term <= reach->term)
+        return refuse(std::max(voter_.promised(), reach->term));
     if (claim.term != voter_.promised()) {
         if (primary || !voter_.listens_to(from)) return;
         // That box will answer this one instead. If it leads, it will not, and must claim a higher term.
@@ -260,7 +261,7 @@ void Membership::on_synced(WriteNumber through) {
 void Membership::sweep() {
     if (backup_) backup_->sweep();
     if (primary) primary->sweep();
-    if (download_ && (download_->is_abandoned() || !is_member())) {
+    if (download_ && (download_->is_abandoned() || !is_member() || plan().find(download_->source()) == nullptr)) {
         TANDEM_RARE("a copy is fetched from another box");
         ++sources_tried_;
         download_.reset();

@@ -17,7 +17,7 @@ using testing::ThrowsMessage;
 
 TEST(Founding, ChoosesMoreShardsForEachNodeInASmallCluster) {
     const BoxConfig config = found_cluster({.boxes = loopback_boxes(25, 7400), .nodes = 40}).configs.back();
-    EXPECT_EQ(config.shards, 2000);
+    EXPECT_EQ(config.shards, 250);
     EXPECT_EQ(found_cluster({.boxes = loopback_boxes(5, 7400), .nodes = 2}).configs.back().shards, 40);
     EXPECT_EQ(config.founders, 25);
     EXPECT_EQ(config.self, 24);

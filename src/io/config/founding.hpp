@@ -13,7 +13,7 @@ namespace tandem {
 struct ClusterSpec {
     std::vector<BoxAddress> boxes;
     std::uint16_t nodes = 2;   // On each box.
-    std::uint32_t shards = 0;  // Zero chooses two to four for each node.
+    std::uint32_t shards = 0;  // Zero chooses one for every four nodes, and at least 40.
     LaneId lanes = 0;          // Zero chooses by the nodes and this machine's cores.
     std::filesystem::path module;
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
