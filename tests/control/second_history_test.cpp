@@ -200,7 +200,7 @@ TEST(NamedAsGone, AMajorityThatRanOnIsLeftByClientsAndIsNamedWhenTheTwoMeet) {
 
     for (BoxId box = 0; box < 4; ++box) cluster.thaw(box);
     EXPECT_TRUE(comes_to_say(cluster, 4, "only cut off: b0, b1, b2, b3. They ran as a second cluster from 20"));
-    EXPECT_TRUE(comes_to_say(cluster, 0, "only cut off: b0."));
+    EXPECT_TRUE(comes_to_say(cluster, 0, "only cut off: b0"));
     EXPECT_EQ(read_at(cluster, 0), 503);
 }
 

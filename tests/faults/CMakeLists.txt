@@ -16,7 +16,8 @@ find_package(Python3 3.11 REQUIRED)
 add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
 
 # The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
-foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two bad_boots)
+foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
+                 bad_boots)
     add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
     set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} COST 60)

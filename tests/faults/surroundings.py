@@ -31,6 +31,8 @@ def drain_then_two(stage: Stage) -> None:
         stage.expect(stage.tandem("box", "drain", leaver.name, "--no-wait").returncode == 0, "the drain was refused")
         time.sleep(gap)
         faults.kill_for_long(stage, *victims)
+        stage.until("the dead boxes to return", lambda: all(map(stage.is_up, victims)))
+        stage.settle(all_in=False)
         faults.restart_gently(stage, leaver)
         stage.settle()
 

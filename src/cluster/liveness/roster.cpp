@@ -29,24 +29,34 @@ Instant time_of(std::uint8_t age, Instant written) {
 Roster::Roster(BoxId self, std::size_t known_boxes, Duration out_of_touch)
     : self_(self), out_of_touch_(out_of_touch), boxes_(known_boxes) {
     std::iota(boxes_.begin(), boxes_.end(), BoxId{0});
-    counted_ = boxes_;
+    counted_ = enlisted_ = boxes_;
     find_neighbours(known_boxes);
 }
 
 bool Roster::follow(const Map& map) {
     std::vector<BoxId> boxes;
     std::vector<BoxId> serving;
-    counted_.clear();
+    enlisted_.clear();
+    drained_.clear();
     for (const BoxId id : box_ids(map.boxes.size())) {
-        if (map.boxes[id].counts()) counted_.push_back(id);
+        if (map.boxes[id].counts()) enlisted_.push_back(id);
+        if (map.boxes[id].state == BoxState::drained) drained_.push_back(id);
         if (map.boxes[id].state != BoxState::removed) boxes.push_back(id);
         if (map.boxes[id].serves()) serving.push_back(id);
     }
+    counted_ = enlisted_;
     if (boxes == boxes_ && serving == serving_ && map.boxes.size() <= size()) return false;
     boxes_ = std::move(boxes);
     serving_ = std::move(serving);
     find_neighbours(map.boxes.size());
     return true;
+}
+
+void Roster::recount(Instant now) {
+    counted_ = enlisted_;
+    for (const BoxId box : drained_) {
+        if (counted_.size() <= 2 * faulty_at_once && hears_of(box, now)) counted_.push_back(box);
+    }
 }
 
 void Roster::find_neighbours(std::size_t size) {
@@ -96,6 +106,7 @@ void Roster::link_in_rings(const std::vector<BoxId>& boxes) {
 }
 
 agent_frame::News Roster::digest(Instant now) {
+    recount(now);
     agent_frame::News news{.graph = graph_, .wants_ages = serving_.empty()};
     const Ripples::Times all_heard = ripples_.all_heard(now);
     for (const Instant heard : all_heard) news.ripples += static_cast<char>(age_of(heard, now));

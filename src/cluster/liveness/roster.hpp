@@ -23,7 +23,8 @@ public:
     [[nodiscard]] std::size_t size() const { return heard_.size(); }
     // Without the removed ones.
     [[nodiscard]] const std::vector<BoxId>& boxes() const { return boxes_; }
-    // Those of which a majority is taken.
+    // Those of which a majority is taken. While they are too few to bear two deaths, drained boxes that are heard make
+    // up the number, since those can be called back.
     [[nodiscard]] const std::vector<BoxId>& counted() const { return counted_; }
     [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > counted_.size(); }
     // Neighbours watch each other. A box has about six that serve, however large the cluster or its losses.
@@ -39,6 +40,7 @@ public:
     [[nodiscard]] bool in_touch(Instant now) const;
 
 private:
+    void recount(Instant now);
     void find_neighbours(std::size_t size);
     void link_in_rings(const std::vector<BoxId>& boxes);
     void count_hops();
@@ -46,6 +48,8 @@ private:
     BoxId self_;
     Duration out_of_touch_;
     std::vector<BoxId> boxes_;
+    std::vector<BoxId> enlisted_;
+    std::vector<BoxId> drained_;
     std::vector<BoxId> counted_;
     std::vector<BoxId> serving_;
     std::vector<std::vector<BoxId>> neighbours_;

@@ -28,6 +28,10 @@ public:
         if (box(id).state == BoxState::down && ready && (condition.well_for >= probation(id) || is_needed(id))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
         }
+        if (box(id).state == BoxState::drained && ready && fewer_serve_than(copies_per_shard)) {
+            TANDEM_RARE("map: a drained box is called back");
+            set_state(id, BoxState::up);
+        }
         if (box(id).serves() && box(id).strikes > 0 && time_ - box(id).since > tuning_.forgiveness)
             draft_.edit().boxes[id].strikes = 0;
         if (box(id).state == BoxState::draining && !holds_copies(id)) set_state(id, BoxState::drained);
