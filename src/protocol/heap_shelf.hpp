@@ -20,11 +20,17 @@ public:
         use(held(shelved.bin)->view().substr(0, shelved.size));
     }
 
-    Shelved write(BinNumber bin, const std::function<void(Buffer&)>& fill) override {
+    void append(Shelved& written, ByteView bytes) override {
+        bytes.copy(held(written.bin)->open(written.size + bytes.size()) + written.size, bytes.size());
+        written.size += bytes.size();
+    }
+
+    Shelved write(BinNumber bin, const std::function<void(Buffer&)>& fill) {
         Buffer bytes;
         fill(bytes);
-        bytes.view().copy(held(bin)->open(bytes.size()), bytes.size());
-        return {bin, bytes.size()};
+        Shelved written{bin};
+        append(written, bytes.view());
+        return written;
     }
 
 private:

@@ -57,9 +57,12 @@ struct Follow {
     ShardId shard = 0;
 };
 
+// Of the state as it is now, though later entries may run before it is reported. One at a time for each shard.
 struct TakeSnapshot {
     ShardId shard = 0;
     BinNumber bin = 0;
+    bool to_save = false;  // It is for this box's disk, so the next increment counts from it.
+    Position extends;      // Of the snapshot on that disk, if an increment to it will do.
 };
 
 struct Drop {
@@ -119,6 +122,13 @@ struct Snapshot {
     Generation generation = 0;
     Position position;
     Shelved state;
+    Position extends;  // As in the order if it is an increment, and {0, 0} if it is whole.
+};
+
+// Replaying the entries since the last saved snapshot would take long. Repeated until one is taken.
+struct SnapshotDue {
+    ShardId shard = 0;
+    Generation generation = 0;
 };
 
 // The last word on each order that names a bin, whatever came of it: the node will not touch the bin again.
@@ -165,7 +175,8 @@ struct Census {
     std::vector<OfType> types;
 };
 
-using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, BinReturned, Faulted, Diverged, Census, Excused>;
+using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Diverged,
+                         Census, Excused>;
 
 }  // namespace from_node
 }  // namespace tandem

@@ -50,7 +50,8 @@ public:
     virtual ~NodeShelf() = default;
 
     virtual void read(Shelved shelved, const std::function<void(ByteView)>& use) = 0;
-    virtual Shelved write(BinNumber bin, const std::function<void(Buffer&)>& fill) = 0;
+    // Adds the bytes to what has been written so far, and counts them there.
+    virtual void append(Shelved& written, ByteView bytes) = 0;
 };
 
 }  // namespace tandem

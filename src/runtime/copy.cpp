@@ -108,12 +108,6 @@ void Copy::lead(Generation generation, Buffer& out) {
     report_as_primary(out);
 }
 
-void Copy::take_snapshot(NodeShelf& shelf, BinNumber bin, Buffer& out) {
-    if (stopped_) return;
-    const Shelved saved = shelf.write(bin, [&](Buffer& bytes) { save_snapshot(state_, bytes); });
-    reports_.put(out, from_node::Snapshot{state_.id, generation_, state_.position, saved});
-}
-
 void Copy::prefetch_head() const {
     const void* const tables = &state_.tallies;
     prefetch_bytes(this, static_cast<const char*>(tables) - reinterpret_cast<const char*>(this));

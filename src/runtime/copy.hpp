@@ -37,11 +37,13 @@ public:
     void lead(Generation generation, Buffer& out);
     void expect(const event::Park& park) { parks_.push_back(park); }
     void follow() { leading_ = false; }
-    void take_snapshot(NodeShelf& shelf, BinNumber bin, Buffer& out);
 
     // Starts to load what every entry touches, without waiting for any of it.
     void prefetch_head() const;
     [[nodiscard]] const ShardState& state() const { return state_; }
+    [[nodiscard]] ShardState& state() { return state_; }
+    [[nodiscard]] Generation generation() const { return generation_; }
+    [[nodiscard]] bool is_stopped() const { return stopped_; }
 
 private:
     static constexpr WallTime never = WallTime::max();

@@ -1,10 +1,12 @@
 #include "runtime/node_core.hpp"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "base/rare.hpp"
 #include "runtime/copy.hpp"
 #include "runtime/execute/prefetcher.hpp"
+#include "runtime/snapshot/snapshotter.hpp"
 
 namespace tandem {
 namespace {
@@ -24,7 +26,8 @@ ShardId shard_in(const auto& order) {
 
 class NodeCore::Shards {
 public:
-    explicit Shards(const NodeOptions& options) : workspace_(options), shelf_(options.shelf) {}
+    explicit Shards(const NodeOptions& options)
+        : workspace_(options), shelf_(options.shelf), clock_(options.clock), snapshot_options_(options.snapshots) {}
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
@@ -51,10 +54,12 @@ public:
             if (slot.backlog.empty()) slot.backlog = Buffer();
             return slot.backlog.empty();
         });
+        for (const ShardId shard : std::vector(snapshotting_.begin(), snapshotting_.end()))
+            write_piece(slots_[shard], out);
         reports_.flush(out);
     }
 
-    [[nodiscard]] bool has_backlog() const { return !waiting_.empty(); }
+    [[nodiscard]] bool has_backlog() const { return !waiting_.empty() || !snapshotting_.empty(); }
     bool take_dropped() { return std::exchange(workspace_.has_freed_much, false); }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
 
@@ -63,7 +68,9 @@ private:
         std::unique_ptr<runtime::Copy> copy;  // Null before a Load and after a Drop.
         std::uint64_t round = 0;              // In which `share_left` was last topped up.
         std::int64_t share_left = 0;
-        Buffer backlog;  // Frames of to_node::Any.
+        Duration unsaved_work{};  // Spent on entries since a snapshot was last saved or said to be due.
+        Buffer backlog;           // Frames of to_node::Any.
+        std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
     };
 
     // Prefetches for the first few whole orders, and returns those.
@@ -103,18 +110,28 @@ private:
     }
 
     void obey(Slot& slot, const to_node::Load& load, Buffer& out) {
-        slot.copy.reset();  // First, so that the node never holds the shard twice.
+        drop(slot, out);  // First, so that the node never holds the shard twice.
         const auto load_from = [&](ByteView snapshot) {
             slot.copy = std::make_unique<runtime::Copy>(load, snapshot, workspace_, reports_, out);
+            if (slot.copy->is_stopped()) return;
+            slot.snapshotter = std::make_unique<runtime::Snapshotter>(
+                slot.copy->state(), runtime::sizes_of_layers(snapshot), snapshot_options_);
         };
         if (load.snapshot.size == 0) return load_from({});
         shelf_->read(load.snapshot, load_from);
         reports_.put(out, from_node::BinReturned{load.snapshot.bin});
     }
-    static void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
+    void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
+        if (!slot.copy) return;
+        const Instant began = now();
         // A malformed entry decodes as index zero, which the copy reports as out of order.
-        if (slot.copy)
-            slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
+        slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
+        if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
+        slot.unsaved_work += now() - began;
+        if (slot.unsaved_work < snapshot_options_.longest_replay) return;
+        if (slot.unsaved_work < slot.snapshotter->longest_replay()) return;
+        slot.unsaved_work = {};
+        reports_.put(out, from_node::SnapshotDue{slot.copy->state().id, slot.copy->generation()});
     }
     static void obey(Slot& slot, const to_node::Lead& lead, Buffer& out) {
         if (slot.copy) slot.copy->lead(lead.generation, out);
@@ -126,20 +143,53 @@ private:
         if (slot.copy) slot.copy->follow();
     }
     void obey(Slot& slot, const to_node::TakeSnapshot& take, Buffer& out) {
-        if (slot.copy) slot.copy->take_snapshot(*shelf_, take.bin, out);
-        reports_.put(out, from_node::BinReturned{take.bin});
+        if (!slot.snapshotter) return reports_.put(out, from_node::BinReturned{take.bin});
+        while (slot.snapshotter->is_taking()) write_piece(slot, out);
+        if (take.to_save) slot.unsaved_work = {};
+        slot.snapshotter->begin(take);
+        snapshotting_.insert(take.shard);
+        write_piece(slot, out);
     }
-    void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& /*out*/) {
+    void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& out) {
         workspace_.has_freed_much |= slot.copy != nullptr;
+        drop(slot, out);
+    }
+
+    [[nodiscard]] Instant now() const { return clock_ == nullptr ? Instant{} : clock_(); }
+
+    void write_piece(Slot& slot, Buffer& out) {
+        std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
+        if (!taken) return;
+        taken->generation = slot.copy->generation();
+        reports_.put(out, *taken);
+        return_bin(slot, out);
+    }
+
+    void return_bin(const Slot& slot, Buffer& out) {
+        snapshotting_.erase(slot.copy->state().id);
+        reports_.put(out, from_node::BinReturned{slot.snapshotter->bin()});
+    }
+
+    void stop_snapshots(Slot& slot, Buffer& out) {
+        if (slot.snapshotter && slot.snapshotter->is_taking()) return_bin(slot, out);
+        slot.snapshotter.reset();
+    }
+
+    void drop(Slot& slot, Buffer& out) {
+        stop_snapshots(slot, out);
         slot.copy.reset();
+        slot.unsaved_work = {};
     }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
     NodeShelf* shelf_;
+    Instant (*clock_)();
+    SnapshotOptions snapshot_options_;
     runtime::Reports reports_;
     std::uint64_t round_ = 0;
     boost::unordered_flat_map<ShardId, Slot> slots_;
     std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
+    std::set<ShardId> snapshotting_;
 };
 
 NodeCore::NodeCore(const NodeOptions& options) : shards_(std::make_unique<Shards>(options)) {}

@@ -17,14 +17,22 @@ class Module;
 // Throws std::runtime_error if the module cannot be loaded. The copy that needed it then reports Diverged.
 using ModuleSource = std::function<std::shared_ptr<const Module>(ModuleHash)>;
 
+struct SnapshotOptions {
+    std::size_t piece_bytes = std::size_t{256} << 10U;  // How much of a snapshot is written between other work.
+    // Of their base. At 50, loading reads half as much again as the state, and saving writes three times what changed.
+    std::uint64_t most_increments_percent = 50;
+    Duration longest_replay = std::chrono::seconds(1);
+};
+
 struct NodeOptions {
     std::uint32_t shard_count = 0;
     ModuleHash first_module{};  // What every shard runs until a deploy. Zero: no code, so inputs are refused.
     ModuleSource modules;
-    Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
+    Instant (*clock)() = nullptr;  // It affects only what a primary proposes, and when a snapshot is due.
     NodeShelf* shelf = nullptr;
     SpillOptions spill;
     std::vector<std::uint64_t> distrusted;  // The ids of the chores in which earlier nodes died.
+    SnapshotOptions snapshots;
 };
 
 class NodeCore {
@@ -39,7 +47,7 @@ public:
     std::size_t receive(ByteView frames, Buffer& out);
 
     [[nodiscard]] bool has_backlog() const;
-    // Gives each shard with queued orders one more share.
+    // Gives each shard with queued orders one more share, and writes a piece of each snapshot.
     void work(Buffer& out);
 
     // Whether a shard, or much of one, has been dropped and its memory freed since the last call.

@@ -19,10 +19,8 @@ TEST(Shelf, TheLaneSeesWhatANodeWroteAndOtherBinsAreUntouched) {
     const BinPtr other = shelf.shelve("other");
     const BinPtr bin = shelf.take_bin();
     const std::string snapshot(std::size_t{20} << 20U, 's');
-    {
-        const MappedBin memory = map_bin(shelf.memory_fd(), bin->number(), bin_capacity);
-        BorrowedBuffer(memory.get(), bin_capacity).buffer().append(snapshot);
-    }
+    ASSERT_EQ(::pwrite(shelf.memory_fd(), snapshot.data(), snapshot.size(), start_of_bin(bin->number())),
+              snapshot.size());
     bin->open(snapshot.size());
     EXPECT_TRUE(bin->view() == snapshot);
     EXPECT_EQ(other->view(), "other");

@@ -6,4 +6,4 @@ tandem_test(runtime runtime_rig)
 
 find_package(benchmark REQUIRED)
 add_executable(runtime_benchmark benchmark.cpp)
-target_link_libraries(runtime_benchmark PRIVATE tandem_runtime benchmark::benchmark_main)
+target_link_libraries(runtime_benchmark PRIVATE tandem_runtime tandem_pipe benchmark::benchmark_main)

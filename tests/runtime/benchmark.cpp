@@ -9,8 +9,9 @@
 #include <tandem/tandem.hpp>
 
 #include "base/os/cpu_clock.hpp"
+#include "io/pipe/host_shelf.hpp"
+#include "io/pipe/shelf_memory.hpp"
 #include "module/module.hpp"
-#include "protocol/heap_shelf.hpp"
 #include "runtime/node_core.hpp"
 #include "runtime/state/letters.hpp"
 
@@ -86,7 +87,10 @@ struct Shape {
 // One node and the log that it is fed. Every shard leads, which costs a little more than following.
 class LoadedNode {
 public:
-    explicit LoadedNode(Shape shape) : shards_(shape.shards) {
+    explicit LoadedNode(Shape shape, NodeShelf* shelf = nullptr)
+        : core_({shard_count, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); },
+                 steady_now, shelf}),
+          shards_(shape.shards) {
         for (ShardId shard = 0; shard < shape.shards; ++shard) {
             order(to_node::Load{.shard = shard});
             order(to_node::Lead{.shard = shard});
@@ -157,14 +161,20 @@ public:
         while (core_.has_backlog()) core_.work(reports_);
     }
 
+    // One turn of a node's loop. False if it has nothing left to do.
+    bool turn() {
+        reports_.clear();
+        orders_.consume(core_.receive(orders_.view(), reports_));
+        core_.work(reports_);
+        return core_.has_backlog();
+    }
+
     [[nodiscard]] ByteView reports() const { return reports_.view(); }
 
     void gather_notes() {
         const auto keep = [&](const from_node::Propose& propose) { shards_[propose.shard].note = propose.payload; };
         wire::for_each_frame<from_node::Any>(reports(), wire::Overloaded{keep, [](const auto&) {}});
     }
-
-    HeapShelf shelf;
 
 private:
     static constexpr std::uint32_t shard_count = 2000;
@@ -198,8 +208,7 @@ private:
         events_.clear();
     }
 
-    NodeCore core_{{shard_count, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); },
-                    nullptr, &shelf}};
+    NodeCore core_;
     std::vector<Shard> shards_;
     std::mt19937 random_{1};
     Buffer events_;
@@ -260,17 +269,49 @@ void grouped(benchmark::State& state) {
 }
 BENCHMARK(grouped)->Arg(1)->Arg(16)->UseManualTime()->Iterations(2000);
 
-// The arguments are the processes, and the bytes of each.
+// The arguments are the processes, the bytes of each, and the events between two snapshots. With none, each is whole.
+// An entry of ten events comes with every tenth piece. `pause_ms` is the longest turn, in processor time.
 void snapshot(benchmark::State& state) {
-    LoadedNode node({1, static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1))});
-    const BinPtr bin = node.shelf.take_bin();
+    const Shape shape{1, static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1))};
+    ::dup2(STDERR_FILENO, shelf_memory_fd);  // So that the shelf does not take that number for its own.
+    HostShelf host_shelf;
+    ::dup2(host_shelf.memory_fd(), shelf_memory_fd);
+    InheritedShelf shelf;
+    LoadedNode node(shape, &shelf);
+    from_node::Snapshot taken;
+    std::chrono::duration<double, std::milli> longest{};
+    const auto take = [&] {
+        const BinPtr bin = host_shelf.take_bin();
+        node.order(to_node::TakeSnapshot{0, bin->number(), true, state.range(2) == 0 ? Position{} : taken.position});
+        const std::chrono::nanoseconds start = os::cpu_time();
+        for (int piece = 1, more = 1; more != 0; ++piece) {
+            if (piece % 10 == 0) node.queue_entries(1, 10, shape.processes_each);
+            const std::chrono::nanoseconds began = os::cpu_time();
+            more = node.turn() ? 1 : 0;
+            longest = std::max<decltype(longest)>(longest, os::cpu_time() - began);
+            const auto keep = [&](const from_node::Snapshot& snapshot) { taken = snapshot; };
+            wire::for_each_frame<from_node::Any>(node.reports(), wire::Overloaded{keep, [](const auto&) {}});
+        }
+        return std::chrono::duration<double>(os::cpu_time() - start).count();
+    };
+    take();
     for ([[maybe_unused]] auto round : state) {
-        node.order(to_node::TakeSnapshot{.bin = bin->number()});
+        node.queue_entries(static_cast<int>(state.range(2)), 1, shape.processes_each);
         node.run();
+        state.SetIterationTime(take());
     }
-    state.counters["bytes"] = static_cast<double>(bin->view().size());
+    state.counters["bytes"] = static_cast<double>(taken.state.size);
+    state.counters["pause_ms"] = longest.count();
 }
-BENCHMARK(snapshot)->Args({75, 16'384})->Args({2500, 100})->Unit(benchmark::kMicrosecond);
+BENCHMARK(snapshot)
+    ->Args({1200, 16'384, 0})
+    ->Args({65'536, 16'384, 0})
+    ->Args({65'536, 16'384, 655})
+    ->Args({1'000'000, 100, 0})
+    ->Args({1, 64 << 20, 0})
+    ->UseManualTime()
+    ->Iterations(3)
+    ->Unit(benchmark::kMillisecond);
 
 // Heap bytes for each idle process, beyond its own object.
 void overhead(benchmark::State& state) {

@@ -17,6 +17,7 @@ using enum Verb;
 class Story : public testing::Test {
 protected:
     void TearDown() override {
+        rig.finish_snapshots();
         EXPECT_THAT(rig.divergences, IsEmpty());
         for (ShardId shard = 0; shard < shard_count; ++shard) {
             EXPECT_TRUE(rig.snapshot_of(shard, true) == rig.snapshot_of(shard, false)) << "shard " << shard;

@@ -104,7 +104,7 @@ TEST(Resting, OnlyASmallProcessWithNothingElseRests) {
         Process& process = table.find_or_add(name);
         EXPECT_EQ(process.instance.start(*program.type_of(name)), std::nullopt);
         prepare(process, *static_cast<Worker*>(process.instance.object()));
-        table.rest(process, [](const Process& /*process*/) {});
+        table.rest(process.place, [](const Process& /*process*/) {});
         return table.awake_at(table.size() - 1) == nullptr;
     };
     EXPECT_TRUE(rests("w/small", [](Process&, Worker& worker) { worker.ballast = "kept"; }));

@@ -30,10 +30,57 @@ void Rig::order(NodeCore& node, const Order& order) {
     hear(reports.view(), &node == primary_.get());
 }
 
+void Rig::work(NodeCore& node) {
+    Buffer reports;
+    node.work(reports);
+    hear(reports.view(), &node == primary_.get());
+}
+
+void Rig::finish_snapshots() {
+    for (NodeCore* const node : {primary_.get(), backup_.get()}) {
+        while (node->has_backlog()) work(*node);
+    }
+}
+
+void Rig::keep_saving(ShardId id) {
+    Saved& saved = saved_[id];
+    work(*backup_);
+    if (saved.bin || fault_ || saved.entries_to_wait-- > 0) return;
+    saved.expected = snapshot_of(id, false);
+    saved.entries_to_wait = saved.expected.size() / 2000;
+    saved.bin = shelf_.take_bin();
+    order(*backup_, to_node::TakeSnapshot{id, saved.bin->number(), true, saved.position});
+}
+
+void Rig::check_saved(const from_node::Snapshot& snapshot) {
+    Saved& saved = saved_[snapshot.shard];
+    if (snapshot.extends == Position{}) saved.layers.clear();
+    saved.layers += saved.bin->view();
+    saved.position = snapshot.position;
+    if (loaded_and_saved(snapshot.shard, saved.layers) == saved.expected) return;
+    divergences.push_back(
+        fmt::format("a snapshot of shard {} in pieces is not the state that it began from", snapshot.shard));
+}
+
+std::string loaded_and_saved(ShardId shard, ByteView snapshot) {
+    HeapShelf shelf;
+    const BinPtr loaded = shelf.shelve(snapshot);
+    const BinPtr saved = shelf.take_bin();
+    NodeCore node({shard_count, {}, test_module, nullptr, &shelf});
+    Buffer orders;
+    Buffer reports;
+    wire::put_frame<to_node::Any>(orders, to_node::Load{.shard = shard, .snapshot = loaded->contents()});
+    wire::put_frame<to_node::Any>(orders, to_node::TakeSnapshot{shard, saved->number()});
+    node.receive(orders.view(), reports);
+    while (node.has_backlog()) node.work(reports);
+    return std::string(saved->view());
+}
+
 Rig::Rig(ModuleHash first_module, bool in_format_2) {
     NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     primary_ = std::make_unique<NodeCore>(options);
     options.spill = {spill_file, 0, 1000};  // Unlike the other node's, since that must not make them differ.
+    options.snapshots = {.piece_bytes = 64, .most_increments_percent = 2000};
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
         replay(shard);
@@ -69,9 +116,16 @@ void Rig::hear(ByteView reports, bool from_primary) {
             if (!drops_notes) proposals_.emplace_back(propose.shard, propose.payload);
         },
         [&](const from_node::Snapshot& snapshot) {
+            const BinPtr& saving = saved_[snapshot.shard].bin;
+            if (saving && saving->number() == snapshot.state.bin) return check_saved(snapshot);
             shelf_.read(snapshot.state, [&](ByteView state) { last_snapshot_ = state; });
         },
-        [](const from_node::BinReturned&) {},
+        [](const from_node::SnapshotDue&) {},
+        [&](const from_node::BinReturned& returned) {
+            for (Saved& saved : saved_) {
+                if (saved.bin && saved.bin->number() == returned.bin) saved.bin.reset();
+            }
+        },
         [&](const from_node::Faulted& faulted) {
             fault_ = {faulted.shard, {faulted.step, std::string(faulted.reason)}};
         },
@@ -105,6 +159,7 @@ void Rig::append(ShardId id, ByteView events) {
     shard.entries.push_back(wire::encode(Entry{id, shard.position, shard.position.term, now, events}));
     order(*primary_, to_node::Execute{shard.entries.back()});
     order(*backup_, to_node::Execute{shard.entries.back()});
+    keep_saving(id);
     park_after_faults(id);
 }
 
@@ -125,6 +180,7 @@ void Rig::park_after_faults(ShardId id) {
 
 void Rig::replay(ShardId id) {
     const Shard& shard = shards[id];
+    saved_[id].position = {};
     for (NodeCore* const node : {primary_.get(), backup_.get()}) {
         order(*node,
               to_node::Load{id, 0, shard.snapshot_position, shelf_.shelve(shard.snapshot)->contents(), shard.parks});
@@ -241,7 +297,10 @@ std::vector<Report> Rig::records(std::string_view process) {
 
 std::string Rig::snapshot_of(ShardId shard, bool primary) {
     last_snapshot_.clear();
-    order(primary ? *primary_ : *backup_, to_node::TakeSnapshot{shard, shelf_.take_bin()->number()});
+    const BinPtr bin = shelf_.take_bin();
+    NodeCore& node = primary ? *primary_ : *backup_;
+    order(node, to_node::TakeSnapshot{shard, bin->number()});
+    while (node.has_backlog()) work(node);
     return last_snapshot_;
 }
 
@@ -251,6 +310,7 @@ void Rig::reload_backup(ShardId id) {
     shard.snapshot_position = shard.position;
     shard.entries.clear();
     shard.parks.clear();
+    saved_[id] = {shard.position, shard.snapshot};
     order(*backup_, to_node::Load{id, 0, shard.position, shelf_.shelve(shard.snapshot)->contents(), {}});
 }
 
@@ -263,6 +323,8 @@ void Rig::go_back_to(ShardId id, LogIndex index) {
 }
 
 void Rig::fail_over() {
+    finish_snapshots();
+    for (Saved& saved : saved_) saved = {};
     std::swap(primary_, backup_);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
         shards[shard].wake.reset();

@@ -110,6 +110,8 @@ public:
     // Both copies are loaded again and replay the log, as after a power cut.
     void restart(ShardId id);
     std::string snapshot_of(ShardId shard, bool primary);
+    // Ends every snapshot in pieces, and checks it.
+    void finish_snapshots();
 
     WallTime now{std::chrono::hours(500'000)};
     std::set<ShardId> stopped;  // These take no messages.
@@ -123,6 +125,19 @@ public:
     std::shared_ptr<HeapSpillFile> spill_file = std::make_shared<HeapSpillFile>();  // Of the first backup.
 
 private:
+    // All along, the backup saves snapshots in tiny pieces between its entries, and increments where it may. Each must
+    // load as the state that the backup had when it began, so every story also tests that no change goes unnoticed.
+    struct Saved {
+        Position position;
+        std::string layers;
+        BinPtr bin;  // Set while one is being taken.
+        std::string expected;
+        std::size_t entries_to_wait = 0;
+    };
+
+    void keep_saving(ShardId id);
+    void check_saved(const from_node::Snapshot& snapshot);
+    void work(NodeCore& node);
     template <class Order>
     void order(NodeCore& node, const Order& order);
     void hear(ByteView reports, bool from_primary);
@@ -141,9 +156,13 @@ private:
     std::deque<std::pair<ShardId, std::string>> proposals_;
     std::optional<std::pair<ShardId, event::Park>> fault_;
     std::string last_snapshot_;
+    std::vector<Saved> saved_{shard_count};
     std::uint64_t last_id_ = 0;
     std::uint64_t last_key_ = 1'000'000;
 };
+
+// What a fresh node gives as a whole snapshot once it has loaded that one.
+std::string loaded_and_saved(ShardId shard, ByteView snapshot);
 
 std::vector<Report> reports_in(ByteView records);
 

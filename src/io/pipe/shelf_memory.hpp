@@ -1,9 +1,12 @@
 // A shelf's memory is one sparse file without a name, in which each bin has a stretch of its own.
-// A node maps a bin only while it obeys an order for it, so no handler can scribble on a snapshot.
+// A node maps a bin only while it loads from it, and writes with system calls, so no handler can scribble on a
+// snapshot.
 #pragma once
 
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include "base/os/error.hpp"
 #include "base/os/shared_mapping.hpp"
 #include "protocol/shelf.hpp"
 
@@ -31,11 +34,15 @@ public:
         use({map_bin(shelf_memory_fd, shelved.bin, shelved.size).get(), shelved.size});
     }
 
-    Shelved write(BinNumber bin, const std::function<void(Buffer&)>& fill) override {
-        const MappedBin memory = map_bin(shelf_memory_fd, bin, bin_capacity);
-        BorrowedBuffer bytes(memory.get(), bin_capacity);
-        fill(bytes.buffer());
-        return {bin, bytes.buffer().size()};
+    void append(Shelved& written, ByteView bytes) override {
+        while (!bytes.empty()) {
+            const off_t end = start_of_bin(written.bin) + static_cast<off_t>(written.size);
+            const ssize_t count = ::pwrite(shelf_memory_fd, bytes.data(), bytes.size(), end);
+            if (count < 0 && errno == EINTR) continue;
+            const auto added = static_cast<std::size_t>(os::checked(count, "cannot write a snapshot's memory"));
+            written.size += added;
+            bytes.remove_prefix(added);
+        }
     }
 };
 

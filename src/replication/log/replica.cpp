@@ -90,6 +90,7 @@ void Replica::cut_after(LogIndex index) {
 
 void Replica::commit_through(LogIndex index) {
     log_.commit_through(index);
+    save_committed_increment();
     bool new_verdict = false;
     while (!uncommitted_parks_.empty() && uncommitted_parks_.front().first <= index) {
         latest_verdict_ = uncommitted_parks_.front().first;
@@ -257,10 +258,12 @@ void Replica::on_snapshot_saved(Position position) {
 
 void Replica::request_snapshot(bool to_save) {
     if (state_ != State::live) return;
-    snapshot_to_save_ |= to_save;
+    (to_save ? snapshot_to_save_ : snapshot_to_hand_over_) = true;
     feed();
     if (state_ != State::live || std::exchange(snapshot_requested_, true)) return;
-    lane_.order(node_, to_node::TakeSnapshot{shard_, lane_.lend(node_, lane_.ports.shelf().take_bin())});
+    const BinNumber bin = lane_.lend(node_, lane_.ports.shelf().take_bin());
+    const Position extends = snapshot_to_hand_over_ ? Position{} : lane_.store.snapshot_to_extend(shard_);
+    lane_.order(node_, to_node::TakeSnapshot{shard_, bin, snapshot_to_save_, extends});
 }
 
 void Replica::on(const from_node::Snapshot& snapshot) {
@@ -268,12 +271,28 @@ void Replica::on(const from_node::Snapshot& snapshot) {
     if (lent == lane_.lent_bins.end()) return;
     lent->second.bin->open(snapshot.state.size);
     taken_ = ShardSnapshot{snapshot.position, lent->second.bin};
+    taken_extends_ = snapshot.extends;
+    save_committed_increment();
+}
+
+void Replica::save_committed_increment() {
+    if (!is_taken_committed() || taken_extends_ == Position{}) return;
+    TANDEM_RARE("a snapshot is extended");
+    const ShardSnapshot increment = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
+    snapshot_requested_ = false;
+    // Otherwise the store has found the file damaged meanwhile.
+    if (lane_.store.snapshot_to_extend(shard_) == taken_extends_) {
+        snapshot_to_save_ = false;
+        last_saved_ = increment.position;
+        lane_.store.extend_snapshot(shard_, increment.position, increment.state);
+    }
+    if (snapshot_to_save_ || snapshot_to_hand_over_) request_snapshot(snapshot_to_save_);
 }
 
 ShardSnapshot Replica::take_snapshot() {
     TANDEM_CHECK(taken_.has_value());
     ShardSnapshot snapshot = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
-    snapshot_requested_ = false;
+    snapshot_requested_ = snapshot_to_hand_over_ = false;
     if (std::exchange(snapshot_to_save_, false)) save(snapshot);
     return snapshot;
 }

@@ -81,13 +81,14 @@ public:
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);
     void on(const from_node::Snapshot& snapshot);
+    void on(const from_node::SnapshotDue& /*due*/) { request_snapshot(true); }
 
     // Snapshots. One that came from another box is saved and loaded.
     void install(const ShardSnapshot& snapshot);
     void on_snapshot_saved(Position position);
     void request_snapshot(bool to_save);
     // Hands over a requested snapshot, once its last entry is committed.
-    [[nodiscard]] bool has_snapshot_ready() const { return taken_ && taken_->position.index <= log_.committed(); }
+    [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && taken_extends_ == Position{}; }
     ShardSnapshot take_snapshot();
 
     // A handler that is not deterministic can fail on being replayed. Parking it then would take back sends that have
@@ -109,6 +110,8 @@ private:
     void load(Position position, const BinPtr& snapshot);
     void feed();
     void save(const ShardSnapshot& snapshot);
+    [[nodiscard]] bool is_taken_committed() const { return taken_ && taken_->position.index <= log_.committed(); }
+    void save_committed_increment();
 
     LaneContext& lane_;
     ShardId shard_;
@@ -117,6 +120,7 @@ private:
     bool ahead_ = false;
     bool snapshot_requested_ = false;
     bool snapshot_to_save_ = false;
+    bool snapshot_to_hand_over_ = false;
     Generation load_generation_ = 0;
     Log log_;
     ShardClock clock_;
@@ -129,6 +133,7 @@ private:
     Instant replay_at_;
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
+    Position taken_extends_;  // {0, 0} unless it is an increment.
     std::optional<Position> installing_;
     std::uint64_t read_ticket_ = 0;
     std::uint64_t opening_ticket_ = 0;

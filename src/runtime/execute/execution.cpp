@@ -98,12 +98,15 @@ void excuse_silence(ShardState& shard, const Entry& entry) {
 }
 
 // The latest records of a process that has ended go by their age alone, unless its type asks for more than is usual.
-void expire_ended_output(ShardState& shard, Process& process, const Retention& retention) {
-    OutputLog& log = process.output->log;
+void expire_ended_output(ShardState& shard, const Process& ended, const Retention& retention) {
     if (shard.in_format_2 || retention.records > limits::output_records) return;
-    if (log.has_records_since(shard.served() - retention.age)) {
+    if (ended.output->log.has_records_since(shard.served() - retention.age)) {
         shard.has_expiring = true;
-    } else if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
+        return;
+    }
+    Process& process = shard.processes.at(ended.place);
+    OutputLog& log = process.output->log;
+    if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
         log = OutputLog(log.latest());
     } else {
         shard.last_records.add(process.name, log.latest());
@@ -113,13 +116,16 @@ void expire_ended_output(ShardState& shard, Process& process, const Retention& r
     }
 }
 
-void expire(ShardState& shard, Process& process) {
-    process.producers.expire_replies(shard.served());
+// It asks for a process to change only if it must, or every sweep would put all of them into the next snapshot.
+void expire(ShardState& shard, const Process& process) {
+    if (process.producers.has_replies()) shard.processes.at(process.place).producers.expire_replies(shard.served());
     shard.has_expiring |= process.producers.has_replies();
     if (!process.output) return;
     const ProcessType* const type = shard.type_of(process.name);
     const Retention retention = type == nullptr ? Retention{} : type->retention;
-    process.output->log.trim(shard.served(), retention);
+    if (process.output->log.has_expired(shard.served(), retention)) {
+        shard.processes.at(process.place).output->log.trim(shard.served(), retention);
+    }
     shard.has_expiring |= process.output->log.has_expiring(retention);
     if (!process.is_alive()) expire_ended_output(shard, process, retention);
 }
@@ -134,7 +140,7 @@ void sweep(ShardState& shard) {
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
     for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
-        if (Process* const process = shard.processes.awake_at(place)) expire(shard, *process);
+        if (const Process* const process = shard.processes.awake_at(place)) expire(shard, *process);
     }
     shard.last_records.merge();
 }

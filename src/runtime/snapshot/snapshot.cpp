@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "runtime/serve/census.hpp"
+#include "runtime/snapshot/layers.hpp"
 #include "runtime/state/idleness.hpp"
 
 namespace tandem::runtime {
@@ -57,7 +58,7 @@ struct LaterTies {
 };
 
 struct Life {
-    std::uint32_t module = 0;  // A place in `ran`.
+    std::uint32_t module = 0;  // A place in its layer's modules.
     std::uint64_t events = 0;
     std::uint32_t audited_size = 0;
     std::uint8_t audit_shift = 0;
@@ -143,8 +144,8 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     if (ties.has_backlog() && (!shard.in_format_2 || ties.has_used_slice())) shard.awaiting_tick.insert(process.name);
 }
 
-void save_life(const ShardState& shard, const Process& process, Buffer& out) {
-    const auto module = std::ranges::find(shard.ran, process.instance.type().program->hash()) - shard.ran.begin();
+void save_life(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
+    const auto module = std::ranges::find(modules, process.instance.type().program->hash()) - modules.begin();
     wire::put(out, Life{static_cast<std::uint32_t>(module), process.events, process.audited_size, process.audit_shift});
     process.rate.save(out);
     put_in_place(out, [&] { process.save_state(out); });
@@ -155,7 +156,8 @@ void save_life(const ShardState& shard, const Process& process, Buffer& out) {
     wire::put(out, process.timers->last_id());
 }
 
-void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format, Programs& programs) {
+void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format,
+               std::span<const ModuleHash> modules, Programs& programs) {
     const auto life = in.get<Life>();
     process.rate.load(in);
     const auto state = in.get<ByteView>();
@@ -164,8 +166,8 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint3
         if (format != 2) process.timers->skip_ids_to(in.varint());
     }
     constexpr std::uint8_t event_count_bits = 64;
-    if (!in.ok() || life.module >= shard.ran.size() || life.audit_shift >= event_count_bits) return in.fail();
-    const ProcessType* const type = programs.get(shard.ran[life.module]).type_of(process.name);
+    if (!in.ok() || life.module >= modules.size() || life.audit_shift >= event_count_bits) return in.fail();
+    const ProcessType* const type = programs.get(modules[life.module]).type_of(process.name);
     if (type == nullptr || process.instance) return in.fail();
     process.instance.restore({type, state});
     process.events = life.events;
@@ -175,21 +177,22 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     shard.timers.enqueue(process);
 }
 
-void save_process(const ShardState& shard, const Process& process, Buffer& out) {
+void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
     wire::put(out, process.name);
     process.producers.save(out);
     wire::put(out, static_cast<bool>(process.instance));
-    if (process.instance) save_life(shard, process, out);
+    if (process.instance) save_life(process, modules, out);
     wire::put(out, process.latest_record() != 0);
     if (process.latest_record() != 0) process.output->log.save(out);
     wire::put(out, process.ties != nullptr);
     if (process.ties) save_ties(*process.ties, process.pressed, out);
 }
 
-void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, Workspace& workspace) {
+void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
+                  Workspace& workspace) {
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
     format == 2 ? process.producers.load_format_2(in, shard.served()) : process.producers.load(in);
-    if (in.get<bool>()) load_life(shard, process, in, format, workspace.programs);
+    if (in.get<bool>()) load_life(shard, process, in, format, modules, workspace.programs);
     if (in.get<bool>()) ensure(process.output).log.load(in);
     if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
     rest_idle_processes(shard, process.place);
@@ -239,10 +242,20 @@ void save_inputs(const ShardState& shard, Buffer& out) {
     shard.producer_names.save(out);
 }
 
-void load_inputs(ShardState& shard, wire::Reader& in, std::uint32_t format) {
+void load_keys(Keys& keys, const std::vector<Layer>& layers, wire::Reader& tables) {
+    const std::uint64_t count = keys.load(tables);
+    for (const auto& [record, layer] : newest_records(layers, RecordKind::key, keys.first_number(), count)) {
+        wire::Reader in(record);
+        keys.load_key(in);
+        if (!in.ok() || !in.done()) return tables.fail();
+    }
+    if (keys.end_number() - keys.first_number() != count) tables.fail();
+}
+
+void load_inputs(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, std::uint32_t format) {
     if (format == 2) return shard.keys.load_format_2(in);
     in.read(shard.unserved);
-    shard.keys.load(in);
+    load_keys(shard.keys, layers, in);
     shard.producer_names.load(in);
 }
 
@@ -254,18 +267,20 @@ void load_draining(ShardState& shard, wire::Reader& in) {
     }
 }
 
-// Returns what lies before the checksum.
-ByteView verified(ByteView snapshot) {
-    const ByteView summed = snapshot.substr(0, snapshot.size() - std::min(snapshot.size(), sizeof(wire::Fixed64)));
-    if (wire::decode<wire::Fixed64>(snapshot.substr(summed.size())) != wire::Fixed64{hash64(summed)}) {
-        throw std::runtime_error("the snapshot fails its checksum");
+void load_processes(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Workspace& workspace) {
+    const std::uint64_t count = tables.varint();
+    for (const auto& [record, layer] : newest_records(layers, RecordKind::process, 0, count)) {
+        wire::Reader in(record);
+        load_process(shard, in, snapshot_format, layer->head.modules, workspace);
+        if (!in.ok() || !in.done()) return tables.fail();
     }
-    return summed;
+    if (shard.processes.size() != count) tables.fail();
 }
 
-std::uint32_t read_format(wire::Reader& in) {
-    const auto format = in.get<std::uint32_t>();
+std::uint32_t format_of(ByteView snapshot) {
+    const auto format = wire::Reader(snapshot).get<std::uint32_t>();
     if (format < 2 || format > snapshot_format) {
+        verified(snapshot);  // The number itself may be damaged.
         throw std::runtime_error(fmt::format("the snapshot is of format {}, and this version reads formats 2 to {}",
                                              format, snapshot_format));
     }
@@ -274,9 +289,17 @@ std::uint32_t read_format(wire::Reader& in) {
 
 }  // namespace
 
-void save_snapshot(ShardState& shard, Buffer& out) {
-    const std::size_t start = out.size();
-    wire::put(out, snapshot_format);
+void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
+    wire::put(out, RecordKind::process, process.place);
+    put_in_place(out, [&] { save_process(process, modules, out); });
+}
+
+void save_record(const Keys& keys, KeyNumber number, Buffer& out) {
+    wire::put(out, RecordKind::key, number);
+    put_in_place(out, [&] { keys.save_key(number, out); });
+}
+
+void save_tables(ShardState& shard, Buffer& out) {
     wire::put(out, shard.in_format_2);
     save_head(shard, out);
     shard.digests.save(out);
@@ -286,11 +309,9 @@ void save_snapshot(ShardState& shard, Buffer& out) {
     shard.last_records.save(out);
     wire::put(out, shard.caution);
     wire::put(out, shard.processes.size());
-    shard.processes.peek_at_each([&](const Process& process) { save_process(shard, process, out); });
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
     for (const Process* const process : shard.draining) wire::put(out, process->name);
-    wire::put(out, wire::Fixed64{hash64(out.view().substr(start))});
 }
 
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
@@ -300,19 +321,26 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.ran = {workspace.first_module};
         return;
     }
-    wire::Reader in(verified(snapshot));
-    const std::uint32_t format = read_format(in);
+    const std::uint32_t format = format_of(snapshot);
+    // Format 2 is one run of bytes, with the records in the midst of the tables.
+    const std::vector<Layer> layers = format == 2 ? std::vector<Layer>() : read_layers(snapshot);
+    wire::Reader in(format == 2 ? verified(snapshot).substr(1) : layers.back().head.tables);
     shard.in_format_2 = in.get<bool>() || format == 2;
     load_head(shard, in, workspace.programs);
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
-    load_inputs(shard, in, format);
+    load_inputs(shard, layers, in, format);
     if (format != 2) {
         shard.endings.load(in);
         shard.last_records.load(in);
         in.read(shard.caution);
     }
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) load_process(shard, in, format, workspace);
+    if (format == 2) {
+        for (auto left = in.varint(); left != 0 && in.ok(); --left)
+            load_process(shard, in, format, shard.ran, workspace);
+    } else {
+        load_processes(shard, layers, in, workspace);
+    }
     shard.subscriptions.load(in, shard.processes);
     load_draining(shard, in);
     if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");

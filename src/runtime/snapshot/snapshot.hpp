@@ -1,5 +1,5 @@
-// A shard's state as bytes: a format version, the state, and a checksum. Copies that have executed the same entries
-// write the same bytes, whichever snapshot each began from.
+// A shard's state as bytes: its tables, and a record for each process and key. layers.hpp says how a snapshot holds
+// them. Copies that have executed the same entries write the same bytes for each, whichever snapshot each began from.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
@@ -8,7 +8,10 @@ namespace tandem::runtime {
 
 inline constexpr std::uint32_t snapshot_format = 3;  // Format 2, of 0.4.0, is read too.
 
-void save_snapshot(ShardState& shard, Buffer& out);
+void save_tables(ShardState& shard, Buffer& out);
+// These two append a LayerRecord. A process names its module by its place in `modules`.
+void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out);
+void save_record(const Keys& keys, KeyNumber number, Buffer& out);
 
 // Fills a new ShardState; an empty snapshot is a shard's beginning. Throws std::runtime_error, saying why, if the
 // snapshot is damaged, is of another format or needs a module that cannot be loaded.

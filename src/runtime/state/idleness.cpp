@@ -9,10 +9,10 @@ void rest_idle_processes(ShardState& shard, std::size_t first_place) {
     if (shard.processes.size() < fewest_worth_it) return;
     std::size_t rested = 0;
     for (std::size_t place = first_place; place < shard.processes.size() && rested < most_at_once; ++place) {
-        Process* const process = shard.processes.awake_at(place);
+        const Process* const process = shard.processes.awake_at(place);
         if (process == nullptr) continue;
         if (process->events != 1 && process->rate.quiet_for(shard.now) < limits::sweep_interval) continue;
-        shard.processes.rest(*process, [&](const Process& leaving) {
+        shard.processes.rest(place, [&](const Process& leaving) {
             shard.digests.keep_name(leaving.name);
             ++rested;
         });

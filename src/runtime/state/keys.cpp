@@ -25,6 +25,7 @@ void Keys::add(std::string_view process, KeyId key, InputDigest digest, ByteView
 }
 
 void Keys::insert(const Age& age, Use use) {
+    use.number = end_number();
     const auto [added, is_new] = uses_.emplace(age.id, std::move(use));
     if (!is_new) return;
     oldest_first_.push_back(age);
@@ -41,6 +42,7 @@ void Keys::count(const Use& use, std::int64_t times) {
 void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply) {
     const auto found = uses_.find(mix(process, low));
     if (found == uses_.end()) return;
+    if (watcher_ != nullptr) watcher_->before_key_changes(found->second.number);
     count(found->second, -1);
     found->second.reply = reply;
     count(found->second, 1);
@@ -48,10 +50,12 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
 
 void Keys::expire(WallTime now) {
     while (!empty() && now - oldest_first_.front().since > limits::key_age) {
+        if (watcher_ != nullptr) watcher_->before_key_expires(first_number_);
         const auto found = uses_.find(oldest_first_.front().id);
         count(found->second, -1);
         uses_.erase(found);
         oldest_first_.pop_front();
+        ++first_number_;
     }
     if (empty()) uses_ = decltype(uses_)();  // Gives its memory back.
 }
@@ -76,16 +80,24 @@ bool Keys::should_be_closed() const {
 }
 
 void Keys::save(Buffer& out) const {
-    wire::put(out, is_closed_, oldest_first_.size());
-    for (const Age& age : oldest_first_) wire::put(out, age, uses_.at(age.id));
+    wire::put(out, is_closed_, first_number_, oldest_first_.size());
 }
 
-void Keys::load(wire::Reader& in) {
+void Keys::save_key(KeyNumber number, Buffer& out) const {
+    const Age& age = oldest_first_[number - first_number_];
+    const Use& use = uses_.at(age.id);
+    wire::put(out, age, use.digest, use.process, use.reply);
+}
+
+std::uint64_t Keys::load(wire::Reader& in) {
     in.read(is_closed_);
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
-        const auto age = in.get<Age>();
-        insert(age, in.get<Use>());
-    }
+    in.read(first_number_);
+    return in.varint();
+}
+
+void Keys::load_key(wire::Reader& in) {
+    const auto age = in.get<Age>();
+    insert(age, {in.get<InputDigest>(), in.get<wire::Fixed64>(), in.get<std::string>()});
 }
 
 void Keys::load_format_2(wire::Reader& in) {

@@ -9,6 +9,7 @@
 #include "base/fifo.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
+#include "runtime/state/change_watcher.hpp"
 
 namespace tandem::runtime {
 
@@ -18,6 +19,7 @@ public:
         InputDigest digest = 0;
         wire::Fixed64 process{};  // The hash of its name.
         std::string reply;
+        KeyNumber number = 0;
 
         [[nodiscard]] bool had_other_input(InputDigest other) const { return digest != 0 && digest != other; }
     };
@@ -38,8 +40,15 @@ public:
     [[nodiscard]] bool is_closed() const { return is_closed_; }
     void set_closed(bool closed) { is_closed_ = closed; }
 
+    [[nodiscard]] KeyNumber first_number() const { return first_number_; }
+    [[nodiscard]] KeyNumber end_number() const { return first_number_ + oldest_first_.size(); }
+    void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
+
+    // The table is saved without its keys, and each key by itself. Loading returns how many must follow, oldest first.
     void save(Buffer& out) const;
-    void load(wire::Reader& in);
+    void save_key(KeyNumber number, Buffer& out) const;
+    std::uint64_t load(wire::Reader& in);
+    void load_key(wire::Reader& in);
     void load_format_2(wire::Reader& in);
 
 private:
@@ -62,6 +71,8 @@ private:
 
     boost::unordered_flat_map<KeyId, Use, ByLowHalf, ByLowHalf> uses_;
     Fifo<Age> oldest_first_;
+    KeyNumber first_number_ = 0;
+    ChangeWatcher* watcher_ = nullptr;
     std::int64_t bytes_ = 0;
     bool is_closed_ = false;
     boost::unordered_flat_map<wire::Fixed64, std::int64_t> bytes_by_process_;

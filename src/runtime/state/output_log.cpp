@@ -27,13 +27,16 @@ ByteView OutputLog::append(ByteView message, WallTime now, const Retention& rete
     return records_.view().substr(start);
 }
 
+bool OutputLog::has_expired(WallTime now, const Retention& retention) const {
+    if (blocks_.size() > 1 && records_.size() > limits::output_bytes) return true;
+    return has_expiring(retention) && now - blocks_[0].last_written > retention.age;
+}
+
 void OutputLog::trim(WallTime now, const Retention& retention) {
     std::size_t dropped = 0;
-    while (blocks_.size() > 1) {
+    while (has_expired(now, retention)) {
         const Block& oldest = blocks_[0];
         const Block& next = blocks_[1];
-        const bool expired = now - oldest.last_written > retention.age && has_expiring(retention);
-        if (!expired && records_.size() <= limits::output_bytes) break;
         dropped += next.offset - oldest.offset;
         records_.consume(next.offset - oldest.offset);
         blocks_.pop_front();

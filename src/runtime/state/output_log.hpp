@@ -28,6 +28,7 @@ public:
     // Returns the record as it is kept, valid until the next change.
     ByteView append(ByteView message, WallTime now, const Retention& retention);
     void trim(WallTime now, const Retention& retention);
+    [[nodiscard]] bool has_expired(WallTime now, const Retention& retention) const;
     // Whether time alone will let `trim` drop something.
     [[nodiscard]] bool has_expiring(const Retention& retention) const {
         return blocks_.size() > 1 && latest_ + 1 - blocks_[1].first >= retention.records;

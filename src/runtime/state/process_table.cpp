@@ -16,6 +16,11 @@ ProcessTable::~ProcessTable() {
     for (const Record record : all_) record.destroy();
 }
 
+void ProcessTable::note_first_change(std::size_t place) {
+    if (watcher_ != nullptr) watcher_->before_process_changes(place);
+    changes_.insert(place);
+}
+
 Process& ProcessTable::add(std::string_view name) {
     if (all_.size() == all_.capacity()) all_.reserve(all_.size() + all_.size() / 4 + 16);  // Doubling wastes more.
     const Record record = all_.emplace_back(new Process{.name = std::string(name)});
@@ -25,7 +30,7 @@ Process& ProcessTable::add(std::string_view name) {
     } else {
         index_all(2 * slots_.size());
     }
-    return *record.process();
+    return to_change(record);
 }
 
 Process& ProcessTable::wake(Record record) {
@@ -45,8 +50,9 @@ void ProcessTable::forget_producer(ProducerId producer) {
     for (std::size_t place = size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
         bool knows_it = false;
         peek(place, [&](const Process& process) { knows_it = process.producers.numbering(producer).seq != 0; });
-        if (knows_it) change(place, [&](Process& process) { process.producers.forget(producer); });
-        if (Process* const process = awake_at(place)) tidy(*process);
+        if (!knows_it) continue;
+        change(place, [&](Process& process) { process.producers.forget(producer); });
+        if (awake_at(place) != nullptr) tidy(at(place));
     }
 }
 
@@ -82,6 +88,7 @@ void ProcessTable::tidy_rare(Process& process) {
     if (process.ties && process.ties->empty()) process.ties.reset();
     if (process.instance || process.ties || process.output || !process.producers.empty()) return;
     const Record record(&process);
+    note_change(all_.size() - 1);
     unindex(record);
     all_.back().place() = process.place;
     all_[process.place] = all_.back();

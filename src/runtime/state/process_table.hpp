@@ -6,11 +6,15 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "runtime/state/change_watcher.hpp"
+#include "runtime/state/place_set.hpp"
 #include "runtime/state/process.hpp"
 #include "runtime/state/resting.hpp"
 
 namespace tandem::runtime {
 
+// Whatever it hands out to be changed counts as changed. Snapshots rely on that, so a process that is reached through a
+// pointer kept from an earlier entry must go through `will_change`.
 class ProcessTable {
 public:
     ProcessTable() = default;
@@ -21,18 +25,23 @@ public:
     // These three wake a process that rests.
     [[nodiscard]] Process* find(std::string_view name) {
         const Record record = probe(hash64(name), [&](Record found) { return same_bytes(found.name(), name); });
-        return record.rests() ? &wake(record) : record.process();
+        return record == Record() ? nullptr : &to_change(record);
     }
     Process& find_or_add(std::string_view name) {
         Process* const process = find(name);
         return process != nullptr ? *process : add(name);
     }
-    Process& at(std::size_t place) { return all_[place].rests() ? wake(all_[place]) : *all_[place].process(); }
+    Process& at(std::size_t place) { return to_change(all_[place]); }
+
+    void will_change(const Process& process) { note_change(process.place); }
+    void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
+    // The places whose process has changed, come or gone since the last call.
+    PlaceSet take_changes() { return std::exchange(changes_, {}); }
 
     [[nodiscard]] std::size_t size() const { return all_.size(); }
     [[nodiscard]] std::string_view name_at(std::size_t place) const { return all_[place].name(); }
     // Null if it rests.
-    [[nodiscard]] Process* awake_at(std::size_t place) const {
+    [[nodiscard]] const Process* awake_at(std::size_t place) const {
         return all_[place].rests() ? nullptr : all_[place].process();
     }
 
@@ -48,9 +57,11 @@ public:
         if (process.ties || !process.instance) tidy_rare(process);
     }
 
-    // Puts the process to rest, if it can, and then calls `farewell(process)` just before freeing its record.
+    // Puts a process that is awake to rest, if it can, and then calls `farewell(process)` just before freeing its
+    // record.
     template <class Farewell>
-    void rest(Process& process, Farewell&& farewell) {
+    void rest(std::size_t place, Farewell&& farewell) {
+        Process& process = *all_[place].process();
         std::unique_ptr<Resting> resting = Resting::pack(process, habits_, scratch_);
         if (!resting) return;
         farewell(std::as_const(process));
@@ -72,9 +83,8 @@ public:
     template <class Change>
     void change(std::size_t place, Change&& change) {
         const bool rested = all_[place].rests();
-        Process& process = at(place);
-        change(process);
-        if (rested) rest(process, [](const Process& /*process*/) {});
+        change(at(place));
+        if (rested) rest(place, [](const Process& /*process*/) {});
     }
 
     void forget_producer(ProducerId producer);
@@ -128,6 +138,17 @@ private:
         return {};
     }
 
+    void note_change(std::size_t place) {
+        if (!changes_.contains(place)) [[unlikely]]
+            note_first_change(place);
+    }
+    Process& to_change(Record record) {
+        Process& process = record.rests() ? wake(record) : *record.process();
+        will_change(process);
+        return process;
+    }
+
+    void note_first_change(std::size_t place);
     Process& add(std::string_view name);
     Process& wake(Record record);
     void replace(Record old, Record fresh);
@@ -140,10 +161,12 @@ private:
     static constexpr std::size_t fewest_slots = 256;
 
     std::vector<Record> all_;
+    PlaceSet changes_;
     // Linear probing. A power of two of them, at most three quarters full.
     boost::container::small_vector<Slot, fewest_slots> slots_{fewest_slots};
     Resting::Habits habits_;
     Buffer scratch_;
+    ChangeWatcher* watcher_ = nullptr;
 };
 
 }  // namespace tandem::runtime

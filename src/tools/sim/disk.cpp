@@ -35,9 +35,12 @@ void SimStore::save(ShardId shard, Position position, BinPtr bytes, bool is_incr
     last_saves_[shard] = position;
     operations_.emplace_back([this, shard, position, bytes = std::move(bytes), is_increment] {
         Disk::Files& files = disk_.shards[shard];
-        std::string snapshot = is_increment ? *files.snapshot : std::string();
-        files.snapshot = std::make_shared<const std::string>(std::move(snapshot.append(bytes->view())));
-        files.snapshot_position = position;
+        // An increment to a base that has been damaged is lost with it, and nobody is told.
+        if (!is_increment || files.snapshot) {
+            std::string snapshot = is_increment ? *files.snapshot : std::string();
+            files.snapshot = std::make_shared<const std::string>(std::move(snapshot.append(bytes->view())));
+            files.snapshot_position = position;
+        }
         files.high_water = std::max(files.high_water, position);
         std::erase_if(files.entries, [&](const Disk::StoredEntry& entry) { return entry.position <= position; });
         listener_.on_snapshot_saved(shard, position);

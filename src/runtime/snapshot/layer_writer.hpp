@@ -1,0 +1,50 @@
+// Writes one layer of a snapshot into a bin, a piece at a time, while the shard goes on executing. The layer still
+// stands for the place in the log at which it began, because whatever is about to change is saved first.
+#pragma once
+
+#include <deque>
+
+#include "base/running_hash.hpp"
+#include "protocol/shelf.hpp"
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+
+struct LayerContents {
+    ByteView tables;  // The shard's, as they are now.
+    PlaceSet processes;
+    KeyNumber first_key = 0;  // And all later ones.
+};
+
+class LayerWriter {
+public:
+    // The shard must outlive the writer.
+    LayerWriter(const ShardState& shard, LayerContents contents, BinNumber bin, std::size_t piece_bytes);
+
+    // These two leave out what has been saved already, or is not part of the layer.
+    void save_process(std::size_t place);
+    void save_keys_through(KeyNumber last);
+    // True once the whole layer is in the bin.
+    bool write_piece(NodeShelf& shelf);
+    [[nodiscard]] Shelved written() const { return written_; }
+
+private:
+    Buffer& open_piece();
+    [[nodiscard]] bool has_saved_all() const { return next_key_ == end_key_ && !unsaved_.first_from(next_place_); }
+    void save_piece();
+    void shelve_piece(NodeShelf& shelf);
+
+    const ShardState& shard_;
+    const std::vector<ModuleHash> modules_;
+    const std::size_t piece_bytes_;
+    PlaceSet unsaved_;
+    std::size_t next_place_ = 0;  // None below it is unsaved.
+    KeyNumber next_key_;
+    const KeyNumber end_key_;
+    // Saved, but not yet in the bin. A process is saved in one call, so a piece may be far above `piece_bytes_`.
+    std::deque<Buffer> pieces_;
+    RunningHash checksum_;
+    Shelved written_;
+};
+
+}  // namespace tandem::runtime

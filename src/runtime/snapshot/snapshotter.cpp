@@ -1,0 +1,83 @@
+#include "runtime/snapshot/snapshotter.hpp"
+
+#include "runtime/snapshot/snapshot.hpp"
+
+namespace tandem::runtime {
+
+Snapshotter::Snapshotter(ShardState& shard, LayerSizes loaded, const SnapshotOptions& options)
+    : shard_(shard),
+      options_(options),
+      saved_at_(shard.position),
+      saved_sizes_(loaded),
+      first_changed_key_(shard.keys.end_number()) {
+    shard_.processes.take_changes();
+    shard_.processes.watch_changes(this);
+    shard_.keys.watch_changes(this);
+}
+
+Snapshotter::~Snapshotter() {
+    shard_.processes.watch_changes(nullptr);
+    shard_.keys.watch_changes(nullptr);
+}
+
+void Snapshotter::before_process_changes(std::size_t place) {
+    if (writer_) writer_->save_process(place);
+    if (changed_.contains(place)) return;
+    constexpr std::uint64_t beside_the_state = 48;
+    const Process* const process = shard_.processes.awake_at(place);
+    changed_process_bytes_ += beside_the_state + (process == nullptr ? 0 : process->audited_size);
+}
+
+void Snapshotter::before_key_changes(KeyNumber key) {
+    if (writer_) writer_->save_keys_through(key);
+    first_changed_key_ = std::min(first_changed_key_, key);
+}
+
+void Snapshotter::before_key_expires(KeyNumber key) {
+    if (writer_) writer_->save_keys_through(key);
+}
+
+std::uint64_t Snapshotter::changed_bytes() const {
+    constexpr std::uint64_t key_bytes = 64;
+    return changed_process_bytes_ + key_bytes * (shard_.keys.end_number() - first_changed_key_);
+}
+
+void Snapshotter::begin(const to_node::TakeSnapshot& order) {
+    changed_.insert_all(shard_.processes.take_changes());
+    Buffer tables;
+    save_tables(shard_, tables);
+    const std::uint64_t increments = saved_sizes_.increments + changed_bytes() + tables.size();
+    const bool has_room = 100 * increments <= options_.most_increments_percent * saved_sizes_.base;
+    const bool is_increment = order.to_save && order.extends != Position{} && order.extends == saved_at_ && has_room;
+
+    LayerContents contents = is_increment ? LayerContents{tables.view(), changed_, first_changed_key_}
+                                          : LayerContents{tables.view(), PlaceSet::all_below(shard_.processes.size())};
+    writer_.emplace(shard_, std::move(contents), order.bin, options_.piece_bytes);
+    taking_ = {shard_.id, 0, shard_.position, {order.bin}, is_increment ? saved_at_ : Position{}};
+    is_to_save_ = order.to_save;
+    if (!is_to_save_) return;
+    saved_at_ = shard_.position;
+    changed_ = {};
+    changed_process_bytes_ = 0;
+    first_changed_key_ = shard_.keys.end_number();
+}
+
+std::optional<from_node::Snapshot> Snapshotter::write_piece(NodeShelf& shelf) {
+    if (!writer_ || !writer_->write_piece(shelf)) return std::nullopt;
+    taking_.state = writer_->written();
+    writer_.reset();
+    if (is_to_save_) {
+        const std::uint64_t bytes = taking_.state.size;
+        saved_sizes_ = taking_.extends == Position{} ? LayerSizes{bytes}
+                                                     : LayerSizes{saved_sizes_.base, saved_sizes_.increments + bytes};
+    }
+    return taking_;
+}
+
+// A busy process that is also large would otherwise keep the disk busy with nothing but its snapshots.
+Duration Snapshotter::longest_replay() const {
+    constexpr std::uint64_t most_bytes_per_microsecond = 32;
+    return std::max(options_.longest_replay, Duration(changed_bytes() / most_bytes_per_microsecond));
+}
+
+}  // namespace tandem::runtime
