@@ -31,7 +31,7 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       control_(control),
       folder_(storage::lane_folder(data, id)),
       spill_({.file = os::spill_file_in(folder_)}),
-      store_({folder_, config.cluster_id, config.journal_bytes}),
+      store_({folder_, config.cluster_id, config.journal_bytes}, shelf_),
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),

@@ -18,12 +18,14 @@ using WriteNumber = std::uint64_t;
 // All that one disk has of one shard. Whatever fails its checksum is left out.
 struct Holdings {
     Position snapshot_position;  // {0, 0} if there is no snapshot.
-    std::string snapshot;        // A base and then its increments, which only the runtime tells apart.
+    ByteView snapshot;           // A base and then its increments, which only the runtime tells apart.
     std::string entries;         // Concatenated, in any order, perhaps with repeats, holes and abandoned branches.
     // The disk may have reported something as synced or saved that lay beyond all of the above, so it cannot vouch for
     // where the log ends. A loss before the furthest position does not set this: it shows as a hole. It lasts, through
     // restarts, until the disk holds what it lost or something of a later term, or the shard is dropped.
     bool may_lack_entries = false;
+    // Where `snapshot` lies. A Store gives a bin that holds nothing else, so a node loads from it with no copy.
+    BinPtr bin;
 };
 
 class Store {

@@ -65,7 +65,8 @@ Seeds journal_seeds() {
 bool snapshot_file(ByteView input) {
     const storage::Folder folder{scratch(), place.cluster};
     write_file(folder.snapshot(0, place.file), block_of(input) + "state");
-    const auto holdings = storage::load_snapshot(folder, 0, place.file);
+    HeapShelf shelf;
+    const auto holdings = storage::load_snapshot(folder, 0, place.file, shelf);
     TANDEM_CHECK(!holdings || ByteView("state").starts_with(holdings->snapshot));
     return holdings.has_value();
 }

@@ -43,6 +43,7 @@ public:
     void save_snapshot(ShardId /*shard*/, Position position, BinPtr state) override {
         disk.snapshot_position = position;
         disk.snapshot = state->view();
+        disk.bin = state;
         saved_.push_back(position);
     }
     void read(ShardId /*shard*/, std::uint64_t ticket) override { reads_.push_back(ticket); }
@@ -85,7 +86,11 @@ private:
     void complete_disk_work() {
         disk.entries += std::exchange(unsynced_, {});
         lane->on_synced(++writes_);
-        for (const std::uint64_t ticket : std::exchange(reads_, {})) lane->on_read(0, ticket, disk);
+        for (const std::uint64_t ticket : std::exchange(reads_, {})) {
+            Holdings found = disk;
+            found.bin = shelf().shelve(disk.snapshot);  // The disk may have come from another box.
+            lane->on_read(0, ticket, found);
+        }
         if (saves_stuck) return;
         for (const Position position : std::exchange(saved_, {})) lane->on_snapshot_saved(0, position);
     }

@@ -41,6 +41,8 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(lane.probe_after, 10ms);
     sometimes(lane.channel_probe_after, 20ms);
     sometimes(lane.confirmed_interval, 25ms);
+    sometimes(options.snapshots.piece_bytes, 1024);
+    if (random.chance(0.5)) options.snapshots.most_increments_percent = 1000;
     // Inputs must be slowed before messages are stopped, or they would crowd the messages out.
     if (random.chance(0.3)) {
         lane.window_bytes = tight_window;

@@ -150,7 +150,7 @@ TEST_F(DamageTest, AMutatedSnapshotIsIntactOrAbsent) {
         const std::size_t offset = random() % (round % 2 == 0 ? 80 : 2 * page_bytes);
         const unsigned bit = random() % 8;
         flip(path, offset, bit);
-        if (const auto holdings = load_snapshot(folder(), 1, 1)) {
+        if (const auto holdings = load_snapshot(folder(), 1, 1, shelf)) {
             ASSERT_TRUE(holdings->snapshot == state && holdings->snapshot_position == at(5)) << "offset " << offset;
         } else {
             ++absent;

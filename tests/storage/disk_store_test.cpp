@@ -204,7 +204,7 @@ TEST_F(DiskStoreTest, TheOfflineReaderSeesAllThatWasSyncedWhileTheHostRuns) {
 
 TEST_F(DiskStoreTest, AFolderInUseOrOfAnotherClusterIsRefusedUnharmed) {
     write_round();
-    EXPECT_THAT([&] { DiskStore second(options); }, ThrowsMessage<std::runtime_error>(HasSubstr("in use")));
+    EXPECT_THAT([&] { DiskStore second(options, shelf); }, ThrowsMessage<std::runtime_error>(HasSubstr("in use")));
     ++options.cluster_id;
     EXPECT_THAT([&] { reopen(); }, ThrowsMessage<std::runtime_error>(HasSubstr("another cluster")));
     --options.cluster_id;

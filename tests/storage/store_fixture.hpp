@@ -63,7 +63,7 @@ protected:
         store.reset();
         synced = appended = 0;
         saves_pending = 0;
-        store = std::make_unique<DiskStore>(options);
+        store = std::make_unique<DiskStore>(options, shelf);
     }
 
     void append(ShardId shard, std::size_t bytes = 100) {
@@ -157,6 +157,7 @@ protected:
 
     support::TempFolder data;
     StoreOptions options{lane_folder(data.path(), 0), 7, 1 << 20};
+    HeapShelf shelf;
     std::unique_ptr<DiskStore> store;
     WriteNumber appended = 0;
     WriteNumber synced = 0;

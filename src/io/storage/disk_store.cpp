@@ -57,8 +57,9 @@ struct ReadBatch {
 // the journal. What goes to the reader goes by way of the keeper, so that it sees that order too.
 class DiskStore::Parts {
 public:
-    explicit Parts(const StoreOptions& options)
-        : folder_{options.folder, options.cluster_id},
+    Parts(const StoreOptions& options, Shelf& shelf)
+        : shelf_(shelf),
+          folder_{options.folder, options.cluster_id},
           retention_(options.journal_bytes),
           scrubber_(folder_, options.scrubbing) {
         // After the first high-water mark, which the format promises. Before any entry, which an earlier version would
@@ -241,7 +242,7 @@ private:
         for (const auto& [serial, extent] : extents) batch->extents.push_back(extent);
         ++batches_in_flight_;
         keeper_.post([this, batch] {
-            for (const Read& read : batch->reads) batch->holdings[read.shard] = snapshots_.load(read.shard);
+            for (const Read& read : batch->reads) batch->holdings[read.shard] = snapshots_.load(read.shard, shelf_);
             reader_.post([this, batch] {
                 batch->furthest = finder_.find(batch->holdings, batch->extents, batch->selection);
                 completions_.post([this, batch](StoreListener& listener) { finish_reads(*batch, listener); });
@@ -357,6 +358,7 @@ private:
     }
 
     // Shared by the threads.
+    Shelf& shelf_;
     const Folder folder_;
     const os::File lock_ = open_folder(folder_);
     const Listing found_ = folder_.list();
@@ -396,7 +398,7 @@ std::filesystem::path lane_folder(const std::filesystem::path& data, LaneId lane
     return data / fmt::format("lane-{}", lane);
 }
 
-DiskStore::DiskStore(const StoreOptions& options) : parts_(std::make_unique<Parts>(options)) {}
+DiskStore::DiskStore(const StoreOptions& options, Shelf& shelf) : parts_(std::make_unique<Parts>(options, shelf)) {}
 
 DiskStore::~DiskStore() = default;
 

@@ -36,7 +36,8 @@ class DiskStore final : public Store {
 public:
     // Returns without reading the journal, and takes appends at once.
     // Throws if the folder is in use, cannot be written, or belongs to another cluster or format.
-    explicit DiskStore(const StoreOptions& options);
+    // Another thread takes bins from the shelf, which must outlive the store.
+    DiskStore(const StoreOptions& options, Shelf& shelf);
     DiskStore(const DiskStore&) = delete;
     DiskStore& operator=(const DiskStore&) = delete;
     ~DiskStore() override;

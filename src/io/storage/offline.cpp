@@ -7,6 +7,7 @@
 #include "io/storage/disk_store.hpp"
 #include "io/storage/scan.hpp"
 #include "io/storage/snapshot_files.hpp"
+#include "protocol/heap_shelf.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -46,10 +47,11 @@ Serial newest_snapshot(const Folder& folder, ShardId shard) {
 }
 
 Holdings read_snapshot(const Folder& folder, ShardId shard) {
+    HeapShelf shelf;
     std::optional<Holdings> holdings;
     // A failure means damage only if the file has not been replaced meanwhile.
     for (Serial tried = 0, serial = 0; !holdings && (serial = newest_snapshot(folder, shard)) > tried; tried = serial) {
-        holdings = load_snapshot(folder, shard, serial);
+        holdings = load_snapshot(folder, shard, serial, shelf);
     }
     return std::move(holdings).value_or(Holdings{});
 }

@@ -48,7 +48,9 @@ bool read_part(const os::File& file, const Part& part, const std::function<void(
     RunningHash hash;
     Pages piece;
     for (std::uint64_t done = 0; done < part.summary.bytes; done += transfer_bytes) {
-        piece.load(file, start + done, std::min<std::uint64_t>(transfer_bytes, part.summary.bytes - done));
+        const std::size_t wanted = std::min<std::uint64_t>(transfer_bytes, part.summary.bytes - done);
+        piece.load(file, start + done, wanted);
+        if (piece.size() != wanted) return false;
         hash.add(piece.view());
         on_piece(piece.view());
     }
@@ -57,22 +59,25 @@ bool read_part(const os::File& file, const Part& part, const std::function<void(
 
 }  // namespace
 
-std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial) {
+std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial, Shelf& shelf) {
     const auto file = open_stored(folder.snapshot(shard, serial));
     const auto parts = file ? list_parts(*file, folder, {shard, serial}) : std::vector<Part>();
     if (parts.empty()) return std::nullopt;
+    std::uint64_t bytes = 0;
+    for (const Part& part : parts) bytes += part.summary.bytes;
+    const BinPtr bin = shelf.take_bin();
+    char* const start = bin->open(bytes);
     std::optional<Position> position;
-    std::string state;
-    state.reserve(parts.back().before.end + parts.back().summary.bytes);
+    std::uint64_t sound = 0;
     for (const Part& part : parts) {
-        const std::size_t sound = state.size();
-        if (!read_part(*file, part, [&](ByteView piece) { state += piece; })) {
-            state.resize(sound);
-            break;
-        }
+        char* next = start + sound;
+        if (!read_part(*file, part, [&](ByteView piece) { next += piece.copy(next, piece.size()); })) break;
         position = part.summary.position;
+        sound += part.summary.bytes;
     }
-    return position ? std::optional(Holdings{*position, std::move(state)}) : std::nullopt;
+    if (!position) return std::nullopt;
+    bin->open(sound);
+    return Holdings{.snapshot_position = *position, .snapshot = bin->view(), .bin = bin};
 }
 
 bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece) {
@@ -110,12 +115,12 @@ std::vector<SnapshotOutline> SnapshotFiles::survey() {
     return outlines;
 }
 
-Holdings SnapshotFiles::load(ShardId shard) {
+Holdings SnapshotFiles::load(ShardId shard, Shelf& shelf) {
     finish_saves();
     const auto found = current_.find(shard);
     if (found == current_.end()) return {};
     const Serial serial = found->second.serial;
-    if (auto holdings = load_snapshot(folder_, shard, serial)) return std::move(*holdings);
+    if (auto holdings = load_snapshot(folder_, shard, serial, shelf)) return std::move(*holdings);
     spdlog::warn("{} is damaged; shard {} needs another box's copy", folder_.snapshot(shard, serial).native(), shard);
     return {};
 }

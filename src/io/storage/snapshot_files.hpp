@@ -42,7 +42,7 @@ struct SnapshotFile {
 };
 
 // Holdings without entries: the base, and its increments up to the first that is damaged. Empty if the base is.
-std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial);
+std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial, Shelf& shelf);
 // Reads the file up to its `end`, and shows `on_piece` each piece.
 bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece);
 
@@ -54,7 +54,7 @@ public:
     // The first call. It reads only the summaries.
     std::vector<SnapshotOutline> survey();
     // Holdings without entries. A damaged snapshot counts as none.
-    [[nodiscard]] Holdings load(ShardId shard);
+    [[nodiscard]] Holdings load(ShardId shard, Shelf& shelf);
     // The shard must have a snapshot.
     [[nodiscard]] SnapshotFile file_of(ShardId shard);
     // These write the bytes. The save counts, and `on_saved` is called, by the next call of any other kind.

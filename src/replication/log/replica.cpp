@@ -30,7 +30,7 @@ void Replica::open(const Holdings& holdings) {
     if (state_ != State::opening) return;
     const Chain chain = longest_chain({&holdings, 1});
     log_.start_after(chain.start);
-    load(chain.start, lane_.ports.shelf().shelve(chain.snapshot));
+    load(chain.start, chain.snapshot.empty() ? nullptr : holdings.bin);
     for (const ByteView bytes : chain.entries) remember(wire::Reader(bytes).get<Entry>(), bytes, 0);
     log_.note_synced(0);
 }
@@ -199,7 +199,7 @@ void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {
     const bool snapshot_reaches_log = holdings.snapshot_position.index >= log_.base().index;
     const auto chain = chain_to({&holdings, 1}, snapshot_reaches_log ? holdings.snapshot_position : log_.base());
     if (!chain || chain->end.index > log_.committed()) return mark_damaged("its snapshot or journal is damaged");
-    load(chain->start, lane_.ports.shelf().shelve(chain->snapshot));
+    load(chain->start, chain->snapshot.empty() ? nullptr : holdings.bin);
     for (const ByteView entry : chain->entries) lane_.order(node_, to_node::Execute{entry});
     fed_ = chain->end.index;
     feed();

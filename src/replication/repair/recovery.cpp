@@ -15,7 +15,8 @@ void Recovery::on(BoxId from, const peer::Chunk& chunk) {
     if (download == downloads_.end()) return;
     const auto whole = download->on(from, chunk);
     if (!whole) return;
-    disks_.push_back(wire::decode<Holdings>(whole->state->view()).value_or(Holdings{}));
+    auto [position, snapshot, entries] = wire::decode<SentHoldings>(whole->state->view()).value_or(SentHoldings{});
+    disks_.push_back({position, snapshot, std::move(entries), false, whole->state});
     furthest_reach_ = std::max(furthest_reach_, whole->position);
     downloads_.erase(download);
 }

@@ -121,8 +121,8 @@ void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
 void Uploads::on_read(std::uint64_t ticket, const Holdings& holdings) {
     for (auto& [key, upload] : uploads_) {
         if (upload.read_ticket != ticket) continue;
-        Holdings all = holdings;
-        all.entries += std::exchange(upload.unsynced, {});
+        const SentHoldings all{holdings.snapshot_position, holdings.snapshot,
+                               holdings.entries + std::exchange(upload.unsynced, {})};
         begin(key, upload, {upload.content.position, lane_.ports.shelf().shelve(wire::encode(all))});
     }
 }

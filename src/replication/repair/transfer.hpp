@@ -9,6 +9,13 @@
 
 namespace tandem {
 
+// What a box sends for all that it holds of a shard.
+struct SentHoldings {
+    Position snapshot_position;
+    ByteView snapshot;
+    std::string entries;
+};
+
 class Download {
 public:
     // `snapshot_from` is as in peer::Fetch.

@@ -52,7 +52,8 @@ void SimStore::read(ShardId shard, std::uint64_t ticket) {
     operations_.emplace_back([this, shard, ticket] {
         --reads_waiting_;
         const Disk::Files& files = disk_.shards[shard];
-        Holdings holdings{files.snapshot_position, files.snapshot ? *files.snapshot : std::string(), {}};
+        const BinPtr bin = shelf_.shelve(files.snapshot ? ByteView(*files.snapshot) : ByteView{});
+        Holdings holdings{.snapshot_position = files.snapshot_position, .snapshot = bin->view(), .bin = bin};
         Position furthest = files.snapshot_position;
         for (const Disk::StoredEntry& entry : files.entries) {
             holdings.entries += entry.bytes;

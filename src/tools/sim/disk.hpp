@@ -32,8 +32,8 @@ struct Disk {
 class SimStore final : public Store {
 public:
     // Completions run on `thread`.
-    SimStore(World& world, const Options& options, Thread& thread, Disk& disk, StoreListener& listener)
-        : world_(world), options_(options), thread_(thread), disk_(disk), listener_(listener) {}
+    SimStore(World& world, const Options& options, Thread& thread, Disk& disk, Shelf& shelf, StoreListener& listener)
+        : world_(world), options_(options), thread_(thread), disk_(disk), shelf_(shelf), listener_(listener) {}
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
@@ -69,6 +69,7 @@ private:
     const Options& options_;
     Thread& thread_;
     Disk& disk_;
+    Shelf& shelf_;
     StoreListener& listener_;
     Write open_;
     Write writing_;

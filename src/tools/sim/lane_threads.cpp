@@ -22,9 +22,14 @@ NodeOptions node_options(const Options& options, NodeShelf& shelf) {
     const auto source = [&options](ModuleHash hash) {
         return hash == Options::first_module ? options.module : options.modules_to_deploy.at(hash);
     };
-    return {options.shards, options.module ? Options::first_module : ModuleHash{},
-            source,         options.handler_clock,
-            &shelf,         eager_spill()};
+    return {options.shards,
+            options.module ? Options::first_module : ModuleHash{},
+            source,
+            options.handler_clock,
+            &shelf,
+            eager_spill(),
+            {},
+            options.snapshots};
 }
 
 }  // namespace
@@ -87,7 +92,7 @@ LaneThread::LaneThread(const Site& site, LaneId id, Thread& control, Agent& agen
       self_{site.box, id},
       control_(control),
       agent_(agent),
-      store_(site.world, site.options, *this, site.machine.disk, lane_),
+      store_(site.world, site.options, *this, site.machine.disk, shelf_, lane_),
       lane_(self_, site.options.nodes_per_lane, *this, store_, site.options.lane_tuning),
       gateway_(site, *this),
       node_outboxes_(site.options.nodes_per_lane) {

@@ -7,11 +7,8 @@
 #include "cluster/tuning.hpp"
 #include "protocol/requests.hpp"
 #include "replication/tuning.hpp"
+#include "runtime/node_core.hpp"
 #include "tools/sim/world.hpp"
-
-namespace tandem {
-class Module;
-}
 
 namespace tandem::sim {
 
@@ -36,6 +33,7 @@ struct Options {
     std::size_t link_bytes_per_second = std::size_t{100} << 20U;
     Duration congested_beyond{160'000};  // A link that needs this long for what it holds.
     std::size_t entries_per_snapshot = 50;
+    SnapshotOptions snapshots;
     Tuning lane_tuning;
     ClusterTuning cluster_tuning;
 
