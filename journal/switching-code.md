@@ -28,3 +28,4 @@ and the receiver switches on the spot. A client's input proves nothing, and is a
 
 One hole is known. When a rollback has been prepared, a message that has been stuck since before the previous deploy looks
 the same, and switches its receiver early. That matters only if another shard then refuses the rollback.
+[deploys-that-lose-nothing.md](deploys-that-lose-nothing.md) closes it.

@@ -31,26 +31,26 @@ public:
     // Arrives exactly once, after this process's earlier messages to the same receiver.
     template <class Message>
     void send(std::string_view name, const Message& message) {
-        require(node_.calls->send(&node_, {name.data(), name.size()}, Encoded(message).bytes()));
+        require(node_.calls->send(&node_, {name.data(), name.size()}, Encoded<>(message).bytes()));
     }
 
     // Appends to this process's output, which clients read.
     template <class Record>
     void emit(const Record& record) {
-        require(node_.calls->emit(&node_, Encoded(record).bytes()));
+        require(node_.calls->emit(&node_, Encoded<Use::emitted>(record).bytes()));
     }
 
     // Answers the client's input, or the process that sent this message.
     template <class Value>
     void reply(const Value& value) {
-        require(node_.calls->reply(&node_, Encoded(value).bytes()));
+        require(node_.calls->reply(&node_, Encoded<>(value).bytes()));
     }
 
     // Delivers the message to this process once, and never early.
     template <class Rep, class Period, class Message>
     TimerId after(std::chrono::duration<Rep, Period> delay, const Message& message) {
         TimerId timer;
-        require(node_.calls->after(&node_, whole_microseconds(delay), Encoded(message).bytes(), &timer.id));
+        require(node_.calls->after(&node_, whole_microseconds(delay), Encoded<>(message).bytes(), &timer.id));
         return timer;
     }
 
@@ -66,11 +66,14 @@ public:
     void watch(std::string_view name) { require(node_.calls->watch(&node_, {name.data(), name.size()})); }
 
 private:
+    using Use = detail::OutgoingType::Use;
+
+    template <Use How = Use::sendable>
     class Encoded {
     public:
         template <class Message>
         explicit Encoded(const Message& message) {
-            static_cast<void>(&detail::outgoing_type<Message>);
+            static_cast<void>(&detail::outgoing_type<Message, How>);
             detail::put_message(out_, message);
         }
         [[nodiscard]] abi::Bytes bytes() const { return {out_.view().data(), out_.view().size()}; }

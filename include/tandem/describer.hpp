@@ -82,11 +82,14 @@ private:
 // Each type that some handler sends, emits or replies joins this list as the program starts, so that TANDEM_MODULE
 // need not name it.
 struct OutgoingType {
-    OutgoingType(std::uint32_t its_fingerprint, void (*its_describe)(Describer&)) noexcept
-        : fingerprint(its_fingerprint), describe(its_describe), next(std::exchange(first, this)) {}
+    enum class Use : bool { emitted, sendable };  // Only the second can come to a process.
+
+    OutgoingType(std::uint32_t its_fingerprint, Use its_use, void (*its_describe)(Describer&)) noexcept
+        : fingerprint(its_fingerprint), use(its_use), describe(its_describe), next(std::exchange(first, this)) {}
 
     static inline const OutgoingType* first = nullptr;
     std::uint32_t fingerprint;
+    Use use;
     void (*describe)(Describer&);
     const OutgoingType* next;
 };
@@ -96,7 +99,7 @@ void describe_message(Describer& describer) {
     describer.message<T>();
 }
 
-template <class T>
-inline const OutgoingType outgoing_type{fingerprint_of<T>, &describe_message<T>};
+template <class T, OutgoingType::Use Use>
+inline const OutgoingType outgoing_type{fingerprint_of<T>, Use, &describe_message<T>};
 
 }  // namespace tandem::detail

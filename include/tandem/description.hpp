@@ -92,9 +92,9 @@ struct Module {
     std::vector<Process> processes;
     // From format 2 on.
     std::vector<Enum> enums;
-    std::vector<std::uint32_t> outgoing;  // The fingerprints of what handlers send, schedule, emit or reply.
+    std::vector<std::uint32_t> sendable;  // The fingerprints of what handlers send, schedule or reply.
     std::vector<MessageHook> message_hooks;
 };
-TANDEM_FIELDS(Module, format, types, messages, processes, enums, outgoing, message_hooks)
+TANDEM_FIELDS(Module, format, types, messages, processes, enums, sendable, message_hooks)
 
 }  // namespace tandem::description

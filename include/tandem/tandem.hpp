@@ -160,7 +160,7 @@ private:
         }
         for (const auto& [fingerprint, type] : outgoing) {
             type->describe(describer);
-            describer.module().outgoing.push_back(fingerprint);
+            if (type->use == OutgoingType::Use::sendable) describer.module().sendable.push_back(fingerprint);
         }
         for (DefinedProcess& process : types_.processes_) {
             describer.module().processes.push_back(process.description);

@@ -50,9 +50,7 @@ void ChangeDesk::tick(Instant now) {
     for (const auto& [id, refusal] : std::exchange(ended_, {})) {
         const auto request = requested_.extract(id);
         if (request.empty()) continue;
-        ChangeResult result = refusal ? refused(*refusal) : ChangeResult{.map = agent_.newest()};
-        if (result.detail.starts_with("unknown")) result.kind = ChangeResult::Kind::unknown;
-        request.mapped()(std::move(result));
+        request.mapped()(ChangeResult::of(refusal, agent_.newest()));
     }
 }
 

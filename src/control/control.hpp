@@ -22,17 +22,6 @@ namespace net {
 class Listener;
 }
 
-struct ChangeResult {
-    enum class Kind : std::uint8_t {
-        made,
-        refused,  // Nothing changed.
-        unknown,  // No answer came in time. The change may yet be made.
-    };
-    Kind kind = Kind::made;
-    std::string detail;  // Why, in words for an operator, unless the change was made.
-    MapPtr map;          // If it was made: a map that holds it.
-};
-
 struct StoredModule {
     std::string name;  // The hash of its file, in 16 hex digits.
     std::filesystem::path file;
@@ -56,7 +45,7 @@ public:
     ~Control();
 
     // Call once, when the lanes can take a map. Maps come in version order, though some may be skipped. Each is synced
-    // to this box's disk, carries this incarnation, and names only modules that `module` has. The listener already
+    // to this box's disk, carries this incarnation, and runs only modules that `module` has. The listener already
     // knows the addresses in it.
     void start(std::function<void(MapPtr)> on_map);
     // No callback runs after this returns, and this box's seat is gone. The other methods stay safe to call.

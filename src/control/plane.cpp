@@ -291,8 +291,7 @@ void Control::Plane::notice_newest_map() {
 }
 
 void Control::Plane::hand_over_map() {
-    const auto is_here = [&](const std::string& name) { return modules_.find(name) != nullptr; };
-    if (!awaiting_modules_ || !std::ranges::all_of(awaiting_modules_->modules.known, is_here)) return;
+    if (!awaiting_modules_ || !modules_.has_enough_for(awaiting_modules_->modules)) return;
     adopted_version_ = awaiting_modules_->version;
     on_map_(std::exchange(awaiting_modules_, nullptr));
 }

@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
+#include "gateway/dispatch/deployer.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
@@ -24,12 +23,6 @@ void check_size(std::size_t bytes) {
 }
 
 }  // namespace
-
-ModuleHash hash_of_module(std::string_view name) {
-    std::uint64_t hash = 0;
-    std::from_chars(name.begin(), name.end(), hash, 16);
-    return ModuleHash{hash};
-}
 
 void Catalog::add_lacking() {
     std::erase_if(lacking_, [&](const std::string& name) {

@@ -12,9 +12,6 @@
 
 namespace tandem::gateway {
 
-// `name` is a module's, as the map has it.
-ModuleHash hash_of_module(std::string_view name);
-
 class Catalog {
 public:
     // Returns the description of the module with that name, if this box has it.

@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "gateway/client_port.hpp"
-#include "gateway/deploy.hpp"
 #include "gateway/http/metrics.hpp"
 #include "gateway/wait_watch.hpp"
 
@@ -34,6 +33,7 @@ class Gateway::Thread {
 public:
     Thread(const BoxConfig& config, LaneId lane, Control& control, std::function<void()> wake_lane)
         : wake_lane_(std::move(wake_lane)),
+          tends_deploys_(lane == 0),
           services_{config,
                     control,
                     Dispatcher(config.shards, random_first_id()),
@@ -45,7 +45,6 @@ public:
           wait_watch_(std::make_shared<gateway::WaitWatch>(
               services_.calls(), [&control, lane](const ClientWaits& waits) { control.report(lane, waits); })) {
         watch_waits();
-        if (lane == 0) deploy_finisher_.emplace(services_);
         thread_ = std::thread([this] { run(); });
     }
 
@@ -132,7 +131,7 @@ private:
         services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));
         if (before && before->tokens != services_.map().tokens) port_.on_cluster_change();
-        if (deploy_finisher_) deploy_finisher_->tick();
+        if (tends_deploys_) services_.deployer.tend(services_.config.self);
     }
 
     void pass_on_requests() {
@@ -150,7 +149,7 @@ private:
     void schedule_tick() {
         std::optional<Duration> interval = services_.dispatcher.tick_interval();
         const MapPtr& map = services_.dispatcher.map();
-        if (!interval && deploy_finisher_ && map && !map->modules.deploying.empty()) interval = deploy_check_interval;
+        if (!interval && tends_deploys_ && map && !map->modules.deploying.empty()) interval = deploy_check_interval;
         if (!interval || (next_tick_ && *next_tick_ <= services_.now() + *interval)) return;
         next_tick_ = services_.now() + *interval;
         ticker_.expires_at(*next_tick_);
@@ -166,8 +165,8 @@ private:
         if (!services_.is_serving()) {
             port_.on_cluster_change();
             services_.calls().give_up_inputs();
-        } else if (deploy_finisher_) {
-            deploy_finisher_->tick();
+        } else if (tends_deploys_) {
+            services_.deployer.tend(services_.config.self);
         }
     }
 
@@ -198,12 +197,12 @@ private:
 
     // The rest belongs to the gateway's thread.
     std::function<void()> wake_lane_;
+    bool tends_deploys_;
     asio::io_context io_{1};
     gateway::Services services_;
     gateway::ClientPort port_;
     std::shared_ptr<gateway::WaitWatch> wait_watch_;
     asio::steady_timer wait_timer_{io_};
-    std::optional<gateway::DeployFinisher> deploy_finisher_;
     Inbox taken_;
     asio::steady_timer ticker_{io_};
     std::optional<Instant> next_tick_;

@@ -7,7 +7,7 @@
 #include "control/control.hpp"
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
-#include "gateway/dispatch/dispatcher.hpp"
+#include "gateway/dispatch/deployer.hpp"
 
 namespace tandem::gateway {
 
@@ -31,6 +31,9 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
+    Deployer deployer{dispatcher, [this](const change::Any& change, std::function<void(const ChangeResult&)> done) {
+                          control.change(change, back_here<ChangeResult>(std::move(done)));
+                      }};
     std::size_t arriving_body_bytes = 0;
     std::size_t listings = 0;
 

@@ -97,6 +97,34 @@ void collect_declarations(Dwarf_Die unit, Declarations& declared) {
     }
 }
 
+void collect_enums(Dwarf_Die& scope, const std::string& prefix, std::vector<ElfEnum>& enums) {
+    Dwarf_Die die{};
+    for (int end = dwarf_child(&scope, &die); end == 0; end = dwarf_siblingof(&die, &die)) {
+        const int tag = dwarf_tag(&die);
+        const char* const name = dwarf_diename(&die);
+        Dwarf_Attribute value{};
+        if (tag == DW_TAG_enumerator && name != nullptr && !enums.empty()) {
+            dwarf_formudata(dwarf_attr(&die, DW_AT_const_value, &value), &enums.back().enumerators[name]);
+        } else if (tag == DW_TAG_enumeration_type) {
+            enums.push_back({prefix + (name == nullptr ? "" : name), {}});
+            collect_enums(die, {}, enums);
+        } else if (tag == DW_TAG_namespace || tag == DW_TAG_structure_type || tag == DW_TAG_class_type) {
+            collect_enums(die, name == nullptr ? prefix : prefix + name + "::", enums);
+        }
+    }
+}
+
+// False if the file has no debug information.
+bool for_each_unit(Elf* elf, const auto& visit) {
+    const std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf(dwarf_begin_elf(elf, DWARF_C_READ, nullptr), &dwarf_end);
+    if (!dwarf) return false;
+    Dwarf_Die root{};
+    for (Dwarf_CU* unit = nullptr; dwarf_get_units(dwarf.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
+        visit(root);
+    }
+    return true;
+}
+
 Elf* open_in_memory(std::string& content) {
     elf_version(EV_CURRENT);
     return elf_memory(content.data(), content.size());
@@ -162,14 +190,15 @@ std::vector<ElfCode> ElfFile::code() const {
 }
 
 std::optional<Declarations> ElfFile::declarations() const {
-    const std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf(dwarf_begin_elf(elf_.get(), DWARF_C_READ, nullptr), &dwarf_end);
-    if (!dwarf) return std::nullopt;
     Declarations declared;
-    Dwarf_Die root{};
-    for (Dwarf_CU* unit = nullptr; dwarf_get_units(dwarf.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
-        collect_declarations(root, declared);
-    }
+    if (!for_each_unit(elf_.get(), [&](Dwarf_Die& unit) { collect_declarations(unit, declared); })) return std::nullopt;
     return declared;
+}
+
+std::vector<ElfEnum> ElfFile::enums() const {
+    std::vector<ElfEnum> enums;
+    for_each_unit(elf_.get(), [&](Dwarf_Die& unit) { collect_enums(unit, {}, enums); });
+    return enums;
 }
 
 std::string demangle(const std::string& symbol) {

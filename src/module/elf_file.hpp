@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -33,6 +34,11 @@ struct Declarations {
     std::set<std::uint64_t> beside_parameters;  // The statics of functions that have a parameter or a `this`.
 };
 
+struct ElfEnum {
+    std::string name;  // With the named namespaces and classes around it.
+    std::map<std::string, std::uint64_t> enumerators;
+};
+
 class ElfFile {
 public:
     // Throws std::runtime_error if the bytes are anything else.
@@ -46,6 +52,7 @@ public:
     [[nodiscard]] std::vector<std::string> needed_libraries() const;
     [[nodiscard]] std::vector<ElfCode> code() const;
     [[nodiscard]] std::optional<Declarations> declarations() const;  // Empty without debug information.
+    [[nodiscard]] std::vector<ElfEnum> enums() const;                // Likewise.
 
 private:
     [[nodiscard]] std::vector<ElfSymbol> symbols_in(std::uint32_t section_type) const;

@@ -90,15 +90,28 @@ struct Resume {
     ProducerId once{};
 };
 
-// A deploy's first step, for every shard, once every box has the module's file. It checks that the module can take
-// over the shard's state, and changes no behaviour. Answered by Modules or Refused.
-struct Prepare {
+// What format 2 logged in place of Check and Prepare.
+struct PrepareFormat2 {
     ModuleHash module{};
-    // Of the map that began the deploy. A shard that has seen a later deploy, of another module, refuses this one.
     std::uint64_t version = 0;
 };
 
-// A deploy's second step, for every shard, once all are prepared. Answered by Modules, or Refused if not prepared.
+// A deploy's first step, for every shard: can the module take over all that the shard holds? It changes nothing.
+// Answered by Modules or Refused; by Busy while messages from before the last deploy are on their way.
+struct Check {
+    ModuleHash module{};
+    std::vector<std::string> drops;  // What may be lost: fields, such as "Meter.total", and whole messages.
+};
+
+// A deploy's second step, for every shard, once the map says that it will happen. Answered by Modules or Refused.
+struct Prepare {
+    ModuleHash module{};
+    // Of a map that showed the deploy. A shard that has seen a later deploy, of another module, refuses this one.
+    std::uint64_t version = 0;
+    std::vector<std::string> drops;
+};
+
+// A deploy's last step, for every shard, once all are prepared. Answered by Modules, or Refused if not prepared.
 struct Switch {
     ModuleHash module{};
     std::uint64_t version = 0;  // As in Prepare.
@@ -133,8 +146,8 @@ struct FindNumbers {
 // For every shard. Answered by Producers.
 struct ListProducers {};
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Prepare,
-                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers>;
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
+                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare>;
 
 }  // namespace request
 

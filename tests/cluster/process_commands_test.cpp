@@ -122,7 +122,8 @@ TEST_F(Commands, DeployKeepsStateMendsAParkedProcessAndRollsBack) {
     EXPECT_THAT(cluster.tandem({"deploy", cluster.log(0)}), fails_with(""));
     EXPECT_THAT(cluster.tandem({"deploy", "missing.so"}), fails_with("missing.so"));
     EXPECT_THAT(add("tally/a", 1), prints("{total: 10}"));
-    ASSERT_THAT(cluster.tandem({"deploy", TALLY_MODULE}), prints());
+    EXPECT_THAT(cluster.tandem({"deploy", TALLY_MODULE}), fails_with("Tally.doubled"));
+    ASSERT_THAT(cluster.tandem({"deploy", TALLY_MODULE, "--drop", "Tally.doubled"}), prints());
     EXPECT_THAT(add("tally/a", 1), prints("{total: 11}"));
 }
 

@@ -143,7 +143,7 @@ TEST(Changes, ARefusalSaysWhyAndLeavesTheMapAlone) {
         EXPECT_EQ(map, before) << reason;
     }
     EXPECT_EQ(apply_change(map, change::EndDeploy{"second"}), std::nullopt);
-    EXPECT_EQ(map.modules, (Modules{"first", "second", "", {"first", "second"}}));
+    EXPECT_EQ(map.modules, (Modules{"first", "second", "", {"first", "second"}, "first", {}, map.version}));
 }
 
 }  // namespace

@@ -5,17 +5,17 @@ namespace {
 
 class Deploy : public Story {
 protected:
-    void prepare(ModuleHash module) {
+    void prepare(ModuleHash module, const std::vector<std::string>& drops = {}) {
         ++version;
         for (ShardId shard = 0; shard < shard_count; ++shard) {
-            ASSERT_TRUE(is<answer::Modules>(rig.ask(shard, request::Prepare{module, version})));
+            ASSERT_TRUE(is<answer::Modules>(rig.ask(shard, request::Prepare{module, version, drops})));
         }
     }
     void switch_shard(ShardId shard, ModuleHash module) {
         ASSERT_EQ(std::get<answer::Modules>(rig.ask(shard, request::Switch{module, version})).current, module);
     }
-    void deploy(ModuleHash module) {
-        prepare(module);
+    void deploy(ModuleHash module, const std::vector<std::string>& drops = {}) {
+        prepare(module, drops);
         for (ShardId shard = 0; shard < shard_count; ++shard) switch_shard(shard, module);
     }
     ModuleHash running_on(ShardId shard) {
@@ -38,7 +38,8 @@ TEST_F(Deploy, FieldsGoByNameAndTheEarlierModuleRollsBack) {
     EXPECT_EQ(rig.state<v2::Account>(here).cents, 31);
     EXPECT_EQ(rig.state<v2::Account>(here).tips, 103);
 
-    deploy(first_version);
+    EXPECT_THAT(refusal(rig.ask(0, request::Check{first_version, {"Pay.tip"}})), HasSubstr("--drop Account.tips"));
+    deploy(first_version, {"Account.tips"});
     rig.input(here, v1::Pay{1});
     EXPECT_EQ(rig.state<v1::Account>(here).cents, 32);
 }
@@ -80,7 +81,7 @@ TEST_F(Deploy, AHookConvertsTheState) {
 
 TEST_F(Deploy, AModuleThatCannotReadTheStateIsRefusedBeforeAnythingSwitches) {
     rig.input(here, v1::Pay{-1});
-    const std::string why = refusal(rig.ask(0, request::Prepare{third_version}));
+    const std::string why = refusal(rig.ask(0, request::Check{third_version, {"PayLater"}}));
     EXPECT_THAT(why, HasSubstr(here));
     EXPECT_THAT(why, HasSubstr("overdrawn"));
     EXPECT_THAT(refusal(rig.ask(0, request::Switch{third_version})), HasSubstr("not been prepared"));
@@ -105,9 +106,43 @@ TEST_F(Deploy, ATypeCanBeDroppedOnlyOnceNoneIsRunning) {
     const std::string newcomer = name_on(0, 0, "newcomer");
     deploy(second_version);
     rig.input(newcomer, v1::Pay{1});
-    EXPECT_THAT(refusal(rig.ask(0, request::Prepare{first_version, ++version})), HasSubstr(newcomer));
+    EXPECT_THAT(refusal(rig.ask(0, request::Check{first_version, {"Pay.tip"}})), HasSubstr(newcomer));
     rig.ask(request::Kill{newcomer, rig.fresh_key()});
     deploy(first_version);
+}
+
+TEST_F(Deploy, ARefusedRollbackLeavesNothingForAnOldMessageToSwitch) {
+    rig.stopped = {1};
+    rig.input(here, v1::PayLater{there, 0});
+    deploy(second_version);
+    const request::Check rollback{first_version, {"Pay.tip"}};
+    EXPECT_FALSE(std::get<answer::Modules>(rig.ask(1, rollback)).prepared);
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(0, rollback)));
+
+    rig.stopped.clear();
+    rig.pass(1s);
+    EXPECT_EQ(running_on(1), second_version);
+    EXPECT_EQ(rig.state<v2::Account>(there).cents, 2);
+    EXPECT_TRUE(is<answer::Modules>(rig.ask(0, rollback)));
+}
+
+TEST_F(Deploy, AFieldThatGainsDataAfterTheCheckIsKept) {
+    deploy(second_version);
+    rig.input(here, v2::Pay{0, 1});
+    EXPECT_TRUE(is<answer::Modules>(rig.ask(0, request::Check{first_version, {"Pay.tip"}})));
+    rig.input(here, v2::Pay{3, 1});
+    deploy(first_version, {"Pay.tip"});
+    EXPECT_THAT(rig.summary(here).parked.value().reason, HasSubstr("Account.tips"));
+    EXPECT_EQ(rig.state<v2::Account>(here).tips, 103);
+}
+
+TEST_F(Deploy, ALogOfFormat2StillDropsWhatItDropped) {
+    deploy(second_version);
+    rig.input(here, v2::Pay{3, 1});
+    ASSERT_TRUE(is<answer::Modules>(rig.ask(0, request::PrepareFormat2{first_version, ++version})));
+    restart_from_snapshots();
+    switch_shard(0, first_version);
+    EXPECT_EQ(rig.state<v1::Account>(here).cents, 2);
 }
 
 TEST_F(Deploy, AStaleDeployCannotUndoALaterOne) {

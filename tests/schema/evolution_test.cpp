@@ -124,7 +124,7 @@ TEST(Evolution, ARemovedFieldMayHoldDataOnlyIfItIsDropped) {
 TEST(Evolution, AMessageThatHandlersSendMayLoseNothingWhateverItHolds) {
     const Schema from_clients = schema_of<Nothing, v1::Sample>();
     const Schema from_handlers = schema_of<Nothing, v1::Sample>([](detail::Describer& describer, Process& /*process*/) {
-        describer.module().outgoing = {fingerprint_of<v1::Sample>};
+        describer.module().sendable = {fingerprint_of<v1::Sample>};
     });
     const Schema next = schema_of<Nothing, v2::Sample>();
     EXPECT_EQ(check_sendable_messages(from_clients, next, {}), std::nullopt);

@@ -1,12 +1,14 @@
-# Takes the examples out of docs/writing-processes.md, so that they are built and run exactly as they are shown.
-set(manual ${PROJECT_SOURCE_DIR}/docs/writing-processes.md)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${manual})
-file(READ ${manual} manual)
+# Takes the examples out of the manual, so that they are built and run exactly as they are shown.
+foreach(page writing-processes deploying)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/${page}.md)
+    file(READ ${PROJECT_SOURCE_DIR}/docs/${page}.md text)
+    string(APPEND manual "${text}")
+endforeach()
 
 # Sets `result` to the C++ block that holds `words`.
 function(example_with words result)
     if(NOT manual MATCHES "```cpp\n([^`]*${words}[^`]*)```")
-        message(FATAL_ERROR "docs/writing-processes.md has no example with '${words}'")
+        message(FATAL_ERROR "The manual has no example with '${words}'")
     endif()
     set(${result} "${CMAKE_MATCH_1}" PARENT_SCOPE)
 endfunction()
@@ -18,13 +20,11 @@ example_with("TEST" test)
 
 # The later examples leave out what the first has shown.
 string(REGEX REPLACE "TANDEM_MODULE.*" "" types "${meters}")
-string(REGEX REPLACE "struct Meter .*" "" messages "${meters}")
-string(REPLACE "// ..." "void on(tandem::Context&, const auto&) {}" upgraded "${upgraded}")
 
 set(examples ${CMAKE_CURRENT_BINARY_DIR}/manual)
 file(GENERATE OUTPUT ${examples}/meters.cpp CONTENT "${meters}")
 file(GENERATE OUTPUT ${examples}/keeping.cpp CONTENT "${types}TANDEM_MODULE(types) { ${keeping} }")
-file(GENERATE OUTPUT ${examples}/upgraded.cpp CONTENT "${messages}${upgraded}")
+file(GENERATE OUTPUT ${examples}/upgraded.cpp CONTENT "#include <tandem/tandem.hpp>\n${upgraded}")
 file(GENERATE OUTPUT ${examples}/meters_test.cpp
      CONTENT "#include <gtest/gtest.h>\n#include <tandem/test_kit.hpp>\n${types}${test}")
 

@@ -113,18 +113,27 @@ Refusal make(Map& map, const change::RevokeToken& revoke) {
 
 Refusal make(Map& map, const change::BeginDeploy& begin) {
     if (begin.module.empty() || begin.module.size() > longest_text) return "a module is named by the hash of its file";
-    if (!map.modules.deploying.empty() && map.modules.deploying != begin.module) {
-        return "another deploy is under way; try again when it has ended";
+    Modules& modules = map.modules;
+    if (modules.deploying == begin.module) return std::nullopt;
+    if (!modules.deploying.empty()) return "another deploy is under way; try again when it has ended";
+    if (begin.replaces && modules.current != *begin.replaces && modules.current != begin.module) {
+        return "another deploy came in between; try again";
     }
-    if (std::ranges::count(map.modules.known, begin.module) == 0) map.modules.known.push_back(begin.module);
-    map.modules.deploying = begin.module;
+    if (std::ranges::count(modules.known, begin.module) == 0) modules.known.push_back(begin.module);
+    modules.deploying = begin.module;
+    modules.drops = begin.drops;
+    modules.began = map.version;
     return std::nullopt;
 }
 
 Refusal make(Map& map, const change::EndDeploy& end) {
-    if (end.module.empty() || map.modules.deploying != end.module) return "that module is not being deployed";
-    if (end.switched) map.modules.current = end.module;
-    map.modules.deploying.clear();
+    Modules& modules = map.modules;
+    if (end.module.empty() || modules.deploying != end.module || end.version.value_or(modules.began) < modules.began) {
+        return "that module is not being deployed";
+    }
+    if (modules.current != end.module) modules.previous = std::exchange(modules.current, end.module);
+    modules.deploying.clear();
+    modules.drops.clear();
     return std::nullopt;
 }
 

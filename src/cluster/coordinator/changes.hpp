@@ -43,20 +43,40 @@ struct RevokeToken {
     std::string name;
 };
 
-// Makes the module known and `deploying`, unless another is.
+// Makes the module known and `deploying`, unless another is. Once this is made, the deploy will happen.
 struct BeginDeploy {
     std::string module;
+    std::vector<std::string> drops;
+    std::optional<std::string> replaces;  // Refused if neither this nor `module` is the current one.
 };
 
-// Ends that module's deploy. If `switched`, it becomes the current one.
+// Makes the module that is being deployed the current one.
 struct EndDeploy {
     std::string module;
-    bool switched = true;
+    // Of a map that showed the deploy, so that a late request cannot end a later deploy of the same module.
+    std::optional<std::uint64_t> version;
 };
 
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy>;
 
 }  // namespace change
+
+struct ChangeResult {
+    enum class Kind : std::uint8_t {
+        made,
+        refused,  // Nothing changed.
+        unknown,  // No answer came in time. The change may yet be made.
+    };
+    Kind kind = Kind::made;
+    std::string detail;  // Why, in words for an operator, unless the change was made.
+    MapPtr map;          // If it was made: a map that holds it.
+
+    // From what a Requester reports, and the newest map.
+    static ChangeResult of(const std::optional<std::string>& refusal, MapPtr newest) {
+        if (!refusal) return {.map = std::move(newest)};
+        return {.kind = refusal->starts_with("unknown") ? Kind::unknown : Kind::refused, .detail = *refusal};
+    }
+};
 
 // Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);

@@ -156,7 +156,13 @@ void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
         Map trial = draft.map();
         trial.version = draft.base().version + 1;
         std::optional<std::string> refusal = objection_to(request.change, trial, now);
-        if (!refusal) refusal = apply_change(trial, request.change);
+        // Another of the council may take the requests in another order, so only the map itself can refuse one.
+        if (Map base = draft.base(); !refusal) refusal = apply_change(base, request.change);
+        if (!refusal && apply_change(trial, request.change)) {
+            TANDEM_RARE("coordinator: a change waits for the map of one that it conflicts with");
+            ++entry;
+            continue;
+        }
         if (refusal) {
             if (leads) post_.send(request.from, agent_frame::RefuseChange{id, request.map_version, *refusal});
             entry = requests_.erase(entry);
@@ -171,17 +177,19 @@ void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
 }
 
 // Without a majority, the only change allowed is one that names enough boxes as gone to make one.
+// An objection is no refusal, since another of the council may hear other boxes, and make the change.
 std::optional<std::string> Coordinator::objection_to(const change::Any& change, const Map& map, Instant now) const {
     std::vector<BoxId> left = roster_.counted();
     if (const auto* recover = std::get_if<change::Recover>(&change)) {
         for (const std::string& name : recover->gone) {
             const std::optional<BoxId> box = find_box(map, name);
-            if (box && roster_.hears_of(*box, now)) return "box " + name + " is running, so it is not gone";
+            if (box && roster_.hears_of(*box, now)) return "unknown: box " + name + " is running, so it is not gone";
             if (box) std::erase(left, *box);
         }
     }
     const auto heard = std::ranges::count_if(left, [&](BoxId box) { return roster_.hears_of(box, now); });
-    if (std::cmp_less_equal(2 * heard, left.size())) return "this box is out of touch with a majority of the boxes";
+    if (std::cmp_less_equal(2 * heard, left.size()))
+        return "unknown: this box is out of touch with a majority of the boxes";
     return std::nullopt;
 }
 

@@ -44,6 +44,9 @@ struct Modules {
     std::string current;             // Empty if the cluster has no code yet.
     std::string deploying;           // Empty unless shards are switching to it.
     std::vector<std::string> known;  // Every module that a log may name, oldest first. Each box keeps them all.
+    std::string previous;            // What ran before `current`, if that is known.
+    std::vector<std::string> drops;  // What the deploy under way may lose.
+    std::uint64_t began = 0;         // The version in which the latest deploy began.
     friend bool operator==(const Modules&, const Modules&) = default;
 };
 

@@ -14,13 +14,6 @@
 namespace tandem::gateway {
 namespace {
 
-// Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
-ProducerId once_for(const Exchange& exchange) {
-    if (const auto key = exchange.header("Idempotency-Key")) return producer_id(unquoted_key(*key));
-    std::random_device random;
-    return ProducerId{std::uniform_int_distribution<std::uint64_t>()(random)};
-}
-
 void reply_not_running(const Reply& reply, std::string_view process) {
     reply.problem(Status::not_found, fmt::format("{} is not running", process));
 }
@@ -84,6 +77,12 @@ void command(const Exchange& exchange, const std::string& process, const request
 }
 
 }  // namespace
+
+ProducerId once_for(const Exchange& exchange) {
+    if (const auto key = exchange.header("Idempotency-Key")) return producer_id(unquoted_key(*key));
+    std::random_device random;
+    return ProducerId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
 
 void get_process(Exchange& exchange) {
     const std::string process = exchange.process();

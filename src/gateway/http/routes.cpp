@@ -35,8 +35,10 @@ constexpr auto routes = std::to_array<Route>({
 
     {verb::delete_, "/v1/processes/*/*", kill_process, admin},
     {verb::post, "/v1/processes/*/*/resume", resume_process, admin},
+    {verb::post, "/v1/resume", resume_all, admin, some_processes, "prefix"},
     {verb::delete_, "/v1/producers/*", forget_producer, admin, whole_cluster},
-    {verb::post, "/v1/deploy", post_deploy, admin, whole_cluster, "", limits::module_bytes},
+    {verb::post, "/v1/deploy", post_deploy, admin, whole_cluster, "check drop", limits::module_bytes},
+    {verb::post, "/v1/rollback", post_rollback, admin, whole_cluster, "check drop to"},
     {verb::post, "/v1/boxes", add_box, admin, whole_cluster},
     {verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster},
     {verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster},

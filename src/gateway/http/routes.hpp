@@ -27,6 +27,9 @@ const Route* find_route(boost::beast::http::verb method, const Target& target);
 // For an Allow header. Empty if no route has that path.
 std::string methods_for(const Target& target);
 
+// Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
+ProducerId once_for(const Exchange& exchange);
+
 void post_input(Exchange& exchange);
 void post_inputs(Exchange& exchange);
 void get_process(Exchange& exchange);
@@ -35,6 +38,7 @@ void post_outputs(Exchange& exchange);
 void list_processes(Exchange& exchange);
 void kill_process(Exchange& exchange);
 void resume_process(Exchange& exchange);
+void resume_all(Exchange& exchange);
 void list_producers(Exchange& exchange);
 void get_producer(Exchange& exchange);
 void forget_producer(Exchange& exchange);
@@ -47,6 +51,7 @@ void get_metrics(Exchange& exchange);
 void get_dashboard_file(Exchange& exchange);
 void post_session(Exchange& exchange);
 void post_deploy(Exchange& exchange);
+void post_rollback(Exchange& exchange);
 void add_box(Exchange& exchange);
 void drain_box(Exchange& exchange);
 void remove_box(Exchange& exchange);

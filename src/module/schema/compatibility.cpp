@@ -198,6 +198,10 @@ std::vector<std::string> list_changes(const Schema& running, const Schema& next)
         } else {
             list_differences(differences(running, earlier.state, next, process.state, {}), lines);
         }
+        if (process.keep_output_seconds < earlier.keep_output_seconds ||
+            process.keep_output_records < earlier.keep_output_records) {
+            lines.push_back(fmt::format("\"{}\" keeps less of its output", process.name));
+        }
         list_message_changes(running, earlier, next, process, lines);
     });
     return lines;

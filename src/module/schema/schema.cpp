@@ -139,8 +139,8 @@ Schema::Schema(ByteView description) : encoded_(description) {
 }
 
 bool Schema::may_send(const Message& message) const {
-    return module_.format == 1 || message.fingerprint == fingerprint_of<Exited> ||
-           std::ranges::count(module_.outgoing, message.fingerprint) != 0;
+    return is_of_0_4() || message.fingerprint == fingerprint_of<Exited> ||
+           std::ranges::count(module_.sendable, message.fingerprint) != 0;
 }
 
 const Process* Schema::find_process(std::string_view type_name) const {

@@ -47,6 +47,7 @@ public:
     [[nodiscard]] const std::vector<Enum>& enums() const { return module_.enums; }
     [[nodiscard]] const std::vector<MessageHook>& message_hooks() const { return module_.message_hooks; }
 
+    [[nodiscard]] bool is_of_0_4() const { return module_.format == 1; }  // It then names no enumerator.
     // Whether anything but a client can be the source of this message.
     [[nodiscard]] bool may_send(const Message& message) const;
 

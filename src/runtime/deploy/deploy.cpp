@@ -12,19 +12,6 @@
 namespace tandem::runtime {
 namespace {
 
-// A step, because an upgrade hook can crash or loop like any handler.
-schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, Instance& converted) {
-    const ProcessType* const type = program.type_of(process.name);
-    if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
-    if (const event::Park* const park = turn.take_park()) return park->reason;
-    const RunningStep step(turn, process.name, "its upgrade");
-    Buffer state;
-    process.save_state(state);
-    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type());
-    if (!problem) return std::nullopt;
-    return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
-}
-
 void upgrade_or_park(Turn& turn, Process& process) {
     if (!process.instance) return;
     schema::Problem problem = upgrade(turn, process);
@@ -37,6 +24,7 @@ void upgrade_or_park(Turn& turn, Process& process) {
 void switch_to_prepared(Turn& turn) {
     ShardState& shard = turn.shard;
     shard.program = std::exchange(shard.prepared, nullptr);
+    shard.losses.running = std::exchange(shard.losses.prepared, {});
     std::erase(shard.ran, shard.program->hash());
     shard.ran.push_back(shard.program->hash());
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
@@ -63,7 +51,28 @@ schema::Problem fence(ShardState& shard, ModuleHash module, std::uint64_t versio
 
 }  // namespace
 
+schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, const AllowedLoss& loss,
+                              Instance& converted) {
+    const ProcessType* const type = program.type_of(process.name);
+    if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
+    if (const event::Park* const park = turn.take_park()) return park->reason;
+    const RunningStep step(turn, process.name, "its upgrade");
+    Buffer state;
+    process.save_state(state);
+    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type(), loss.conversion());
+    if (!problem) return std::nullopt;
+    return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
+}
+
 schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
+    ShardState& shard = turn.shard;
+    if (schema::Problem problem = fence(shard, prepare.module, prepare.version)) return problem;
+    shard.prepared = is_running(shard, prepare.module) ? nullptr : &turn.workspace.programs.get(prepare.module);
+    shard.losses.prepared = {.drops = prepare.drops};
+    return std::nullopt;
+}
+
+schema::Problem prepare_module(Turn& turn, const request::PrepareFormat2& prepare) {
     ShardState& shard = turn.shard;
     if (schema::Problem problem = fence(shard, prepare.module, prepare.version)) return problem;
     if (is_running(shard, prepare.module)) {
@@ -75,10 +84,11 @@ schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
     if (shard.program != nullptr) {
         if (schema::Problem problem = schema::check_upgrade(shard.program->schema(), program.schema())) return problem;
     }
+    shard.losses.prepared = {.any_removed_field = true};
     schema::Problem problem;
     shard.processes.peek_at_each([&](const Process& process) {
         Instance trial;
-        if (process.instance && !problem) problem = convert_state(turn, process, program, trial);
+        if (process.instance && !problem) problem = convert_state(turn, process, program, shard.losses.prepared, trial);
     });
     if (!problem) shard.prepared = &program;
     return problem;
@@ -105,7 +115,7 @@ void switch_if_sender_has(Turn& turn, const letter::Message& letter) {
 schema::Problem upgrade(Turn& turn, Process& process) {
     if (process.instance.type().program == turn.shard.program) return std::nullopt;
     Instance converted;
-    schema::Problem problem = convert_state(turn, process, *turn.shard.program, converted);
+    schema::Problem problem = convert_state(turn, process, *turn.shard.program, turn.shard.losses.running, converted);
     if (!problem) process.instance = std::move(converted);
     return problem;
 }

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/rare.hpp"
-#include "module/schema/evolution.hpp"
+#include "runtime/execute/step.hpp"
 
 namespace tandem::runtime {
 
@@ -26,7 +26,7 @@ std::string name_of_message(const ShardState& shard, Programs& programs, std::ui
     return program->schema().find_message(fingerprint)->name;
 }
 
-schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message) {
+schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message, const AllowedLoss& loss) {
     TANDEM_RARE("message of another version");
     const Program* const from = program_knowing(turn.shard, turn.workspace.programs, schema::fingerprint_in(message));
     if (from == nullptr) {
@@ -35,7 +35,28 @@ schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView me
     }
     Buffer& converted = turn.workspace.converted;
     converted.clear();
-    return schema::transcode_message(from->schema(), message, type.program->schema(), *type.description, converted);
+    const schema::Schema& to = type.program->schema();
+    const schema::Message& sent = *from->schema().find_message(schema::fingerprint_in(message));
+    const auto hook = schema::find_message_hook(from->schema(), sent, to, *type.description);
+    if (!hook)
+        return schema::transcode_message(from->schema(), message, to, *type.description, converted, loss.conversion());
+    if (const event::Park* const park = turn.take_park()) return park->reason;
+    const RunningStep step(turn, sent.name, "its upgrade");
+    return type.program->module().upgrade_message(*hook, message, converted);
+}
+
+schema::Problem convert_input(Turn& turn, const ProcessType& type, ByteView message) {
+    const Program* const from = program_knowing(turn.shard, turn.workspace.programs, schema::fingerprint_in(message));
+    if (from == nullptr || turn.shard.in_format_2)
+        return convert_message(turn, type, message, turn.shard.losses.running);
+    turn.workspace.converted.clear();
+    return schema::transcode_message(from->schema(), message, type.program->schema(), *type.description,
+                                     turn.workspace.converted, {.removed = schema::Conversion::Removed::refused});
+}
+
+bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss) {
+    return !loss.drops.empty() && schema::is_dropped(loss.drops, name_of_message(turn.shard, turn.workspace.programs,
+                                                                                 schema::fingerprint_in(message)));
 }
 
 }  // namespace tandem::runtime

@@ -126,7 +126,8 @@ namespace {
 
 [[gnu::cold]] bool run_converted(Turn& turn, Process& process, const Event& original) {
     const ProcessType& type = process.instance.type();
-    if (schema::Problem problem = convert_message(turn, type, original.message)) {
+    if (schema::Problem problem = convert_message(turn, type, original.message, turn.shard.losses.running)) {
+        if (may_lose_message(turn, original.message, turn.shard.losses.running)) return true;
         park_on(turn, process, original, std::move(*problem));
         return true;
     }

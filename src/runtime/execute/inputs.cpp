@@ -12,7 +12,8 @@ namespace {
 
 // The gateway has seen a deploy go ahead before this shard has. Converting the input back would lose its new fields.
 bool must_await_switch(const ShardState& shard, const request::Input& input) {
-    if (shard.prepared == nullptr || std::ranges::count(shard.ran, shard.prepared->hash()) != 0) return false;
+    if (shard.prepared == nullptr) return false;
+    if (shard.in_format_2 && std::ranges::count(shard.ran, shard.prepared->hash()) != 0) return false;
     const auto accepted_by = [&](const ProcessType* type) {
         return type != nullptr && type->find_accepted(input.message) != nullptr;
     };
@@ -24,7 +25,7 @@ schema::Problem check_input(Turn& turn, const request::Input& input) {
     const ProcessType* const type = turn.shard.type_of(input.process);
     if (type == nullptr) return explain_bad_name(turn.shard.program, input.process);
     if (input.message.size() > limits::message_bytes) return "the message is over the limit of 1 MiB";
-    if (type->find_accepted(input.message) == nullptr) return convert_message(turn, *type, input.message);
+    if (type->find_accepted(input.message) == nullptr) return convert_input(turn, *type, input.message);
     return schema::validate_input(type->program->schema(), *type->description, input.message);
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/deploy/check.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/inputs.hpp"
@@ -98,6 +99,10 @@ public:
         });
     }
 
+    void operator()(const request::Check& check) {
+        has_settled(shard_) ? answer_deploy(check_deploy(turn_, check)) : answer(answer::Busy{});
+    }
+    void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next)); }
     void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }

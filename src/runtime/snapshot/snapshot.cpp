@@ -23,7 +23,7 @@ struct Head {
     std::uint32_t last_active = 0;
     std::vector<ModuleHash> ran;  // The last is running.
     std::optional<ModuleHash> prepared;
-    request::Prepare latest_deploy;
+    LatestDeploy latest_deploy;
     std::vector<Tally> tallies;
     std::vector<from_node::Leading::Taken> taken;
     ByteView local_letters;
@@ -308,6 +308,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     shard.endings.save(out);
     shard.last_records.save(out);
     wire::put(out, shard.caution);
+    wire::put(out, shard.losses);
     wire::put(out, shard.processes.size());
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
@@ -334,6 +335,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.endings.load(in);
         shard.last_records.load(in);
         in.read(shard.caution);
+        shard.losses = in.get<AllowedLosses>();
     }
     if (format == 2) {
         for (auto left = in.varint(); left != 0 && in.ok(); --left)

@@ -45,12 +45,13 @@ schema::Problem Instance::start(const ProcessType& type) {
     return problem;
 }
 
-schema::Problem Instance::migrate(const ProcessType& type, ByteView state, const ProcessType& earlier) {
+schema::Problem Instance::migrate(const ProcessType& type, ByteView state, const ProcessType& earlier,
+                                  const schema::Conversion& rules) {
     schema::Problem problem = start(type);
     if (!problem) {
         size_ = state.size();
         problem = type.program->module().load_earlier_state(*type.description, data_, earlier.program->schema(),
-                                                            *earlier.description, state);
+                                                            *earlier.description, state, rules);
     }
     if (problem) reset();
     return problem;

@@ -22,7 +22,8 @@ public:
 
     // These two are for steps. They fill an empty Instance, and leave it empty if there is a problem.
     [[nodiscard]] schema::Problem start(const ProcessType& type);
-    [[nodiscard]] schema::Problem migrate(const ProcessType& type, ByteView state, const ProcessType& earlier);
+    [[nodiscard]] schema::Problem migrate(const ProcessType& type, ByteView state, const ProcessType& earlier,
+                                          const schema::Conversion& rules);
     // Fills an empty Instance with a copy of the bytes. Having no object, it needs `load_kept`, in a step, to run.
     void keep(const Saved& saved);
     [[nodiscard]] schema::Problem load_kept();

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "runtime/deploy/deploys.hpp"
 #include "runtime/snapshot/digests.hpp"
 #include "runtime/state/caution.hpp"
 #include "runtime/state/channels.hpp"
@@ -56,7 +57,8 @@ struct ShardState {
     ProducerNames producer_names;
     Subscriptions subscriptions;
     std::vector<ModuleHash> ran;  // Every module that has been `program`.
-    request::Prepare latest_deploy;
+    LatestDeploy latest_deploy;
+    AllowedLosses losses;
 
     // Only for format 2.
     std::uint64_t last_timer = 0;

@@ -42,6 +42,12 @@ public:
     [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->messages.size() : 0); }
     // It has no timers, and the TimerQueue does not refer to its process.
     [[nodiscard]] bool is_unused() const { return size() == 0 && queued_as_.id == 0; }
+    // Calls `visit(message)` for each, in order of firing but for one.
+    void for_each(const auto& visit) const {
+        if (only_.id != 0) visit(only_message_);
+        if (!more_) return;
+        for (const auto& [key, message] : more_->messages) visit(message);
+    }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);

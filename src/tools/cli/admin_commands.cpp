@@ -11,12 +11,47 @@ namespace tandem::cli {
 
 namespace json = boost::json;
 
-void deploy(Session& session, const std::filesystem::path& module) {
-    const rest::Response response =
-        session.change({"POST", "/v1/deploy", os::read_file(module), {{"Content-Type", "application/octet-stream"}}});
+namespace {
+
+std::string query_of(const DeployOptions& options) {
+    const std::string drops = rest::percent_encode(fmt::format("{}", fmt::join(options.drops, ",")));
+    return fmt::format("?check={}&drop={}", options.only_check, drops);
+}
+
+void report_deploy(const Session& session, const rest::Response& response, const DeployOptions& options,
+                   std::string_view done) {
     const json::value answer = response.json();
-    session.report(response, fmt::format("Deployed {} as {}. All {} shards have switched.", module.filename().string(),
-                                         text_at(answer, "module"), grouped(count_at(answer, "shards"))));
+    const std::string module = text_at(answer, "module");
+    if (!options.only_check) {
+        return session.report(response, fmt::format("{} {}. All {} shards have switched.", done, module,
+                                                    grouped(count_at(answer, "shards"))));
+    }
+    const json::array& changes = list_at(answer, "changes");
+    session.report(response,
+                   fmt::format("Module {} can take over, and nothing has switched. {}", module,
+                               changes.empty() ? "No state or message would change its type." : "It would change:"));
+    if (session.wants_json()) return;
+    for (const json::value& change : changes) say("  {}", brief(change, std::string::npos));
+}
+
+}  // namespace
+
+void deploy(Session& session, const std::filesystem::path& module, const DeployOptions& options) {
+    const rest::Response response = session.change({"POST",
+                                                    "/v1/deploy" + query_of(options),
+                                                    os::read_file(module),
+                                                    {{"Content-Type", "application/octet-stream"}}});
+    report_deploy(session, response, options, fmt::format("Deployed {} as", module.filename().string()));
+}
+
+// The check names the module, so that a request which has to be repeated does not roll forward again.
+void rollback(Session& session, const DeployOptions& options) {
+    rest::Response response = session.change({"POST", "/v1/rollback" + query_of({options.drops, true})});
+    if (!options.only_check) {
+        const std::string module = text_at(response.json(), "module");
+        response = session.change({"POST", fmt::format("/v1/rollback{}&to={}", query_of(options), module)});
+    }
+    report_deploy(session, response, options, "Rolled back to");
 }
 
 void create_token(Session& session, const TokenOptions& options) {

@@ -9,8 +9,13 @@
 
 namespace tandem::cli {
 
-// Returns once every shard has switched.
-void deploy(Session& session, const std::filesystem::path& module);
+struct DeployOptions {
+    std::vector<std::string> drops;
+    bool only_check = false;
+};
+// These return once every shard has switched.
+void deploy(Session& session, const std::filesystem::path& module, const DeployOptions& options);
+void rollback(Session& session, const DeployOptions& options);
 
 struct AddBoxOptions {
     std::string box;          // NAME=ADDRESS:PORT

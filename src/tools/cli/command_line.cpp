@@ -223,18 +223,31 @@ private:
         add_process_name(remote(app_, "kill", "End a process and free its state",
                                 [this](Session& session) { cli::kill(session, name_); }),
                          name_);
-        CLI::App& resume = remote(app_, "resume", "Let a parked process go on",
-                                  [this](Session& session) { cli::resume(session, name_, skip_); });
-        add_process_name(resume, name_);
+        CLI::App& resume = remote(app_, "resume", "Let a parked process go on", [this](Session& session) {
+            if (!all_ && name_.empty()) throw std::runtime_error("name a process, or give --all");
+            all_ ? resume_all(session, name_, skip_) : cli::resume(session, name_, skip_);
+        });
+        resume.add_option("NAME", name_, "The process, such as meter/17. With --all, the start of their names");
+        resume.add_flag("--all", all_, "Every parked process");
         resume.add_flag("--skip", skip_, "Drop the event that failed, and do not run it again");
     }
 
     void add_admin_commands() {
         heading_ = "Change the cluster";
-        remote(app_, "deploy", "Switch every process to new code, keeping its state",
-               [this](Session& session) { deploy(session, path_); })
-            .add_option("FILE", path_, "The module")
-            ->required();
+        CLI::App& deploy = remote(app_, "deploy", "Switch every process to new code, keeping its state",
+                                  [this](Session& session) { cli::deploy(session, path_, deploy_); });
+        deploy.add_option("FILE", path_, "The module")->required();
+        CLI::App& rollback = remote(app_, "rollback", "Deploy the module that ran before this one",
+                                    [this](Session& session) { cli::rollback(session, deploy_); });
+        for (CLI::App* const either : {&deploy, &rollback}) {
+            either->add_flag("--check", deploy_.only_check, "Say what would change, and switch nothing");
+            either
+                ->add_option("--drop", deploy_.drops,
+                             "A field, such as Meter.total, or a message whose data may be lost")
+                ->type_name("NAME")
+                ->allow_extra_args(false)
+                ->delimiter(',');
+        }
 
         CLI::App& recover = remote(app_, "recover", "Go on without boxes whose disks are gone for good. May lose data",
                                    [this](Session& session) { cli::recover(session, names_, confirmed_); });
@@ -318,6 +331,7 @@ private:
     TailOptions tail_;
     AddBoxOptions add_box_;
     TokenOptions token_;
+    DeployOptions deploy_;
     ReplayArguments replay_;
     std::filesystem::path path_;
     std::filesystem::path data_;
@@ -331,6 +345,7 @@ private:
     bool wait_ = false;
     bool no_wait_ = false;
     bool skip_ = false;
+    bool all_ = false;
     bool confirmed_ = false;
 };
 

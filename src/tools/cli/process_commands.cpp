@@ -59,6 +59,11 @@ void print_parking(const std::string& process, const json::value& parked) {
     say("`tandem resume {}` runs that event again, after a deploy perhaps; --skip drops it.", process);
 }
 
+rest::Request resumption(std::string target, bool skip) {
+    return {
+        "POST", std::move(target), json::serialize(json::object{{"skip", skip}}), {{"Idempotency-Key", fresh_key()}}};
+}
+
 }  // namespace
 
 void send(Session& session, const SendOptions& options) {
@@ -129,13 +134,22 @@ void kill(Session& session, const std::string& process) {
 }
 
 void resume(Session& session, const std::string& process, bool skip) {
-    const rest::Request request{"POST",
-                                rest::process_path(process) + "/resume",
-                                json::serialize(json::object{{"skip", skip}}),
-                                {{"Idempotency-Key", fresh_key()}}};
+    const rest::Request request = resumption(rest::process_path(process) + "/resume", skip);
     session.report(
         session.ask(request),
         fmt::format("Resumed {}, {}.", process, skip ? "without the event that failed" : "from the event that failed"));
+}
+
+void resume_all(Session& session, const std::string& prefix, bool skip) {
+    const rest::Response response =
+        session.change(resumption("/v1/resume?prefix=" + rest::percent_encode(prefix), skip));
+    const json::value answer = response.json();
+    const std::uint64_t resumed = count_at(answer, "resumed");
+    session.report(response, fmt::format("Resumed {} {}.", grouped(resumed), resumed == 1 ? "process" : "processes"));
+    if (const std::uint64_t refused = count_at(answer, "refused"); refused > 0) {
+        throw std::runtime_error(
+            fmt::format("{} could not be resumed. One says: {}", grouped(refused), text_at(answer, "detail")));
+    }
 }
 
 }  // namespace tandem::cli

@@ -30,5 +30,7 @@ void tail(Session& session, const TailOptions& options);
 void inspect(Session& session, const std::string& process);
 void kill(Session& session, const std::string& process);
 void resume(Session& session, const std::string& process, bool skip);
+// Throws if any stays parked.
+void resume_all(Session& session, const std::string& prefix, bool skip);
 
 }  // namespace tandem::cli

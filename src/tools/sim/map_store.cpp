@@ -18,7 +18,8 @@ Map new_cluster(const Options& options) {
     std::vector<Box> founders;
     for (BoxId box = 0; box < options.boxes; ++box)
         founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
-    Map map = first_map(std::move(founders), options.shards, options.lanes, "first");
+    const std::string module = fmt::format("{:016x}", static_cast<std::uint64_t>(Options::first_module));
+    Map map = first_map(std::move(founders), options.shards, options.lanes, module);
     map.spares = options.spares;
     return map;
 }

@@ -1,0 +1,130 @@
+#include "gateway/dispatch/deployer.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <set>
+
+#include "base/rare.hpp"
+#include "gateway/dispatch/fan_out.hpp"
+
+namespace tandem {
+namespace {
+
+using Kind = DeployResult::Kind;
+
+constexpr Duration abandoned_after = std::chrono::seconds(3);
+
+std::string name_of_module(ModuleHash hash) {
+    return hash == ModuleHash{} ? "" : fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
+}
+
+}  // namespace
+
+ModuleHash hash_of_module(std::string_view name) {
+    std::uint64_t hash = 0;
+    std::from_chars(name.begin(), name.end(), hash, 16);
+    return ModuleHash{hash};
+}
+
+class Deployer::Rollout : public std::enable_shared_from_this<Rollout> {
+public:
+    Rollout(Deployer& deployer, DeployOrder order, Done done)
+        : deployer_(deployer), order_(std::move(order)), hash_(hash_of_module(order_.module)), done_(std::move(done)) {}
+
+    void check() { ask_all(request::Check{hash_, order_.drops}, &Rollout::on_checked); }
+
+    // `map` names the module as deploying.
+    void prepare(const Map& map) {
+        version_ = map.version;
+        ask_all(request::Prepare{hash_, version_, map.modules.drops}, &Rollout::on_prepared);
+    }
+
+private:
+    void ask_all(const request::Any& request, void (Rollout::*next)(std::size_t silent)) {
+        Calls& calls = deployer_.dispatcher_.calls();
+        gateway::ask_shards(
+            calls, gateway::every_shard(calls), request,
+            [this](ShardId /*shard*/, const answer::Any& answer) {
+                if (const auto* refused = std::get_if<answer::Refused>(&answer)) refusal_ = refused->detail;
+                if (const auto* modules = std::get_if<answer::Modules>(&answer)) running_.insert(modules->current);
+            },
+            [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); });
+    }
+
+    void change_map(const change::Any& change, void (Rollout::*next)(const ChangeResult&)) {
+        deployer_.change_map_(change, [self = shared_from_this(), next](const auto& result) { (*self.*next)(result); });
+    }
+
+    void on_checked(std::size_t silent) {
+        if (refusal_) return done_({Kind::refused, *refusal_});
+        if (silent > 0) {
+            return done_({Kind::unknown,
+                          fmt::format("nothing has switched, because {} shards did not answer, or still have messages "
+                                      "on their way from before the last deploy. See tandem status, and try again",
+                                      silent)});
+        }
+        if (order_.only_check) return done_({});
+        // Shards that differ are in the middle of a deploy, which this one may only join.
+        const std::string replaces = running_.size() == 1 ? name_of_module(*running_.begin()) : order_.module;
+        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun);
+    }
+
+    void on_begun(const ChangeResult& begun) {
+        if (begun.kind != ChangeResult::Kind::made) {
+            return done_({begun.kind == ChangeResult::Kind::refused ? Kind::conflict : Kind::unknown, begun.detail});
+        }
+        // A deploy leaves the map only once it is done.
+        if (begun.map->modules.deploying != order_.module) return done_({});
+        prepare(*begun.map);
+    }
+
+    void on_prepared(std::size_t silent) {
+        if (refusal_ || silent > 0) return leave_unfinished(silent);
+        ask_all(request::Switch{hash_, version_}, &Rollout::on_switched);
+    }
+
+    void on_switched(std::size_t silent) {
+        if (refusal_ || silent > 0) return leave_unfinished(silent);
+        change_map(change::EndDeploy{order_.module, version_}, &Rollout::on_ended);
+    }
+
+    // A refusal means that another gateway has ended the same deploy first.
+    void on_ended(const ChangeResult& ended) {
+        done_(ended.kind == ChangeResult::Kind::unknown ? DeployResult{Kind::unknown, ended.detail} : DeployResult{});
+    }
+
+    void leave_unfinished(std::size_t silent) const {
+        done_({Kind::unknown,
+               fmt::format("the deploy is not finished, because {}. The cluster keeps trying; see tandem status",
+                           refusal_.value_or(fmt::format("{} shards did not answer", silent)))});
+    }
+
+    Deployer& deployer_;
+    DeployOrder order_;
+    ModuleHash hash_;
+    Done done_;
+    std::uint64_t version_ = 0;
+    std::optional<std::string> refusal_;
+    std::set<ModuleHash> running_;
+};
+
+void Deployer::deploy(DeployOrder order, Done done) {
+    std::make_shared<Rollout>(*this, std::move(order), std::move(done))->check();
+}
+
+void Deployer::tend(BoxId self) {
+    const Map& map = *dispatcher_.map();
+    const Instant now = dispatcher_.calls().now();
+    if (std::exchange(watched_, map.modules.began) != map.modules.began) due_ = now + abandoned_after;
+    if (map.modules.deploying.empty() || finishing_ || now < due_) return;
+    if (std::ranges::find_if(map.boxes, &Box::serves) - map.boxes.begin() != self) return;
+    TANDEM_RARE("a deploy is finished by another gateway");
+    finishing_ = true;
+    std::make_shared<Rollout>(*this, DeployOrder{map.modules.deploying}, [this](const DeployResult& /*result*/) {
+        finishing_ = false;
+        due_ = dispatcher_.calls().now() + abandoned_after;
+    })->prepare(map);
+}
+
+}  // namespace tandem

@@ -1,0 +1,98 @@
+// Deploys and rollbacks over HTTP. gateway/dispatch/deployer.hpp carries them out.
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
+
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+#include "module/enums_of_0_4.hpp"
+#include "module/schema/evolution.hpp"
+#include "module/stored_file.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace json = boost::json;
+
+DeployOrder order_in(const Target& target) {
+    constexpr std::size_t most_drop_bytes = 4096;  // They go into the map.
+    const std::string drops = target.text("drop").value_or("");
+    if (drops.size() > most_drop_bytes) throw Refusal(fmt::format("drop: at most {} bytes", most_drop_bytes));
+    DeployOrder order{.only_check = target.flag("check").value_or(false)};
+    if (!drops.empty()) boost::split(order.drops, drops, [](char letter) { return letter == ','; });
+    return order;
+}
+
+Status status_of(DeployResult::Kind kind) {
+    if (kind == DeployResult::Kind::refused) return Status::bad_request;
+    return kind == DeployResult::Kind::conflict ? Status::conflict : Status::service_unavailable;
+}
+
+// It reads a file, and so is not for the gateway's thread.
+DeployResult check_enums(const StoredModule& one, const StoredModule& other) {
+    const schema::Schema others(other.description);
+    if (!schema::Schema(one.description).is_of_0_4() || others.enums().empty()) return {};
+    const std::optional<std::string> content = read_stored_module(one.file.parent_path(), one.name);
+    if (!content) return {DeployResult::Kind::unknown, fmt::format("this box lacks the module {}", one.name)};
+    const schema::Problem problem = check_enums_of_0_4(*content, others);
+    return problem ? DeployResult{DeployResult::Kind::refused, *problem} : DeployResult{};
+}
+
+void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next) {
+    order.module = next->name;
+    const Modules& modules = services.map().modules;
+    const StoredModulePtr running =
+        services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
+    std::vector<std::string> changes;
+    if (running)
+        changes = schema::list_changes(schema::Schema(running->description), schema::Schema(next->description));
+    const json::object success{{"status", order.only_check ? "checked" : "deployed"},
+                               {"module", next->name},
+                               {"shards", services.calls().shard_count()},
+                               {"changes", json::value_from(changes)}};
+    const auto answer = [reply, success](const DeployResult& result) {
+        if (result.kind == DeployResult::Kind::done) return reply.json(json::serialize(success));
+        reply.problem(status_of(result.kind), result.detail);
+    };
+    services.offload([&services, order, running, next, answer] {
+        DeployResult result = running ? check_enums(*running, *next) : DeployResult{};
+        if (running && result.kind == DeployResult::Kind::done) result = check_enums(*next, *running);
+        services.post([&services, order, answer, result] {
+            result.kind == DeployResult::Kind::done ? services.deployer.deploy(order, answer) : answer(result);
+        });
+    });
+}
+
+}  // namespace
+
+void post_deploy(Exchange& exchange) {
+    Services& services = exchange.services;
+    const auto on_upload = [&services, reply = exchange.reply,
+                            order = order_in(exchange.target)](const UploadResult& upload) {
+        if (upload.module) return deploy(services, reply, order, upload.module);
+        const bool refused = upload.kind == ChangeResult::Kind::refused;
+        reply.problem(refused ? Status::bad_request : Status::service_unavailable, upload.detail);
+    };
+    services.control.upload_module(std::move(exchange.body), services.back_here<UploadResult>(on_upload));
+}
+
+void post_rollback(Exchange& exchange) {
+    const Modules& modules = exchange.services.map().modules;
+    const std::optional<std::string> named = exchange.target.text("to");
+    if (!named && !modules.deploying.empty()) {
+        throw Refusal("a deploy is under way; try again when it has ended", Status::service_unavailable);
+    }
+    const std::string name = named.value_or(modules.previous);
+    if (std::ranges::count(modules.known, name) == 0) {
+        throw Refusal(named ? fmt::format("to: the cluster has never run a module {}", excerpt(name))
+                            : "the cluster knows of no module before this one. Deploy the earlier file",
+                      Status::not_found);
+    }
+    const StoredModulePtr module = exchange.services.control.module(name);
+    if (!module) throw Refusal(fmt::format("this box lacks the module {}", name), Status::service_unavailable);
+    deploy(exchange.services, exchange.reply, order_in(exchange.target), module);
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,30 @@
+// What a shard remembers of its deploys, besides the modules themselves.
+#pragma once
+
+#include "module/schema/evolution.hpp"
+#include "protocol/requests.hpp"
+
+namespace tandem::runtime {
+
+// What the operator let one deploy lose.
+struct AllowedLoss {
+    std::vector<std::string> drops;
+    bool any_removed_field = false;  // As in every deploy of format 2.
+
+    [[nodiscard]] schema::Conversion conversion() const {
+        using enum schema::Conversion::Removed;
+        return {.removed = any_removed_field ? dropped : refused_unless_default, .drops = drops};
+    }
+};
+
+struct AllowedLosses {
+    AllowedLoss running{.any_removed_field = true};  // It holds for old messages until the next switch.
+    AllowedLoss prepared{.any_removed_field = true};
+};
+
+struct LatestDeploy {
+    ModuleHash module{};
+    std::uint64_t version = 0;
+};
+
+}  // namespace tandem::runtime

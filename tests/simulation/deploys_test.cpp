@@ -1,0 +1,103 @@
+// The deploys and changes of operators, carried out by the production code while boxes race and die.
+#include "base/box_ids.hpp"
+#include "gateway/dispatch/deployer.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+const std::string next_module = fmt::format("{:016x}", static_cast<std::uint64_t>(Workload::next_module));
+
+// Gives a box's first gateway a Deployer, as a real host does.
+class Deploying {
+public:
+    Deploying(Cluster& cluster, BoxId box)
+        : world_(cluster.world()),
+          host_(*cluster.host(box)),
+          gateway_(host_.lane(0).gateway()),
+          box_(box),
+          deployer_(gateway_.dispatcher(), [this](const auto& change, const auto& done) { request(change, done); }) {
+        tend();
+    }
+
+    void deploy() {
+        gateway_.post_soon([this] { deployer_.deploy({next_module}, [this](const auto& ended) { result = ended; }); });
+    }
+
+    std::optional<DeployResult> result;
+
+private:
+    void request(const change::Any& change, const std::function<void(const ChangeResult&)>& done) {
+        host_.request(change, [this, done](const std::optional<std::string>& refusal) {
+            gateway_.post_soon([done, ended = ChangeResult::of(refusal, host_.agent().newest())] { done(ended); });
+        });
+    }
+
+    void tend() {
+        gateway_.post(world_.now() + 250ms, [this] {
+            if (gateway_.dispatcher().map()) deployer_.tend(box_);
+            tend();
+        });
+    }
+
+    World& world_;
+    Host& host_;
+    GatewayThread& gateway_;
+    BoxId box_;
+    Deployer deployer_;
+};
+
+std::set<ModuleHash> running_modules(Story& story) {
+    std::set<ModuleHash> running;
+    Client& client = story.cluster.add_client("inspector", 1);
+    for (ShardId shard = 0; shard < story.cluster.options().shards; ++shard) {
+        client.call(shard, request::WhichModules{},
+                    [&](const answer::Any& answer) { running.insert(std::get<answer::Modules>(answer).current); });
+    }
+    EXPECT_TRUE(story.cluster.run_until([&] { return client.unanswered() == 0; }));
+    return running;
+}
+
+TEST(Deploy, WhoseGatewayDiesAtAnyMomentSwitchesEveryShardOrNone) {
+    std::set<std::string> outcomes;
+    for (std::uint64_t seed = 0;; ++seed) {
+        Story story(with_boxes(5, seed));
+        std::deque<Deploying> boxes;
+        for (const BoxId box : box_ids(5)) boxes.emplace_back(story.cluster, box);
+        boxes[0].deploy();
+        story.cluster.run_for(static_cast<int>(seed) * 10ms);
+        story.cluster.power_off(0);
+        story.cluster.run_for(2s);
+        const Modules modules = story.cluster.map().modules;
+        ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.map().modules.deploying.empty(); }));
+
+        const std::string current = story.cluster.map().modules.current;
+        EXPECT_THAT(running_modules(story), testing::ElementsAre(hash_of_module(current))) << "seed " << seed;
+        story.finish();
+        outcomes.insert(current != next_module ? "never begun" : modules.deploying.empty() ? "done" : "taken over");
+        if (boxes[0].result) break;
+    }
+    EXPECT_THAT(outcomes, testing::ElementsAre("done", "never begun", "taken over"));
+}
+
+TEST(RefusedChange, IsNeverMade) {
+    for (std::uint64_t seed = 0; seed < 40; ++seed) {
+        Story story(with_boxes(5, seed));
+        story.cluster.run_for(1s);  // So that the first request is proposed at once, and alone.
+        std::map<std::string, std::optional<std::string>> refusals;  // By the token's secret.
+        for (const BoxId box : {3, 4}) {
+            const std::string secret = std::to_string(box);
+            story.cluster.host(box)->request(change::AddToken{{.name = "console", .hash = secret}},
+                                             [&, secret](const auto& refusal) { refusals[secret] = refusal; });
+            story.cluster.run_for(static_cast<int>(seed % 5) * 1ms);
+        }
+        ASSERT_TRUE(story.cluster.run_until([&] { return refusals.size() == 2; }));
+        ASSERT_EQ(story.cluster.map().tokens.size(), 1);
+        for (const auto& [secret, refusal] : refusals) {
+            EXPECT_EQ(!refusal, story.cluster.map().tokens[0].hash == secret) << "seed " << seed;
+        }
+    }
+}
+
+}  // namespace
+}  // namespace tandem::sim
