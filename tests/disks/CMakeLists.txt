@@ -1,3 +1,5 @@
+tandem_add_module(hoarder hoarder.cpp)
+
 tandem_test(disks tandem_storage tandem_test_cluster)
-add_dependencies(disks_test tally)
-target_compile_definitions(disks_test PRIVATE TALLY_MODULE="$<TARGET_FILE:tally>")
+add_dependencies(disks_test hoarder)
+target_compile_definitions(disks_test PRIVATE HOARDER_MODULE="$<TARGET_FILE:hoarder>")

@@ -18,9 +18,9 @@ Folder lane_of(const TestCluster& cluster, BoxId box) {
 }
 
 TEST(Damage, AShardStopsIfItsOnlyDiskHasLostTheEndOfItsJournal) {
-    TestCluster cluster({.module = TALLY_MODULE, .shards = 1});
-    for (int input = 0; input < 3; ++input) cluster.send("tally/a", "Add", R"({"amount":1})");
-    const BoxId last_holder = cluster.boxes_of("tally/a").front();
+    TestCluster cluster({.module = HOARDER_MODULE, .shards = 1});
+    for (int input = 0; input < 3; ++input) cluster.send("hoarder/a", "Add", R"({"amount":1})");
+    const BoxId last_holder = cluster.boxes_of("hoarder/a").front();
     cluster.stop_all();
     for (const BoxId box : cluster.boxes()) {
         if (box != last_holder && !read_holdings(cluster.data(box), 0).entries.empty()) cluster.wipe(box);
@@ -35,8 +35,8 @@ TEST(Damage, AShardStopsIfItsOnlyDiskHasLostTheEndOfItsJournal) {
 }
 
 TEST(Damage, AJournalThatIsDamagedOnEveryBoxIsSavedFromMemory) {
-    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3, .shards = 1});
-    cluster.send("tally/a", "Add", R"({"amount":7})");
+    TestCluster cluster({.module = HOARDER_MODULE, .boxes = 3, .shards = 1});
+    cluster.send("hoarder/a", "Add", R"({"amount":7})");
     for (const BoxId box : cluster.boxes()) flip(lane_of(cluster, box).segment(1), 60);
     for (const BoxId box : cluster.boxes()) {
         ASSERT_TRUE(eventually([&] { return !read_holdings(cluster.data(box), 0).snapshot.empty(); }));
@@ -49,11 +49,11 @@ TEST(Damage, AJournalThatIsDamagedOnEveryBoxIsSavedFromMemory) {
     cluster.stop_all();
     cluster.start_all();
     cluster.wait_healthy();
-    EXPECT_EQ(cluster.state("tally/a").at("total"), 7);
+    EXPECT_EQ(cluster.state("hoarder/a").at("total"), 7);
 }
 
 TEST(Damage, AHostRefusesADataFolderInMemory) {
-    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3, .shards = 1});
+    TestCluster cluster({.module = HOARDER_MODULE, .boxes = 3, .shards = 1});
     const fs::path data = fs::path("/dev/shm") / cluster.folder().path().filename();
     const support::Outcome outcome =
         support::run_tandem({"host", "--config", cluster.folder().config("b0"), "--data", data});
