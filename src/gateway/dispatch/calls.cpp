@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t shard_share = 4;
 constexpr unsigned attempt_bits = 3;
 constexpr RequestId attempt_mask = (1U << attempt_bits) - 1;
+constexpr std::uint32_t smallest_window = 8;
 constexpr std::uint32_t smallest_retry_window = 64;
 constexpr std::uint32_t largest_retry_window = 65536;
 constexpr Duration retry_interval = 20ms;
@@ -89,12 +90,13 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     wire::put_frame<request::Any>(payload_, input);
     notes.follows = input.seq != 0;
     notes.put(payload_);
+    const bool has_room_in_window = shards_[shard].room_in_window() > 0;
     const Slot slot = enqueue(shard, std::move(caller), tag);
     Call& call = slots_[slot];
     call.series = series;
     call.seq = input.seq;
     join_series(slot);
-    if (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred) {
+    if (!has_room_in_window || (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred)) {
         defer_from(slot);
     } else {
         transmit(call);
@@ -207,6 +209,7 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     queue.answered = now_;
     if (slot == queue.oldest) queue.advanced_at = now_;
     if (!std::holds_alternative<answer::Saved>(answer) && absorbs(slot, id, answer)) return true;
+    if (queue.window < open_window) ++queue.window;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
     if (duplicate != nullptr && call.unanswered > 1) {
@@ -281,10 +284,17 @@ bool Calls::absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap) {
 }
 
 void Calls::on_busy(RequestId id) {
-    if (const Slot slot = slots_.find(id >> attempt_bits); slot != no_slot) {
-        shards_[slots_[slot].shard].overloaded_until = now_ + 2 * retry_interval;
+    const Slot slot = slots_.find(id >> attempt_bits);
+    if (slot == no_slot) return;
+    Queue& queue = shards_[slots_[slot].shard];
+    queue.overloaded_until = now_ + 2 * retry_interval;
+    if (slots_[slot].sent > queue.window_cut_at) {  // Once for each round trip.
+        queue.window_cut_at = now_;
+        queue.window = std::max(smallest_window, std::min(queue.window, queue.calls - queue.deferred) / 2);
     }
+    const bool was_pressed = queue.turned_away;
     on_answer(id, answer::Busy{});
+    queue.turned_away = was_pressed;
 }
 
 void Calls::defer_from(Slot first) {
@@ -297,9 +307,16 @@ void Calls::defer_from(Slot first) {
 }
 
 void Calls::resend_all(ShardId shard) {
+    std::uint32_t room = shards_[shard].window;
     for (Slot slot = shards_[shard].oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
-        if (slots_[slot].unanswered > 0) ++resends_;
-        transmit(slots_[slot]);
+        Call& call = slots_[slot];
+        if (call.series != 0 && room == 0) {
+            defer_from(slot);
+            continue;
+        }
+        if (call.series != 0) --room;
+        if (call.unanswered > 0) ++resends_;
+        transmit(call);
     }
 }
 
@@ -376,7 +393,8 @@ void Calls::retry_deferred(Queue& queue) {
     queue.retry_window = std::clamp(still_busy ? queue.retry_window / 2 : queue.retry_window * 2, smallest_retry_window,
                                     largest_retry_window);
     queue.retry_at = now_ + retry_interval;
-    std::uint32_t left = std::min(queue.retry_window, queue.deferred);
+    if (queue.room_in_window() < queue.deferred) queue.overloaded_until = now_ + 2 * retry_interval;
+    std::uint32_t left = std::min({queue.retry_window, queue.room_in_window(), queue.deferred});
     for (Slot slot = queue.oldest; left > 0 && slot != no_slot; slot = slots_[slot].in_shard.later) {
         if (!slots_[slot].deferred || slots_[slot].caller->is_full()) continue;
         --left;

@@ -126,6 +126,8 @@ private:
     using Slot = CallSlot;
     using Payload = boost::container::small_vector<char, 80>;
 
+    static constexpr std::uint32_t open_window = 1U << 17U;
+
     struct Links {
         Slot earlier = no_slot;
         Slot later = no_slot;
@@ -161,13 +163,18 @@ private:
         std::uint8_t timeouts = 0;  // Since the shard last answered.
         std::optional<BoxId> primary;
         bool listed = false;  // In `waiting_shards_`.
-        // Retries are paced like a sender on a congested network, or they would multiply the load that caused them.
+        // Retries for pressed processes are paced apart from the window, so that they hold up no other input.
         bool turned_away = false;  // Since the last retry.
         std::uint32_t retry_window = 4096;
-        Instant advanced_at;       // When the oldest call was last answered.
-        Instant overloaded_until;  // Its primary has lately turned requests away unlogged.
+        Instant advanced_at;  // When the oldest call was last answered.
+        // How many calls may be on their way. An overloaded primary halves it, and each answer adds one.
+        std::uint32_t window = open_window;
+        Instant window_cut_at = Instant::min();
+        Instant overloaded_until;  // The window has lately held inputs back.
         Instant retry_at;
         Instant waiting_since;  // No pending call is older.
+
+        [[nodiscard]] std::uint32_t room_in_window() const { return window - std::min(window, calls - deferred); }
     };
 
     [[nodiscard]] bool has_room(Queue& queue);

@@ -114,11 +114,15 @@ public:
         answer_with(line, fmt::format(R"({{"status":"refused","detail":{}}})", json_string(detail)));
     }
 
-    void reply_if_complete() const {
+    void reply_if_complete() {
         if (missing_ > 0) return;
-        Buffer body;
-        for (const auto& [start, size] : spans_) body.append(text_.view().substr(start, size));
-        reply_.send({.body = body.view(), .content_type = "application/x-ndjson"});
+        if (!std::ranges::is_sorted(spans_)) {
+            Buffer in_order;
+            in_order.reserve(text_.size());
+            for (const auto& [start, size] : spans_) in_order.append(text_.view().substr(start, size));
+            text_ = std::move(in_order);
+        }
+        reply_.send({.body = text_.view(), .content_type = "application/x-ndjson"});
     }
 
 private:
