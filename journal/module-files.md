@@ -19,11 +19,11 @@ The descriptor is never closed, since the loader knows a library by its path and
 
 ## Asking the host
 
-A node leaves the name in `modules/wanted` and waits, for 10 s at most; its host looks there five times a second. Reporting the copy as diverged, as
+A node leaves the name in `module-notes/wanted` and waits, for 10 s at most; its host looks there five times a second. Reporting the copy as diverged, as
 before, threw away sound state for want of a file. A frame on the node's pipe would have gone through the lane, which knows nothing of modules. `inotify` would
 spare the looks, but a user gets 128 instances, and one machine may run more hosts than that.
 
 ## Old modules
 
-Nodes load a module only when a log or a waiting message names it. Gateways need the description of each, for old records, so it is kept in a file beside
-the module. A box waits for the description of what runs, and at most 2 s for the others.
+Nodes load a module only when a log or a waiting message names it. Gateways need the description of each, for old records, so it is kept in a file of
+its own. A box waits for the description of what runs, and at most 2 s for the others.

@@ -36,11 +36,15 @@ ModuleExchange::ModuleExchange(BoxId self, ModuleStore& store, Loop& loop, Erran
 
 void ModuleExchange::set_map(MapPtr map) {
     const bool is_first = std::exchange(map_, std::move(map)) == nullptr;
+    std::vector<std::string> added;
     for (const std::string& name : map_->modules.known | std::views::reverse) {
         if (!sought_.insert(name).second) continue;
         awaited_until_[name] = steady_now() + earlier_module_patience;
-        worker_.post([this, name] { describe_or_fetch(name); });
+        added.push_back(name);
     }
+    // The descriptions come first, since the box waits for them.
+    for (const std::string& name : added) worker_.post([this, name] { describe_or_fetch(name); });
+    for (const std::string& name : added) worker_.post([this, name] { fetch_unless_sound(name); });
     if (is_first) watch();
 }
 

@@ -67,6 +67,7 @@ std::optional<std::string> read_description(const std::filesystem::path& file, c
 
 ModuleStore::ModuleStore(std::filesystem::path folder, std::filesystem::path describer)
     : folder_(std::move(folder)), describer_(std::move(describer)) {
+    os::create_folder(folder_);
     os::create_folder(wanted_modules_folder(folder_));
 }
 
@@ -96,7 +97,10 @@ StoredModulePtr ModuleStore::add(ByteView bytes, Origin origin) {
     const std::string name = module_hash(bytes);
     const std::filesystem::path file = stored_module_file(folder_, name);
     const bool was_here = read(name).has_value();
-    if (!was_here) os::replace_file(file, bytes);
+    if (!was_here) {
+        os::create_folder(folder_);  // In case all of it was deleted.
+        os::replace_file(file, bytes);
+    }
     try {
         if (origin == Origin::user && !find(name)) run(describer_, "check-module", file);
         if (StoredModulePtr module = describe(name)) return module;
@@ -110,7 +114,7 @@ StoredModulePtr ModuleStore::add(ByteView bytes, Origin origin) {
 StoredModulePtr ModuleStore::describe(const std::string& name) {
     if (StoredModulePtr known = find(name)) return known;
     const std::filesystem::path file = stored_module_file(folder_, name);
-    const std::filesystem::path kept = folder_ / (name + ".description");
+    const std::filesystem::path kept = module_notes_folder(folder_) / (name + ".description");
     std::optional<std::string> description = read_description(kept, name);
     if (!description) {
         if (!read(name)) return nullptr;
@@ -132,7 +136,7 @@ std::optional<std::string> ModuleStore::read(const std::string& name) const {
 std::vector<std::string> ModuleStore::take_wanted() {
     std::vector<std::string> names;
     std::error_code ignored;
-    std::filesystem::create_directories(wanted_modules_folder(folder_), ignored);  // In case all of it was deleted.
+    std::filesystem::create_directories(wanted_modules_folder(folder_), ignored);  // In case it was deleted.
     for (std::filesystem::directory_iterator note(wanted_modules_folder(folder_), ignored); note != end(note);
          note.increment(ignored)) {
         names.push_back(note->path().filename());

@@ -1,5 +1,5 @@
 // Modules as a box keeps them: each in the file FOLDER/NAME.so, where NAME is the hash of its content. No file is used
-// without a look at its hash. A node that finds one missing or damaged leaves its name in FOLDER/wanted, for its host.
+// without a look at its hash.
 #pragma once
 
 #include <filesystem>
@@ -14,8 +14,14 @@ inline std::filesystem::path stored_module_file(const std::filesystem::path& fol
     return folder / (name + ".so");
 }
 
+// What can be made again lies beside the modules' folder, which holds nothing else.
+inline std::filesystem::path module_notes_folder(const std::filesystem::path& folder) {
+    return folder.parent_path() / "module-notes";
+}
+
+// A node that finds a file missing or damaged leaves its name here, for its host.
 inline std::filesystem::path wanted_modules_folder(const std::filesystem::path& folder) {
-    return folder / "wanted";
+    return module_notes_folder(folder) / "wanted";
 }
 
 // Empty if the file is missing, unreadable or damaged.
