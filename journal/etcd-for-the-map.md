@@ -113,3 +113,12 @@ host's own copy: two files overwritten in turn, so that one `fdatasync` with no 
 The control thread, its helpers and the seat run at nice -15 where the host may ask for that. With the kernel's
 autogroups that ranks them only against processes started from the same terminal or service. When other work overloaded
 the machine for 25 s, a seat took 4.7 s to start, swaps took up to 402 ms, and one box was taken out for a stuck lane.
+
+## An etcd that the operator runs
+
+It can be emptied or restored from a backup behind Tandem's back, which would take the map back in time. Forbidding that in the manual was the
+other option. Instead each box reads the stored version twice a second. Every map has been in etcd, so a version below the box's own proves the loss.
+The boxes then go through [the usual founding](refounding-etcd.md), whose last step is a swap and not the start of a seat. A reading counts only
+if the box's map has not changed since it began (reasoned: a stale one would otherwise order founding after founding).
+
+Only 3.4.23 was tried. Tandem uses `/v3/kv/txn` and `/v3/kv/range` there, and nothing else.

@@ -23,6 +23,11 @@ void require_agreement(const BoxConfig& config, const Map& map) {
     require_same("'shards'", config.shards, map.shards.size());
     require_same("'lanes'", config.lanes, map.lanes);
     require_same("'spares'", config.spares, map.spares);
+    if (config.etcd.urls.empty() == map.site_etcd) {
+        throw std::runtime_error(
+            fmt::format("this cluster was made {} [etcd] in its configuration, and that cannot change",
+                        map.site_etcd ? "with" : "without"));
+    }
     for (const BoxId id : box_ids(std::min(config.boxes.size(), map.boxes.size()))) {
         const BoxAddress& listed = config.boxes[id];
         const Box& box = map.boxes[id];

@@ -44,6 +44,7 @@ MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, boo
     }
     Map map = first_map(std::move(founders), config.shards, config.lanes, module);
     map.spares = config.spares;
+    map.site_etcd = !config.etcd.urls.empty();
     return std::make_shared<const Map>(std::move(map));
 }
 
@@ -66,7 +67,8 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
               .incarnation = incarnation_,
               .first_map = *first_map_,
               .had_map = found_mark_ || journal_.damaged() || !journal_.found().empty() ||
-                         config.boxes.size() > config.founders},
+                         config.boxes.size() > config.founders,
+              .site_etcd = first_map_->site_etcd},
              listener, agent_,
              {.send =
                   [this](BoxId to, ByteView frame) {

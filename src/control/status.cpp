@@ -93,7 +93,7 @@ public:
             // A seat on a box that needs none must not hide that another box lacks its own.
             const auto is_its_seat = [&](const etcd::Seat& seat) { return seat.box == box && is_filled(seat); };
             const bool counts = can_be_seated(box) || std::ranges::any_of(view.roster.seats, is_its_seat);
-            if (counts && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
+            if (counts && !map_.site_etcd && seats_wanted_ < etcd::most_seats) ++seats_wanted_;
         }
         for (const etcd::Seat& seat : view.roster.seats) {
             seats_filled_ += is_filled(seat) ? 1 : 0;
@@ -182,6 +182,7 @@ private:
         const auto voters =
             static_cast<std::size_t>(std::ranges::count(view_.roster.seats, false, &etcd::Seat::learner));
         const std::size_t quorum = voters / 2 + 1;
+        if (is_current() && map_.site_etcd) return health_.spare_boxes;
         if (!is_current() || seats_filled_ < quorum) return 0;
         return std::min<std::size_t>(health_.spare_boxes, seats_filled_ - quorum);
     }
@@ -205,6 +206,10 @@ private:
         const char* trouble =
             view_.founded ? "etcd has no quorum, so no box can fail over or return" : "This box has no map yet";
         if (!view_.founded && view_.has_run_before) return "This box has no map. " + advice_for_lost_disks(view_.mark);
+        if (unheard_.empty() && map_.site_etcd) {
+            return "The etcd under [etcd] does not answer this box, so no box can join or leave. Check it, and its "
+                   "keys.";
+        }
         const auto is_unfit = [](const auto& box) { return !box.second.surroundings.seat_trouble.empty(); };
         if (unheard_.empty() && std::ranges::any_of(figures_, is_unfit)) return fmt::format("{}.", trouble);
         if (unheard_.empty()) return fmt::format("{}. Every box answers, so this should pass in seconds.", trouble);
@@ -268,9 +273,12 @@ private:
             if (seat.learner || !is_down || is_filled(seat))
                 (seat.learner ? learners : voters).push_back(name(seat.box));
         }
-        return {{"quorum", view_.quorum},   {"leader", view_.quorum ? name(view_.roster.steward) : json::value()},
-                {"seats", voters},          {"learners", learners},
-                {"wanted", seats_wanted_},  {"founding", view_.roster.founding},
+        return {{"quorum", view_.quorum},
+                {"leader", view_.quorum && !map_.site_etcd ? name(view_.roster.steward) : json::value()},
+                {"seats", voters},
+                {"learners", learners},
+                {"wanted", seats_wanted_},
+                {"founding", map_.site_etcd ? map_.founding : view_.roster.founding},
                 {"term", view_.roster.term}};
     }
 

@@ -78,6 +78,7 @@ struct Map {
     // The version in which boxes were last named as gone. If they run on, they have a lower one, and clients leave
     // them.
     std::uint64_t history = 0;
+    bool site_etcd = false;       // The operator runs the etcd that holds this.
     std::uint32_t takeovers = 0;  // How often a shard's primary has been replaced without its asking.
 
     [[nodiscard]] std::size_t members_per_shard() const { return copies_per_shard + spares; }

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstdlib>
 #include <limits>
+#include <optional>
 #include <stdexcept>
 
 #include "io/config/box_config.hpp"
@@ -51,6 +52,18 @@ void check_apart(const BoxAddress& one, const BoxAddress& other) {
     }
 }
 
+// "10.0.0.1:7400" or "[fd00::1]:7400".
+std::optional<std::pair<std::string, std::uint16_t>> split_port(std::string_view text) {
+    const auto colon = text.rfind(':');
+    if (colon == std::string_view::npos) return std::nullopt;
+    std::string_view host = text.substr(0, colon);
+    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+    std::uint16_t port = 0;
+    const auto [stop, error] = std::from_chars(text.begin() + colon + 1, text.end(), port);
+    if (error != std::errc{} || stop != text.end()) return std::nullopt;
+    return std::pair(std::string(host), port);
+}
+
 }  // namespace
 
 bool is_ip_address(const std::string& address) {
@@ -76,17 +89,21 @@ BoxAddress parse_box_address(std::string_view text) {
         return std::runtime_error(fmt::format("'{}' is not NAME=ADDRESS:PORT, such as b0=10.0.0.1:7400", text));
     };
     const auto equals = text.find('=');
-    const auto colon = text.rfind(':');
-    if (equals == std::string_view::npos || colon == std::string_view::npos || colon < equals) throw malformed();
-
-    std::string_view address = text.substr(equals + 1, colon - equals - 1);
-    if (address.starts_with('[') && address.ends_with(']')) address = address.substr(1, address.size() - 2);
-    BoxAddress box{std::string(text.substr(0, equals)), std::string(address)};
-    const char* end = text.data() + text.size();
-    const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, box.port);
-    if (error != std::errc{} || stop != end) throw malformed();
+    const auto place = equals == std::string_view::npos ? std::nullopt : split_port(text.substr(equals + 1));
+    if (!place) throw malformed();
+    BoxAddress box{std::string(text.substr(0, equals)), place->first, place->second};
     check_box(box);
     return box;
+}
+
+EtcdUrl parse_etcd_url(std::string_view text) {
+    const bool has_tls = text.starts_with("https://");
+    const auto place =
+        has_tls || text.starts_with("http://") ? split_port(text.substr(text.find("//") + 2)) : std::nullopt;
+    if (!place)
+        throw std::runtime_error(fmt::format("'{}' is not a URL with a port, such as https://etcd1:2379", text));
+    check_host(place->first);
+    return {has_tls, place->first, place->second};
 }
 
 void assign_zone(std::vector<BoxAddress>& boxes, std::string_view text) {

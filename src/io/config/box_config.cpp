@@ -61,6 +61,14 @@ public:
         return *at(key).as_array();
     }
 
+    // An item that is no text is given to `check_item` as an empty one.
+    [[nodiscard]] std::vector<std::string> texts(std::string_view key, auto check_item) const {
+        std::vector<std::string> items;
+        for (const toml::node& item : list(key)) items.push_back(item.value_or(std::string()));
+        check(key, [&] { std::ranges::for_each(items, check_item); });
+        return items;
+    }
+
     template <typename Number>
     [[nodiscard]] Number number(std::string_view key, std::int64_t least,
                                 std::int64_t most = std::numeric_limits<Number>::max()) const {
@@ -110,6 +118,12 @@ void read_secrets(const Section& secrets, BoxConfig& config) {
     secrets.check("certificate", [&] { check_keys(config.keys, config.boxes[config.self]); });
 }
 
+SiteEtcdConfig read_etcd(const Section& etcd) {
+    const auto text = [&](std::string_view key) { return etcd.has(key) ? etcd.text(key) : ""; };
+    if (etcd.list("urls").empty()) refuse(etcd.at("urls").source(), "'urls' must list at least one");
+    return {etcd.texts("urls", parse_etcd_url), {text("ca"), text("certificate"), text("private_key")}};
+}
+
 void read_ports(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
     if (top.has("listen")) {
         config.listen = top.text("listen");
@@ -120,10 +134,7 @@ void read_ports(const Section& top, const std::filesystem::path& folder, BoxConf
                    "a box at a loopback address serves clients without TLS, so 'listen' must be loopback too");
         }
     }
-    if (top.has("names")) {
-        for (const toml::node& name : top.list("names")) config.names.push_back(name.value_or(std::string()));
-        top.check("names", [&] { std::ranges::for_each(config.names, check_host); });
-    }
+    if (top.has("names")) config.names = top.texts("names", check_host);
     if (!top.has("client_certificate") && !top.has("client_key")) return;
     config.client_certificate = (folder / top.text("client_certificate")).lexically_normal();
     config.client_key = (folder / top.text("client_key")).lexically_normal();
@@ -174,6 +185,13 @@ std::string optional_settings(const BoxConfig& config, const std::filesystem::pa
            file_setting("client_key", config.client_key, folder);
 }
 
+std::string etcd_section(const SiteEtcdConfig& etcd) {
+    if (etcd.urls.empty()) return {};
+    return fmt::format("\n[etcd]\nurls = [\"{}\"]\nca = {}\ncertificate = {}\nprivate_key = {}\n",
+                       fmt::join(etcd.urls, "\", \""), in_quotes(etcd.keys.ca), in_quotes(etcd.keys.certificate),
+                       in_quotes(etcd.keys.private_key));
+}
+
 std::filesystem::path folder_of(const std::filesystem::path& file) {
     return std::filesystem::absolute(file).lexically_normal().parent_path();
 }
@@ -202,7 +220,7 @@ certificate = """
 {certificate}"""
 private_key = """
 {key}"""
-)";
+{etcd})";
 
 }  // namespace
 
@@ -215,11 +233,12 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
                                              format->is_string() ? ", without quotes" : ""));
     }
     const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "listen",
-                              "client_certificate", "client_key", "names", "cluster", "secrets"});
+                              "client_certificate", "client_key", "names", "cluster", "secrets", "etcd"});
     BoxConfig config;
     read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);
     read_ports(top, folder_of(file), config);
+    if (top.has("etcd")) config.etcd = read_etcd(Section(top.at("etcd"), {"urls", "ca", "certificate", "private_key"}));
     read_secrets(Section(top.at("secrets"), {"admin_token", "ca", "certificate", "private_key"}), config);
     return config;
 }
@@ -239,7 +258,8 @@ void save_box_config(const BoxConfig& config, const std::filesystem::path& file)
                     arg("id", config.cluster_id), arg("shards", config.shards), arg("lanes", config.lanes),
                     arg("spares", config.spares), arg("founders", config.founders), arg("boxes", boxes),
                     arg("token", in_quotes(config.admin_token)), arg("ca", config.keys.ca),
-                    arg("certificate", config.keys.certificate), arg("key", config.keys.private_key)));
+                    arg("certificate", config.keys.certificate), arg("key", config.keys.private_key),
+                    arg("etcd", etcd_section(config.etcd))));
 }
 
 }  // namespace tandem

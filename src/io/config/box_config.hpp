@@ -35,6 +35,19 @@ struct Keys {
     friend bool operator==(const Keys&, const Keys&) = default;
 };
 
+// An etcd that the operator runs.
+struct SiteEtcdConfig {
+    std::vector<std::string> urls;  // Empty if Tandem runs its own.
+    Keys keys;                      // Each may be empty. With no `ca`, the system's authorities are trusted.
+    friend bool operator==(const SiteEtcdConfig&, const SiteEtcdConfig&) = default;
+};
+
+struct EtcdUrl {
+    bool has_tls = false;
+    std::string host;
+    std::uint16_t port = 0;
+};
+
 struct BoxConfig {
     std::uint64_t cluster_id = 0;
     BoxId self = 0;
@@ -55,7 +68,8 @@ struct BoxConfig {
         client_certificate;  // With its key, the client port's own. Absolute once loaded; may be empty.
     std::filesystem::path client_key;
     std::vector<std::string> names;  // More host names or IP addresses for each certificate that is made for this box.
-    std::filesystem::path folder;    // Where a running host's file lies. Not itself a setting.
+    SiteEtcdConfig etcd;
+    std::filesystem::path folder;  // Where a running host's file lies. Not itself a setting.
     friend bool operator==(const BoxConfig&, const BoxConfig&) = default;
 };
 
@@ -74,6 +88,9 @@ void save_box_config(const BoxConfig& config, const std::filesystem::path& file)
 
 // Reads "b0=10.0.0.1:7400" or "b0=[fd00::1]:7400". Throws std::runtime_error.
 BoxAddress parse_box_address(std::string_view text);
+
+// Reads "https://etcd1:2379". Throws std::runtime_error.
+EtcdUrl parse_etcd_url(std::string_view text);
 
 // Reads "b0=east", and puts that box in that zone. Throws std::runtime_error.
 void assign_zone(std::vector<BoxAddress>& boxes, std::string_view text);

@@ -30,6 +30,7 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
         throw std::runtime_error("a cluster needs at least three boxes, and five to ride through the loss of two");
     }
     check_boxes(spec.boxes);
+    std::ranges::for_each(spec.etcd.urls, parse_etcd_url);
     BoxConfig config{.cluster_id = hash64(make_token()),
                      .boxes = spec.boxes,
                      .founders = static_cast<std::uint16_t>(spec.boxes.size()),
@@ -40,7 +41,8 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
                      .module = spec.module,
                      .admin_token = make_token(),
                      .journal_bytes = spec.journal_bytes,
-                     .names = spec.names};
+                     .names = spec.names,
+                     .etcd = spec.etcd};
     if (config.nodes < config.lanes || config.shards < config.lanes) {
         throw std::runtime_error(
             fmt::format("{0} lanes need at least {0} nodes on a box and {0} shards", config.lanes));

@@ -19,6 +19,7 @@ struct ClusterSpec {
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
     std::uint8_t spares = BoxConfig{}.spares;
     std::vector<std::string> names;  // As in BoxConfig.
+    SiteEtcdConfig etcd;
 };
 
 // The default, which depends on how many of the boxes share a machine.

@@ -11,8 +11,15 @@ namespace {
 namespace json = boost::json;
 
 // The version has a key of its own, so that a box can swap a map that it got from a peer and never read from etcd.
-constexpr std::string_view version_key = "tandem/version";
-constexpr std::string_view map_key = "tandem/map";
+std::string version_key(std::string_view prefix) {
+    return std::string(prefix) + "version";
+}
+
+std::uint64_t number_in(std::string_view text) {
+    std::uint64_t number = 0;
+    std::from_chars(text.data(), text.data() + text.size(), number);
+    return number;
+}
 
 std::string to_base64(ByteView bytes) {
     std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -42,10 +49,7 @@ std::string text_at(const json::value& reply, std::string_view pointer) {
 }
 
 std::uint64_t number_at(const json::value& reply, std::string_view pointer) {
-    const std::string text = text_at(reply, pointer);
-    std::uint64_t number = 0;
-    std::from_chars(text.data(), text.data() + text.size(), number);
-    return number;
+    return number_in(text_at(reply, pointer));
 }
 
 bool flag_at(const json::value& reply, std::string_view pointer) {
@@ -71,8 +75,10 @@ SeatStatus read_status(const json::value& reply) {
             .term = number_at(reply, "/raftTerm")};
 }
 
-Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t version, ByteView map) {
-    json::object compare{{"key", to_base64(version_key)}, {"result", "EQUAL"}};
+Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t version, ByteView map,
+                     std::string_view key_prefix) {
+    const std::string map_key = std::string(key_prefix) + "map";
+    json::object compare{{"key", to_base64(version_key(key_prefix))}, {"result", "EQUAL"}};
     if (expected) {
         compare["target"] = "VALUE";
         compare["value"] = to_base64(std::to_string(*expected));
@@ -83,7 +89,7 @@ Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t versio
     const json::object read{{"request_range", json::object{{"key", to_base64(map_key)}}}};
     return request("/v3/kv/txn",
                    {{"compare", json::array(1, compare)},
-                    {"success", json::array{put(version_key, std::to_string(version)), put(map_key, map)}},
+                    {"success", json::array{put(version_key(key_prefix), std::to_string(version)), put(map_key, map)}},
                     {"failure", json::array(1, read)}});
 }
 
@@ -91,6 +97,20 @@ Swapped read_swap(const json::value& reply) {
     return {.won = flag_at(reply, "/succeeded"),
             .revision = number_at(reply, "/header/revision"),
             .stored = from_base64(text_at(reply, "/responses/0/response_range/kvs/0/value"))};
+}
+
+Blob map_after(const Swapped& swapped, const Blob& offered) {
+    if (swapped.won) return offered;
+    return swapped.stored.empty() ? nullptr : std::make_shared<const std::string>(swapped.stored);
+}
+
+Request version_request(std::string_view key_prefix) {
+    return request("/v3/kv/range", {{"key", to_base64(version_key(key_prefix))}});
+}
+
+std::optional<std::uint64_t> read_version(const json::value& reply) {
+    const std::string text = from_base64(text_at(reply, "/kvs/0/value"));
+    return text.empty() ? std::nullopt : std::optional(number_in(text));
 }
 
 Request compaction_request(std::uint64_t revision) {

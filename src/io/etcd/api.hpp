@@ -21,13 +21,20 @@ Request status_request();
 SeatStatus read_status(const boost::json::value& reply);
 
 // Stores the map if the store holds version `expected` or, given none, if it is empty.
-Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t version, ByteView map);
+Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t version, ByteView map,
+                     std::string_view key_prefix = "tandem/");
 struct Swapped {
     bool won = false;
     std::uint64_t revision = 0;
     std::string stored;  // The map that the store holds, if the swap lost.
 };
 Swapped read_swap(const boost::json::value& reply);
+
+// What the store holds after that answer to a swap of `offered`. Null if it is empty.
+Blob map_after(const Swapped& swapped, const Blob& offered);
+
+Request version_request(std::string_view key_prefix);
+std::optional<std::uint64_t> read_version(const boost::json::value& reply);
 
 Request compaction_request(std::uint64_t revision);
 

@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/json/parse.hpp>
@@ -15,7 +16,13 @@ namespace tandem::etcd {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::system::error_code;
-using Connection = asio::local::stream_protocol::socket;
+using Socket = asio::generic::stream_protocol::socket;
+
+struct Connection {
+    Socket socket;
+    std::string host;
+    std::optional<asio::ssl::stream<Socket&>> tls;
+};
 
 struct Client::Pool {
     asio::io_context& context;
@@ -31,7 +38,6 @@ public:
     void start(const Request& request, Duration limit) {
         body_ = request.body;
         request_ = {http::verb::post, std::string(request.path), 11};
-        request_.set(http::field::host, "etcd");
         // Without this, etcd holds on to a call that it passed to a frozen leader for over five seconds.
         request_.set("Grpc-Timeout", fmt::format("{}u", limit.count()));
         request_.body() = {body_->data(), body_->size()};
@@ -55,16 +61,30 @@ private:
     }
 
     void dial() {
-        os::Fd socket = pool_.dial(seat_);
-        if (!socket) return asio::post(pool_.context, [self = shared_from_this()] { self->finish(std::nullopt); });
-        connection_ = std::make_unique<Connection>(pool_.context, asio::local::stream_protocol(), socket.release());
-        write();
+        Dialled dialled = pool_.dial(seat_);
+        if (!dialled.socket)
+            return asio::post(pool_.context, [self = shared_from_this()] { self->finish(std::nullopt); });
+        const Socket::protocol_type any_family(AF_UNSPEC, 0);
+        connection_ =
+            std::make_unique<Connection>(Socket(pool_.context, any_family, dialled.socket.release()), dialled.host);
+        if (dialled.tls == nullptr) return write();
+        auto& tls = connection_->tls.emplace(connection_->socket, *dialled.tls);
+        tls.set_verify_callback(asio::ssl::host_name_verification(dialled.host));
+        tls.async_handshake(asio::ssl::stream_base::client, then([this] { write(); }));
     }
 
     void write() {
-        http::async_write(*connection_, request_, then([this](std::size_t) {
-            http::async_read(*connection_, unread_, response_, then([this](std::size_t) { take_response(); }));
-        }));
+        request_.set(http::field::host, connection_->host);
+        if (connection_->tls) return exchange(*connection_->tls);
+        exchange(connection_->socket);
+    }
+
+    template <class Stream>
+    void exchange(Stream& stream) {
+        http::async_write(stream, request_, then([this, &stream](std::size_t) {
+                              http::async_read(stream, unread_, response_,
+                                               then([this](std::size_t) { take_response(); }));
+                          }));
     }
 
     void take_response() {
@@ -87,7 +107,7 @@ private:
         if (!done_) return;
         deadline_.cancel();
         error_code ignored;
-        if (connection_) connection_->close(ignored);
+        if (connection_) connection_->socket.close(ignored);
         std::exchange(done_, nullptr)(std::move(reply));
     }
 

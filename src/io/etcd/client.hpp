@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl/context.hpp>
 #include <functional>
 #include <memory>
 
@@ -14,8 +15,12 @@ namespace tandem::etcd {
 // For use on the context's thread. Stop that thread before destroying this.
 class Client {
 public:
-    // Gives a Unix socket that leads to that box's seat, or none.
-    using Dial = std::function<os::Fd(BoxId)>;
+    struct Dialled {
+        os::Fd socket;  // It may still be connecting. Empty if there is none to be had.
+        boost::asio::ssl::context* tls = nullptr;
+        std::string host = "etcd";  // Its certificate must name this.
+    };
+    using Dial = std::function<Dialled(BoxId seat)>;
 
     Client(boost::asio::io_context& context, Dial dial);
     Client(const Client&) = delete;

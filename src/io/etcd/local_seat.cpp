@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "io/etcd/seat_command.hpp"
@@ -22,6 +24,15 @@ constexpr unsigned misses_until_hung = 3;
 constexpr unsigned failed_starts_until_rest = 4;
 constexpr std::uintmax_t megabytes_needed = 200;  // etcd sets two files of 64 MB aside as it starts.
 
+// It names the cause, such as a version that cannot sit beside the other seats.
+std::string last_line_of(const std::filesystem::path& log) {
+    constexpr std::size_t longest = 400;
+    std::ifstream lines(log);
+    std::string last;
+    for (std::string line; std::getline(lines, line);) last = line.substr(0, longest);
+    return last;
+}
+
 }  // namespace
 
 LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, const SeatSockets& sockets,
@@ -32,7 +43,7 @@ LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data,
       sockets_(sockets),
       tunnel_(tunnel),
       callbacks_(std::move(callbacks)),
-      client_(loop_.context(), [this](BoxId) { return sockets_.connect(client_socket); }) {
+      client_(loop_.context(), [this](BoxId) { return Client::Dialled{sockets_.connect(client_socket)}; }) {
     loop_.post([this] { end(); });
 }
 
@@ -126,7 +137,8 @@ void LocalSeat::give_up(const std::string& why) {
 
 void LocalSeat::watch() {
     if (const auto exit = process_ ? process_->try_wait() : std::nullopt) {
-        return give_up(fmt::format("etcd ended with {}; see {}", os::describe_exit(*exit), log_.string()));
+        return give_up(fmt::format("etcd ended with {}; see {}, which ends: {}", os::describe_exit(*exit),
+                                   log_.string(), last_line_of(log_)));
     }
     ask(status_request(), [this](const Reply& reply) { on_watched(reply); });
 }

@@ -11,16 +11,31 @@ MapStore::MapStore(const BoxConfig& config, const std::filesystem::path& data, S
       seats_(std::move(seats), *this),
       tunnel_(config.self, listener, sockets_),
       seat_(config, data, sockets_, tunnel_, seat_callbacks()),
-      swapper_([this](BoxId box) { return tunnel_.call(box); }, [this](const Blob& map) { on_stored(map); }) {}
+      swapper_([this](BoxId box) { return Client::Dialled{tunnel_.call(box)}; },
+               [this](const Blob& map) { on_stored(map); }) {
+    if (!config.etcd.urls.empty()) site_etcd_.emplace(config, site_callbacks());
+}
 
 void MapStore::stop() {
+    if (site_etcd_) site_etcd_->stop();
     swapper_.stop();
     seat_.shut_down();
     tunnel_.stop();
 }
 
 void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map) {
+    if (site_etcd_) return site_etcd_->try_swap(expected, version, std::move(map));
     swapper_.try_swap(expected, version, std::move(map));
+}
+
+Instant MapStore::tick(Instant now) {
+    if (site_etcd_) site_etcd_->set_own_version(seats_.map_age().version);
+    return seats_.tick(now);
+}
+
+void MapStore::start_seat(const SeatStart& start) {
+    if (site_etcd_) return site_etcd_->found(start.first_map);
+    seat_.start(start);
 }
 
 void MapStore::use_roster(const Roster& roster) {
@@ -33,15 +48,25 @@ void MapStore::note(std::string_view line) {
 }
 
 LocalSeat::Callbacks MapStore::seat_callbacks() {
-    return {.on_status =
-                [this](const SeatStatus& status) {
-                    wiring_.post([this, status] { seats_.on_seat_status(status, steady_now()); });
-                },
+    return {.on_status = [this](const SeatStatus& status) { on_status(status); },
             .on_stored = [this](const Blob& map) { on_stored(map); },
             .on_members =
                 [this](const std::optional<std::vector<ListedMember>>& members) {
                     wiring_.post([this, members] { seats_.on_members(members, steady_now()); });
                 }};
+}
+
+SiteEtcd::Callbacks MapStore::site_callbacks() {
+    return {.on_reading =
+                [this](StoreReading reading) {
+                    wiring_.post([this, reading] { seats_.on_reading(reading, steady_now()); });
+                },
+            .on_stored = [this](const Blob& map) { on_stored(map); },
+            .on_founding_ended = [this] { on_status({}); }};
+}
+
+void MapStore::on_status(const SeatStatus& status) {
+    wiring_.post([this, status] { seats_.on_seat_status(status, steady_now()); });
 }
 
 void MapStore::on_stored(const Blob& map) {

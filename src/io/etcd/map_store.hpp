@@ -5,6 +5,7 @@
 #include "cluster/agent.hpp"
 #include "io/etcd/local_seat.hpp"
 #include "io/etcd/seats.hpp"
+#include "io/etcd/site_etcd.hpp"
 #include "io/etcd/swapper.hpp"
 
 namespace tandem::etcd {
@@ -24,12 +25,12 @@ public:
     void stop();
 
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
-    Instant tick(Instant now) { return seats_.tick(now); }
+    Instant tick(Instant now);
     Seats& seats() { return seats_; }
 
 private:
     void send_frame(BoxId to, ByteView frame) override { wiring_.send(to, frame); }
-    void start_seat(const SeatStart& start) override { seat_.start(start); }
+    void start_seat(const SeatStart& start) override;
     void stop_seat() override { seat_.stop(); }
     void take_step(const Step& step) override { seat_.take_step(step); }
     void use_roster(const Roster& roster) override;
@@ -39,6 +40,8 @@ private:
     void note(std::string_view line) override;
 
     LocalSeat::Callbacks seat_callbacks();
+    SiteEtcd::Callbacks site_callbacks();
+    void on_status(const SeatStatus& status);
     void on_stored(const Blob& map);
 
     Agent& agent_;
@@ -48,6 +51,7 @@ private:
     Tunnel tunnel_;
     LocalSeat seat_;
     Swapper swapper_;
+    std::optional<SiteEtcd> site_etcd_;  // If there is one, the four above stay idle.
 };
 
 }  // namespace tandem::etcd

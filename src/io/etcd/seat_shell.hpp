@@ -26,6 +26,12 @@ struct SeatStatus {
     friend bool operator==(const SeatStatus&, const SeatStatus&) = default;
 };
 
+// Of an etcd that the operator runs.
+struct StoreReading {
+    std::uint64_t own = 0;     // The version of this box's newest map before the reading began.
+    std::uint64_t stored = 0;  // Zero if etcd has no map.
+};
+
 struct ListedMember {
     MemberId member = 0;
     std::string peer_url;

@@ -60,6 +60,11 @@ void Seats::on_members(const std::optional<std::vector<ListedMember>>& members, 
     step_is_stale_ = false;
 }
 
+void Seats::on_reading(const StoreReading& reading, Instant now) {
+    reading_ = reading;
+    reading_stands_until_ = now + steward_patience;
+}
+
 void Seats::name_gone(const std::vector<BoxId>& boxes, Instant now) {
     const frame::Gone gone{boxes};
     on_gone(gone, now);
@@ -84,6 +89,7 @@ Instant Seats::tick(Instant now) {
 }
 
 bool Seats::has_quorum(Instant now) const {
+    if (config_.site_etcd) return now < reading_stands_until_ && newest() && !fenced_ && !site_etcd_lacks_map(now);
     const bool leaderless = seat_.state == SeatState::serving && !standing(now).led;
     return now < steward_heard_until_ && roster_.founding >= latest_founding() && !leaderless;
 }
@@ -284,14 +290,21 @@ bool Seats::knows_leader(Instant now) const {
     return seat_.leader != 0 && (seat_.leader == seat_.member || now < steward_heard_until_);
 }
 
+// Every map has been in etcd, so an earlier one there means that etcd was emptied or restored.
+bool Seats::site_etcd_lacks_map(Instant now) const {
+    const bool is_current = now < reading_stands_until_ && reading_.own == map_age().version;
+    return is_current && (!newest() || reading_.stored < reading_.own);
+}
+
 Standing Seats::standing(Instant now) const {
-    return {.incarnation = config_.incarnation,
-            .promised = promised_,
-            .map = age_of(newest()),
-            .had_map = config_.had_map,
-            .member = seat_.member,
-            .seat = seat_.state,
-            .led = is_seated() && (knows_leader(now) || now < led_until_)};
+    return {
+        .incarnation = config_.incarnation,
+        .promised = promised_,
+        .map = age_of(newest()),
+        .had_map = config_.had_map,
+        .member = seat_.member,
+        .seat = seat_.state,
+        .led = config_.site_etcd ? !site_etcd_lacks_map(now) : is_seated() && (knows_leader(now) || now < led_until_)};
 }
 
 }  // namespace tandem::etcd

@@ -18,6 +18,8 @@ struct SeatsConfig {
     std::uint64_t incarnation = 0;
     Map first_map;         // What the cluster starts with if no box has a map.
     bool had_map = false;  // As in Standing.
+    // The operator runs etcd. There are then no seats, and a founding is needed only if that etcd has lost the map.
+    bool site_etcd = false;
 };
 
 class Seats {
@@ -28,6 +30,7 @@ public:
     void on_frame(BoxId from, ByteView frame, Instant now);
     void on_seat_status(const SeatStatus& status, Instant now);
     void on_members(const std::optional<std::vector<ListedMember>>& members, Instant now);
+    void on_reading(const StoreReading& reading, Instant now);
     // Has a fresh etcd founded from a map without these boxes. Lapses unless it is repeated within a second.
     void name_gone(const std::vector<BoxId>& boxes, Instant now);
     // A box that was added has been heard, so this cluster has run before and must not be founded from nothing.
@@ -35,6 +38,8 @@ public:
     // Call after any of the above, and again no later than the time that it returns.
     Instant tick(Instant now);
 
+    // Of the newest map that this box has seen, even if it may not act on it.
+    [[nodiscard]] MapAge map_age() const { return age_of(newest()); }
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
     [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
@@ -71,6 +76,7 @@ private:
     [[nodiscard]] Founding latest_founding() const;
     [[nodiscard]] Electorate electorate() const { return {boxes(), gone_}; }
     [[nodiscard]] bool knows_leader(Instant now) const;
+    [[nodiscard]] bool site_etcd_lacks_map(Instant now) const;
     [[nodiscard]] Standing standing(Instant now) const;
 
     SeatsConfig config_;
@@ -82,6 +88,8 @@ private:
 
     Roster roster_;
     Instant steward_heard_until_;
+    StoreReading reading_;
+    Instant reading_stands_until_;
     Ballot promised_;
     bool fenced_ = false;
     MapPtr copy_;  // The newest that other boxes have sent. A fenced agent does not take it, but a founder needs it.

@@ -55,17 +55,13 @@ void Swapper::attempt(const SwapPtr& swap) {
 void Swapper::send(const SwapPtr& swap, const Seat& seat) {
     client_.call(seat.box, swap->request, call_limit, [this, swap, box = seat.box](const Reply& reply) {
         if (!reply) return;
-        Swapped swapped = read_swap(*reply);
+        const Swapped swapped = read_swap(*reply);
         if (unanswered_ && *unanswered_->map == *swap->map) {
             unanswered_.reset();
             if (const Duration took = steady_now() - unanswered_since_; took > slow_swap)
                 spdlog::info("etcd: a swap took {} ms", took / 1ms);
         }
-        if (swapped.won) {
-            on_stored_(swap->map);
-        } else if (!swapped.stored.empty()) {
-            on_stored_(std::make_shared<const std::string>(std::move(swapped.stored)));
-        }
+        if (const Blob stored = map_after(swapped, swap->map)) on_stored_(stored);
         if (swapped.won && swapped.revision % swaps_between_compactions == 0) {
             client_.call(box, compaction_request(swapped.revision), call_limit, [](const Reply&) {});
         }

@@ -29,12 +29,10 @@ void AddressBook::on_failed_call(BoxId box) {
     look_up(entry);
 }
 
-std::optional<tcp::endpoint> AddressBook::find(BoxId box) {
+std::optional<AddressBook::Address> AddressBook::find(BoxId box) {
     const Entry& entry = entries_[box];
     if (entry.given.address.empty()) throw CallFailed("its address is not known");
-    if (!entry.found.empty()) {
-        return tcp::endpoint(entry.found[entry.failed_calls % entry.found.size()], entry.given.port + link_port);
-    }
+    if (!entry.found.empty()) return entry.found[entry.failed_calls % entry.found.size()];
     if (entry.looking) return std::nullopt;
     throw CallFailed(fmt::format("cannot look up {}: {}", entry.given.address, entry.lookup_error));
 }
@@ -52,7 +50,8 @@ void AddressBook::look_up(Entry& entry) {
         for (const auto& result : results) entry.found.push_back(result.endpoint().address());
         std::ranges::sort(entry.found, std::less());  // Name servers shuffle them.
     };
-    resolver_.async_resolve(protocol_, name, "", take);
+    if (protocol_) return resolver_.async_resolve(*protocol_, name, "", take);
+    resolver_.async_resolve(name, "", take);
 }
 
 }  // namespace tandem::net

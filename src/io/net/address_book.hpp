@@ -20,8 +20,9 @@ class AddressBook {
 public:
     using Address = boost::asio::ip::address;
 
-    // Names are looked up for that version of IP only.
-    AddressBook(boost::asio::io_context& io, boost::asio::ip::tcp protocol) : resolver_(io), protocol_(protocol) {}
+    // Names are looked up for that version of IP, or for both.
+    AddressBook(boost::asio::io_context& io, std::optional<boost::asio::ip::tcp> protocol)
+        : resolver_(io), protocol_(protocol) {}
 
     void set(BoxId box, const BoxAddress& address);
     // A box calls from the address that it listens on, so this serves until its name has been looked up.
@@ -29,9 +30,9 @@ public:
     // The box may have moved, so its name is looked up again, and the next of its addresses is tried.
     void on_failed_call(BoxId box);
 
-    [[nodiscard]] const std::string& name_of(BoxId box) { return entries_[box].given.name; }
-    // Of the box's link port. Empty while the first lookup is under way. Throws CallFailed if there is none.
-    [[nodiscard]] std::optional<boost::asio::ip::tcp::endpoint> find(BoxId box);
+    [[nodiscard]] const BoxAddress& given(BoxId box) { return entries_[box].given; }
+    // Empty while the first lookup is under way. Throws CallFailed if there is none.
+    [[nodiscard]] std::optional<Address> find(BoxId box);
 
 private:
     struct Entry {
@@ -46,7 +47,7 @@ private:
     void look_up(Entry& entry);
 
     boost::asio::ip::tcp::resolver resolver_;
-    boost::asio::ip::tcp protocol_;
+    std::optional<boost::asio::ip::tcp> protocol_;
     std::map<BoxId, Entry> entries_;
 };
 

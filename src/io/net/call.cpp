@@ -24,6 +24,14 @@ void set_option(int socket, int level, int name, int value) {
     ::setsockopt(socket, level, name, &value, sizeof value);
 }
 
+void require_no_error(int error) {
+    if (error == 0) return;
+    throw CallFailed(std::generic_category().message(error),
+                     error == ECONNREFUSED ? LinkFault::refused : LinkFault::unreachable);
+}
+
+}  // namespace
+
 void tune(int socket) {
     // A lane reads once a beat, so the kernel may never see cause to grow its 128 KiB buffer. Raising the low-water
     // mark for a moment grows it, where SO_RCVBUF would be capped at 208 KiB and end the kernel's own tuning.
@@ -40,12 +48,6 @@ void tune(int socket) {
     ::fcntl(socket, F_SETFD, FD_CLOEXEC);
 }
 
-void require_no_error(int error) {
-    if (error == 0) return;
-    throw CallFailed(std::generic_category().message(error),
-                     error == ECONNREFUSED ? LinkFault::refused : LinkFault::unreachable);
-}
-
 os::Fd begin_to_connect(const asio::ip::address& from, const tcp::endpoint& to) {
     os::Fd socket(::socket(to.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (!socket) require_no_error(errno);
@@ -56,8 +58,6 @@ os::Fd begin_to_connect(const asio::ip::address& from, const tcp::endpoint& to) 
     if (::connect(socket.get(), to.data(), to.size()) != 0 && errno != EINPROGRESS) require_no_error(errno);
     return socket;
 }
-
-}  // namespace
 
 Call::Call(const asio::any_io_executor& executor, SSL_CTX* tls)
     : tls_(tls), watched_(executor), deadline_(executor), pause_(executor) {}

@@ -141,7 +141,7 @@ private:
         if (why != route.last_failure) {
             // A box that is down or not up yet is reported by the failure detector.
             const auto level = fault == LinkFault::refused ? spdlog::level::debug : spdlog::level::warn;
-            spdlog::log(level, "no link to box {} (number {}): {}", addresses_.name_of(hello.to.box), hello.to.box,
+            spdlog::log(level, "no link to box {} (number {}): {}", addresses_.given(hello.to.box).name, hello.to.box,
                         why);
         }
         route = Route{.connections = route.connections,
@@ -169,12 +169,12 @@ private:
 
     asio::awaitable<tcp::endpoint> locate(Call& call, BoxId box) {
         for (const Instant end = steady_now() + 1s; steady_now() < end; co_await call.pause(5ms)) {
-            const std::optional<tcp::endpoint> found = addresses_.find(box);
+            const std::optional<asio::ip::address> found = addresses_.find(box);
             if (!found) continue;
-            if (is_misplaced_ && !found->address().is_loopback()) {
+            if (is_misplaced_ && !found->is_loopback()) {
                 throw CallFailed("this box's own name leads to a loopback address; see /etc/hosts, or set `listen`");
             }
-            co_return *found;
+            co_return tcp::endpoint(*found, addresses_.given(box).port + link_port);
         }
         throw CallFailed("the name server does not answer");
     }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "host/host.hpp"
+#include "io/config/text_file.hpp"
 #include "io/storage/file_system.hpp"
 #include "module/commands.hpp"
 #include "tools/cli/admin_commands.hpp"
@@ -117,6 +118,21 @@ private:
             ->check(CLI::Range(0, 1));
     }
 
+    void add_site_etcd(CLI::App& command) {
+        SiteEtcdConfig& etcd = up_.spec.etcd;
+        CLI::Option* urls =
+            command.add_option("--etcd", etcd.urls, "An etcd of your own, in place of the one that Tandem runs")
+                ->delimiter(',')
+                ->type_name("URL,...");
+        const auto add_file = [&](const char* name, std::string& text, const char* summary) {
+            const auto read = [&text](const std::string& file) { text = read_text_file(file); };
+            return command.add_option_function<std::string>(name, read, summary)->type_name("FILE")->needs(urls);
+        };
+        add_file("--etcd-ca", etcd.keys.ca, "Its authority; by default the system's");
+        CLI::Option* key = add_file("--etcd-key", etcd.keys.private_key, "The key of the boxes' certificate for it");
+        key->needs(add_file("--etcd-certificate", etcd.keys.certificate, "That certificate")->needs(key));
+    }
+
     void add_local_commands() {
         heading_ = "Run a cluster";
         CLI::App& up = command(app_, "up", "Start or resume a cluster with all its boxes on this machine", [this] {
@@ -142,6 +158,7 @@ private:
         });
         add_shape(init);
         init.add_option("--box", names_, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
+        add_site_etcd(init);
         init.add_option("--zone", zones_, "Boxes that may fail together share a zone")->type_name("BOX=ZONE");
         init.add_option("--name", up_.spec.names, "One more name for the boxes' certificates, such as a balancer's")
             ->type_name("HOST");

@@ -27,6 +27,7 @@ std::string shards_in_words(const json::value& shards) {
 
 std::string etcd_in_words(const json::value& etcd) {
     if (field(etcd, "quorum") != true) return "no quorum";
+    if (field(etcd, "leader").is_null()) return "the operator's, which answers";
     return fmt::format("{} of {} seats, led by {}", list_at(etcd, "seats").size(), count_at(etcd, "wanted"),
                        text_at(etcd, "leader"));
 }

@@ -1,0 +1,55 @@
+// An etcd that the operator runs, in place of Tandem's own seats. It may be shared, so only two keys that name this
+// cluster are touched. It may also be emptied or restored from a backup, which each reading shows.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/ssl/context.hpp>
+
+#include "io/etcd/client.hpp"
+#include "io/etcd/loop.hpp"
+#include "io/net/address_book.hpp"
+
+namespace tandem::etcd {
+
+// Runs on a thread of its own, and may be called from any. It keeps to one endpoint until that fails to answer.
+class SiteEtcd {
+public:
+    // All are called on that thread.
+    struct Callbacks {
+        std::function<void(StoreReading)> on_reading;
+        std::function<void(Blob)> on_stored;
+        std::function<void()> on_founding_ended;  // Whether or not the map was stored.
+    };
+
+    // Throws std::runtime_error if the TLS files cannot be used.
+    SiteEtcd(const BoxConfig& config, Callbacks callbacks);
+    SiteEtcd(const SiteEtcd&) = delete;
+    SiteEtcd& operator=(const SiteEtcd&) = delete;
+    ~SiteEtcd() { stop(); }
+    void stop() { loop_.stop(); }
+
+    // Of this box's newest map, for later readings to be compared with.
+    void set_own_version(std::uint64_t version) { own_version_ = version; }
+    void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
+    // Stores the map in place of whatever was last read.
+    void found(Blob map);
+
+private:
+    Client::Dialled dial(BoxId endpoint);
+    void call(const Request& request, std::function<void(const Reply&)> done);
+    void take_reading();
+
+    Loop loop_{"etcd-site", Loop::Priority::urgent};
+    std::vector<EtcdUrl> endpoints_;
+    std::string key_prefix_;
+    boost::asio::ssl::context tls_;
+    Callbacks callbacks_;
+    net::AddressBook addresses_{loop_.context(), std::nullopt};
+    Client client_;
+    boost::asio::steady_timer timer_{loop_.context()};
+    BoxId current_ = 0;
+    std::optional<std::uint64_t> last_read_;
+    std::atomic<std::uint64_t> own_version_ = 0;
+};
+
+}  // namespace tandem::etcd

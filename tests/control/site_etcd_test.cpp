@@ -1,0 +1,130 @@
+// A cluster that keeps its map in an etcd which the test runs, as an operator would.
+#include "base/os/file.hpp"
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+using testing::HasSubstr;
+
+class OperatorsEtcd : public testing::Test {
+protected:
+    static constexpr std::size_t boxes = 5;
+
+    void SetUp() override {
+        const Keys keys = issue_keys(make_authority(), {"etcd", "127.0.0.1", 1}, 0);
+        os::replace_file(scratch / "ca", keys.ca);
+        os::replace_file(scratch / "certificate", keys.certificate);
+        os::replace_file(scratch / "key", keys.private_key);
+        start_etcd();
+        // Nothing listens at the first.
+        std::vector<std::string> words{"init",
+                                       "--dir",
+                                       scratch / "cluster",
+                                       "--module",
+                                       TALLY_MODULE,
+                                       "--nodes",
+                                       "1",
+                                       "--etcd",
+                                       url(2) + "," + url(0),
+                                       "--etcd-ca",
+                                       scratch / "ca",
+                                       "--etcd-certificate",
+                                       scratch / "certificate",
+                                       "--etcd-key",
+                                       scratch / "key"};
+        for (const BoxAddress& box : loopback_boxes(boxes, ports.first())) {
+            words.push_back(fmt::format("--box={}=127.0.0.1:{}", box.name, box.port));
+        }
+        ASSERT_THAT(run_tandem(words), prints());
+        cluster.emplace(LocalCluster::Options{.folder = scratch / "cluster", .program = tandem_program()});
+        client.emplace(cluster->cluster_file(), patience);
+        cluster->start_all();
+        expect_service();
+    }
+
+    [[nodiscard]] std::string url(int offset, std::string_view scheme = "https") const {
+        return fmt::format("{}://127.0.0.1:{}", scheme, ports.first() + boxes * ports_per_box + offset);
+    }
+    void start_etcd() {
+        const auto file = [&](const std::string& flag, const char* name) { return flag + (scratch / name).string(); };
+        etcd.emplace(std::vector<std::string>{
+            "/usr/bin/env", "etcd", file("--data-dir=", "etcd"), "--election-timeout=100", "--heartbeat-interval=10",
+            "--listen-client-urls=" + url(0), "--advertise-client-urls=" + url(0),
+            "--listen-peer-urls=" + url(1, "http"), "--initial-advertise-peer-urls=" + url(1, "http"),
+            "--initial-cluster=default=" + url(1, "http"), "--client-cert-auth", file("--trusted-ca-file=", "ca"),
+            file("--cert-file=", "certificate"), file("--key-file=", "key")});
+    }
+    void add_one() {
+        const std::string key = std::to_string(++total);
+        const auto answer =
+            client->ask({"POST", "/v1/processes/tally/a/inputs/Add", R"({"amount":1})", {{"Idempotency-Key", key}}});
+        EXPECT_EQ(answer.at("reply").at("total"), total);
+    }
+    void expect_service() {
+        cluster->wait_healthy();
+        add_one();
+    }
+    boost::json::value status() { return client->get("/v1/status"); }
+
+    TempFolder scratch;
+    FreePorts ports{(boxes + 1) * ports_per_box};
+    std::optional<Program> etcd;
+    std::optional<LocalCluster> cluster;
+    std::optional<rest::Client> client;
+    std::int64_t total = 0;
+};
+
+TEST_F(OperatorsEtcd, ServesForDeathsAndABlackoutWithNoSeatOnAnyBox) {
+    EXPECT_EQ(status().at("can_lose"), 2);
+    for (const BoxId box : cluster->boxes()) EXPECT_FALSE(std::filesystem::exists(cluster->data(box) / "etcd.log"));
+    cluster->kill(0);
+    cluster->wipe(1);
+    expect_service();
+    cluster->stop_all();
+    cluster->start_all();
+    expect_service();
+    EXPECT_EQ(status().at("etcd").at("founding"), 1);
+
+    cluster->kill(4);
+    BoxConfig config = cluster->config(4);
+    config.etcd = {};
+    cluster->folder().save_config(config);
+    EXPECT_THAT(run_tandem({"host", "--config", cluster->folder().config("b4"), "--data", cluster->data(4)}),
+                fails_with("[etcd]"));
+}
+
+TEST_F(OperatorsEtcd, MayStopAndMayReturnWithOldDataOrNone) {
+    etcd.reset();
+    EXPECT_TRUE(
+        eventually([&] { return serialize(status().at("advice")).find("does not answer") != std::string::npos; }));
+    add_one();
+    std::filesystem::copy(scratch / "etcd", scratch / "backup", std::filesystem::copy_options::recursive);
+    start_etcd();
+    cluster->wait_healthy();
+    client->ask({"POST", "/v1/tokens", R"({"name":"made-later","role":"read"})"});
+
+    for (const bool has_backup : {true, false}) {
+        const std::int64_t founding = status().at("etcd").at("founding").as_int64();
+        etcd.reset();
+        std::filesystem::remove_all(scratch / "etcd");
+        if (has_backup) std::filesystem::rename(scratch / "backup", scratch / "etcd");
+        start_etcd();
+        ASSERT_TRUE(eventually([&] { return status().at("etcd").at("founding").as_int64() > founding; }));
+        cluster->restart(2);
+        expect_service();
+        EXPECT_THAT(serialize(client->get("/v1/tokens")), HasSubstr("made-later"));
+    }
+}
+
+TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {
+    for (const BoxId box : {0, 1, 2}) cluster->kill(box);
+    ASSERT_TRUE(eventually([&] { return status().at("shards").at("waiting_for").as_array().size() == 3; }));
+    ASSERT_THAT(run_tandem({"recover", "b0", "b1", "b2", "--yes", "--cluster", cluster->folder().cluster_file()}),
+                prints());
+    EXPECT_TRUE(eventually([&] { return status().at("boxes").at(0).at("state") == "removed"; }));
+}
+
+}  // namespace
+}  // namespace tandem::support
