@@ -15,7 +15,7 @@ TCP's doubling pauses after the heal, and nothing of ours could reach them. So t
 | Remove a silent seat soon, and seat the box again on its return | 0.4.0. The window lasts until the new seat votes |
 | Keep the seat, on etcd's own connections | Measured before: 13.7 and 13.4 s |
 | Set timeouts on etcd's sockets from outside | Reasoned: it needs the right to trace that process, which containers refuse |
-| **Keep the seat, and carry etcd's connections over the hosts' links** | Chosen. The longest wait in `heal_then_two` was 2.12 s, before commits went to three of four |
+| **Keep the seat, and carry etcd's connections over the hosts' links** | Chosen. The longest wait in `heal_then_two` was 2.11 s |
 
 etcd accepts `unix://` addresses, so each seat believes that its peers are sockets in its working folder. The host listens on those, and
 passes the bytes on (`src/io/etcd/tunnel.hpp`). When [a link is replaced](links.md#after-a-partition), its streams close and etcd connects again.
@@ -37,6 +37,9 @@ One comparison picks the worst seat and the best successor: silent, then leaving
 It replaced the rules for how long each kind of seat was worth awaiting. A dead seat used to go first because a new learner asks every member for
 its version, and hung on a frozen one for 22 s. The tunnel now fails a call that has no answer in 0.3 s.
 
+On seven boxes, from freezing a box to five voters without it took 0.64 and 0.71 s. With 60 MB in etcd's log it took 1.1 s, and 1.5 s when the
+successor needed a snapshot. That is one try each, and within the three seconds after which two more deaths must be borne.
+
 A failover no longer waits for etcd, so its heartbeat went from 15 to 25 ms and its election timeout from 75 to 200 ms. The swapper keeps no
 connections warm.
 
@@ -52,4 +55,4 @@ A box that has restarted likewise counts as lost until its new seat votes.
 
 - A killed etcd leaves its sockets, and the next refused to listen. The tests that restart whole hosts passed, since each host has a new folder.
 - **Wrong guess: that the drain's window was only etcd's.** With the seat kept, `drain_then_two` still waited 10.33 s. A small drain is over in
-  0.3 s, and the two deaths then left two boxes that served beside one that was drained and running. Such a box is now called back.
+  0.3 s, and the two deaths then left two boxes that served beside one that was drained and running. Such a box is now called back, and the wait was 2.17 s.
