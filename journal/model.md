@@ -50,20 +50,50 @@ No assertion fails in the runs below. Each also has the term that began the shar
 |---|---|---|---|---|---|---|---|
 | 2 | 0 | 0 | 0 | 1 | 0 | Both open at once | 259,005 |
 | 2 | 0 | 0 | 0 | 1 | 1 | | 724,286 |
-| 2 | 0 | 1 | 1 | 0 | 0 | | 138,339 |
+| 2 | 0 | 1 | 1 | 0 | 0 | Both open at once | 202,103 |
 | 1 | 0 | 4 | 2 | 1 | 1 | | 899,659 |
 | 1 | 0 | 1 | 0 | 1 | 1 | A snapshot, a slow sync | 590,509 |
 | 1 | 1 | 1 | 1 | 1 | 1 | A slow sync | 937,146 |
-| 2 | 2 | 0 | 0 | 0 | 1 | | 191,162 |
+| 2 | 2 | 0 | 0 | 0 | 1 | | 191,032 |
 | 1 | 1 | 2 | 2 | 0 | 0 | Five boxes | 160,486 |
 | 1 | 1 | 2 | 2 | 0 | 1 | Three members at first | 188,342 |
 
-Those nine and the thirty planted bugs are the tests. They took 113 s of processor time, and 29 s four at a time, on a
-busy machine. `tests/model/CMakeLists.txt` has the exact bounds.
+Those nine and the planted bugs are the tests. They took 119 s of processor time, and 34 s four at a time, on a busy
+machine. `tests/model/CMakeLists.txt` has the exact bounds. These larger runs were made once, with hash compaction, and
+passed too:
+
+| Claims | Changes | Restarts | Bad disks | Inputs | Gaps | Also | States |
+|---|---|---|---|---|---|---|---|
+| 2 | 0 | 0 | 0 | 1 | 1 | A snapshot, a slow sync | 27,468,532 |
+| 2 | 0 | 4 | 2 | 0 | 1 | | 13,646,276 |
+| 2 | 0 | 1 | 0 | 1 | 1 | | 5,223,446 |
+| 2 | 0 | 3 | 2 | 1 | 0 | Three boxes | 3,399,977 |
+| 2 | 1 | 2 | 2 | 0 | 0 | Three members at first | 5,287,973 |
+| 2 | 2 | 0 | 0 | 0 | 0 | Five boxes | 4,866,164 |
+| 1 | 1 | 2 | 2 | 1 | 1 | Five boxes | 8,878,051 |
+| 2 | 1 | 1 | 1 | 0 | 0 | Both open at once, a slow sync | 5,457,589 |
+| 2 | 1 | 2 | 2 | 0 | 0 | Both open at once | 3,453,066 |
+| 2 | 2 | 1 | 1 | 0 | 0 | Both open at once | 2,483,279 |
+| 2 | 1 | 0 | 0 | 0 | 1 | Both open at once, five boxes | 2,229,368 |
+| 3 | 0 | 1 | 1 | 0 | 0 | Two open at once | 7,761,836 |
+| 3 | 1 | 0 | 0 | 0 | 0 | Two open at once | 2,670,317 |
+| 3 | 1 | 0 | 0 | 0 | 0 | Two open at once, three members at first | 5,084,060 |
+
+Three claims with three changes did not finish: it was stopped after 15 million states, with no failure so far.
+
+The larger runs gave two counterexamples, both with two claims open at once. Each added a condition for winning, which
+only takes behaviour away, so the runs that had passed were not repeated.
+
+- **The comparison with the map's `led` is no optimisation.** It had been left out of the model as one. A claimant with an
+  empty disk holds an old promise. A later term settles, which raises `since`, so the claimant now vouches for itself, and
+  wins with an empty log. That term could commit nothing, but its log would lack committed entries.
+- **A claimant's last entry must be of a lower term than its claim.** Spin's own trail needed a box to go back to an older
+  map, which cannot happen. A box with a gap can get there, though, by installing a snapshot from a term that it has never
+  heard of. The code's first draft checked this only when splicing.
 
 ## Planted bugs
 
-`model/planted_bugs.pml` lists thirty wrong readings. A test passes only if Spin reports the assertion that its bug
+`model/planted_bugs.pml` lists 31 wrong readings. A test passes only if Spin reports the assertion that its bug
 should break. To read a counterexample, add `-DSORTED=0` to that test's command, and replay the trail with `spin -t -p`
 and the same definitions.
 

@@ -5,7 +5,8 @@
 #define HAS_ANSWERS (IS_CLAIMANT && claim[c].voters != 0)
 
 /* Replica::reach */
-#define REACH(x) (PLANTED(REACH_LEAVES_OUT_UNSYNCED) -> (box[x].log & ~box[x].unsynced) : MAX(box[x].log, box[x].beyond))
+#define REACH(x) (PLANTED(REACH_LEAVES_OUT_UNSYNCED) -> (box[x].log & ~box[x].unsynced) : \
+                  MAX(box[x].log, box[x].beyond))
 
 /* Membership::start_claim, on a map of epoch `n`, which need not be the latest. */
 #define NEXT_TERM (n * ROUNDS + rounds[n])
@@ -19,8 +20,9 @@ inline open_claim() {
 }
 
 /* Membership::on(Claim) */
-#define MAY_PROMISE (claim[c].term != 0 && !HAS(claim[c].claimant, b) && !HAS(claim[c].voters, b) && claim[c].spliced == 0 && \
-                     PROMISE_TO(claim[c].term) >= box[b].fence && REACH(b) < BIT(BEGIN(claim[c].term)))
+#define MAY_PROMISE (claim[c].term != 0 && !HAS(claim[c].claimant, b) && !HAS(claim[c].voters, b) && \
+                     claim[c].spliced == 0 && PROMISE_TO(claim[c].term) >= box[b].fence && \
+                     REACH(b) < BIT(BEGIN(claim[c].term)))
 inline promise() {
     find_listed(settled[CLAIM_EPOCH], CLAIM_EPOCH);
     WHEN(HAS(listed, b))
@@ -32,9 +34,10 @@ inline promise() {
 }
 
 /* Claim::on(Promise): it takes the entries that voter `n` sent along, with no promise to their term. */
-#define MAY_CATCH_UP (HAS(claim[c].voters, n) && claim[c].reach[n] != box[b].log && WITHIN(box[b].log, claim[c].reach[n]))
+#define MAY_CATCH_UP (HAS(claim[c].voters, n) && claim[c].reach[n] != box[b].log && \
+                      WITHIN(box[b].log, claim[c].reach[n]))
 
-/* Sets `from` to the first epoch that a claimant must ask about. The primary of its last entry asked about the earlier. */
+/* Sets `from` to the first epoch that a claimant must ask about. Its last entry's primary asked about the rest. */
 inline find_first_asked(claimant_) {
     find_epoch(box[claimant_].log);
     from = (IS_UNBROKEN(claimant_) || PLANTED(BROKEN_LOG_SKIPS_LINE_UPS) -> result : 0)
@@ -75,6 +78,9 @@ inline win() {
     log_of[found] = box[b].log | BIT(BEGIN(found)) | (n << (BEGIN(found) + 1))
 }
 
+/* Once a later term has settled, the map asks for fewer promises, and those given before it no longer show enough. */
+#define REACHES_LED(a_log) ((a_log) >= led[CLAIM_EPOCH] || PLANTED(CLAIM_IGNORES_THE_SETTLED_TERM))
+
 /* Claim::wins_with_own_log */
 inline win_with_own_log() {
     counted = 0;
@@ -83,7 +89,10 @@ inline win_with_own_log() {
     NEXT(k);
     counted = counted & claim[c].voters;
     find_quorum();
-    WHEN(is_quorum && IS_UNBROKEN(b) && REACH(b) <= box[b].log) win() END
+    WHEN(is_quorum && IS_UNBROKEN(b) && REACH(b) <= box[b].log && REACHES_LED(box[b].log) &&
+         box[b].log < BIT(BEGIN(claim[c].term)))
+        win()
+    END
 }
 
 /* Claim::splice_from_disks, up to the moment when the disks are read. A voter may have restarted since it promised. */
@@ -129,9 +138,9 @@ inline prefer_the_longest() {
     NEXT(j)
 }
 
-/* Replica::adopt. Since it read the disks, the claimant may have taken more from the old primary, or saved a snapshot. */
+/* Replica::adopt. Since the disks were read, the claimant may have taken more entries, or saved a snapshot. */
 #define SPLICED (claim[c].spliced & BELOW(BEGIN(claim[c].term)))
-#define MAY_ADOPT (IS_CLAIMANT && claim[c].spliced != 0 && \
+#define MAY_ADOPT (IS_CLAIMANT && claim[c].spliced != 0 && REACHES_LED(SPLICED) && \
                    (SPLICED >= REACH(b) || PLANTED(SPLICE_FORGETS_OWN_LATER_ENTRIES)) && \
                    (claim[c].spliced_from >= box[b].snapshot || PLANTED(SPLICE_REPLACES_A_LATER_SNAPSHOT)))
 inline adopt() {

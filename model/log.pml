@@ -38,7 +38,10 @@ inline acknowledge() {
         WHEN(HAS(box[b].owed, j))
             count = 0;
             counted = 0;
-            FOR(k, 0, BOXES) count = count + HAS(box[k].held, j); counted = counted + HAS(box[k].held_unbroken, j) NEXT(k);
+            FOR(k, 0, BOXES)
+                count = count + HAS(box[k].held, j);
+                counted = counted + HAS(box[k].held_unbroken, j)
+            NEXT(k);
             WHEN(count >= (PLANTED(COMMIT_ON_TWO_DISKS) -> 2 : 3))
                 commits = commits | BIT(j);
                 committed = committed | LOG_TO(j)

@@ -4,6 +4,7 @@
 inline open_epoch(with) {
     members[epoch + 1] = with;
     settled[epoch + 1] = settled[epoch];
+    led[epoch + 1] = led[epoch];
     epoch++;
     FOR(k, 0, BOXES) box[k].has_led = false NEXT(k)
 }
@@ -18,6 +19,7 @@ inline open_epoch(with) {
 #define MAY_SETTLE (SETTLING >= BIT(START_OF(settled[epoch] + 1)))
 inline settle() {
     entries = SETTLING;
+    FOR(j, 0, TERMS) WHEN(HAS(entries, BEGIN(j))) led[epoch] = BIT(BEGIN(j)) END NEXT(j);
     find_epoch(entries);
     settled[epoch] = (PLANTED(LATE_SETTLE_KEEPS_ONLY_THE_NEWEST) -> epoch : result)
 }
@@ -58,7 +60,7 @@ inline spoil_disk() {
     WHEN(box[b].snapshot >= BIT(e)) box[b].snapshot = 0 END
 }
 
-/* On the map of epoch `n`. Lane::holds_for_map sees to it that this is no older than any term that the box has taken. */
+/* On the map of epoch `n`. Lane::holds_for_map ensures that this is no older than any term that the box has taken. */
 #define MAY_ERASE (n <= epoch && !HAS(members[n], b) && (box[b].journal | box[b].log) != 0 && \
                    (box[b].fence < START_OF(n + 1) || PLANTED(ERASE_ON_A_STALE_MAP)))
 inline erase() {

@@ -44,6 +44,7 @@
 #define LATE_SETTLE_KEEPS_ONLY_THE_NEWEST 28
 #define ERASE_ON_A_STALE_MAP 29
 #define ERASE_ONCE_DROPPED 30 /* While an earlier line-up still names the box. */
+#define CLAIM_IGNORES_THE_SETTLED_TERM 31
 
 #ifndef BUG
 #define BUG NONE

@@ -8,7 +8,7 @@ inline check_not_lost(has_heard_all, has_hole) {
     assert(shard_is_not_lost)
 }
 
-/* A term names its box. One that restarts counts its rounds afresh, so it must never again claim in an epoch that it led. */
+/* A term names its box. One that restarts counts its rounds afresh, so it must not claim again in an epoch it led. */
 inline check_terms_are_new() {
     one_primary_for_each_term = !box[b].has_led;
     assert(one_primary_for_each_term)

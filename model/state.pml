@@ -103,6 +103,7 @@ Claim claim[OPEN_CLAIMS];
 byte epoch;
 byte members[EPOCHS];
 byte settled[EPOCHS];
+Entries led[EPOCHS]; /* The Begin of the term that settled. The real map may know of a later one. */
 
 byte rounds[EPOCHS];     /* Terms drawn so far. */
 Entries log_of[TERMS];   /* All that each term's primary ever logs. Empty unless the term was won. */

@@ -26,8 +26,8 @@ inline find_key() {
 /* Boxes `k` and `k - 1` trade numbers. */
 inline swap_boxes() {
     SWAP(key[k], key[k - 1]);
-    SWAP_FIELD(log); SWAP_FIELD(journal); SWAP_FIELD(snapshot); SWAP_FIELD(unsynced); SWAP_FIELD(base); SWAP_FIELD(beyond);
-    SWAP_FIELD(owed); SWAP_FIELD(fence); SWAP_FIELD(first_epoch); SWAP_FIELD(has_led);
+    SWAP_FIELD(log); SWAP_FIELD(journal); SWAP_FIELD(snapshot); SWAP_FIELD(unsynced); SWAP_FIELD(base);
+    SWAP_FIELD(beyond); SWAP_FIELD(owed); SWAP_FIELD(fence); SWAP_FIELD(first_epoch); SWAP_FIELD(has_led);
     SWAP_FIELD(held); SWAP_FIELD(held_unbroken);
     FOR(j, 0, epoch + 1) SWAP_BITS(members[j]) NEXT(j);
     FOR(j, 0, OPEN_CLAIMS)

@@ -8,7 +8,8 @@ function(spin_test name verdict)
     list(TRANSFORM ARGN PREPEND -D)
     file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name})
     add_test(NAME model.${name} WORKING_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name}
-             COMMAND spin ${ARGN} -run -O1 -DSAFETY -DNOREDUCE -DNOBOUNDCHECK -n -w22 ${PROJECT_SOURCE_DIR}/model/shard.pml)
+             COMMAND spin ${ARGN} -run -O1 -DSAFETY -DNOREDUCE -DNOBOUNDCHECK -n -w22
+                     ${PROJECT_SOURCE_DIR}/model/shard.pml)
     set_tests_properties(model.${name} PROPERTIES PASS_REGULAR_EXPRESSION ${verdict} TIMEOUT 900)
 endfunction()
 
@@ -28,7 +29,7 @@ set(three_epochs EPOCHS=3 ROUNDS=1)
 
 holds(rival_claims ${two_claims} OPEN_CLAIMS=2 INPUTS=1)
 holds(two_claims_and_a_gap ${two_claims} INPUTS=1 SKIPS=1)
-holds(a_claim_before_and_after_a_restart CLAIMS=2 EPOCHS=2 RESTARTS=1 BAD_DISKS=1)
+holds(rival_claims_and_a_restart CLAIMS=2 OPEN_CLAIMS=2 EPOCHS=2 RESTARTS=1 BAD_DISKS=1)
 holds(a_blackout_with_two_bad_disks ${two_epochs} RESTARTS=4 BAD_DISKS=2 INPUTS=1 SKIPS=1)
 holds(snapshots_and_slow_syncs ${two_epochs} INPUTS=1 SLOW_SYNCS=1 SKIPS=1 SNAPSHOTS=1 RESTARTS=1)
 holds(a_change_and_a_restart ${two_epochs} CHANGES=1 RESTARTS=1 BAD_DISKS=1 SLOW_SYNCS=1 SKIPS=1 INPUTS=1)
@@ -73,3 +74,4 @@ catches(SETTLE_ON_COMMIT ${too_few_copies} ${two_epochs} CHANGES=1 SKIPS=1)
 catches(LATE_SETTLE_KEEPS_ONLY_THE_NEWEST ${too_few_copies} ${three_epochs} CHANGES=2)
 catches(ERASE_ON_A_STALE_MAP ${too_few_copies} ${three_epochs} CLAIMS=2 CHANGES=2)
 catches(ERASE_ONCE_DROPPED ${too_few_copies} ${two_epochs} CHANGES=1)
+catches(CLAIM_IGNORES_THE_SETTLED_TERM ${contradicted} CLAIMS=2 OPEN_CLAIMS=2 EPOCHS=2 RESTARTS=1 BAD_DISKS=1)
