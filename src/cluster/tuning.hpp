@@ -18,7 +18,7 @@ struct ClusterTuning {
     Duration out_of_touch = Ms(1000);     // Until a box that nobody has heard of counts as absent.
     Duration report = Ms(250);            // Between a box's reports, unless it has news.
     Duration stall = Ms(500);             // Until a disk, a lane or a link that does not move counts against its box.
-    Duration longest_stall = Ms(15'000);  // The same while many boxes have that trouble.
+    Duration longest_stall = Ms(15'000);  // The same while more than two boxes, but not most, have that trouble.
     Duration swap_gap = Ms(20);           // Between swaps, other than a failover's.
     Duration swap_retry = Ms(40);         // Until an unanswered swap is tried again.
     Duration stand_in = Ms(400);          // Until the next in line does work that the coordinator leaves undone.

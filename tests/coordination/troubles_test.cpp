@@ -18,9 +18,15 @@ TEST(Troubles, TwoBoxesExplainAllTheirStallsThoughASoundOneHasAsManyPartners) {
 TEST(Troubles, ABoxIsBlamedForAwaitingTwoOthersOnlyIfTheyAreAlive) {
     const Map map{.boxes = std::vector<Box>(3)};
     std::vector<Trouble> troubles{{0, 1, 900ms}, {0, 2, 900ms}};
-    EXPECT_EQ(likeliest_culprit(troubles, map), 0);
+    EXPECT_EQ(likelier_culprit(troubles[0], troubles, map), 0);
     for (Trouble& trouble : troubles) trouble.may_blame_waiter = false;
-    EXPECT_THAT(likeliest_culprit(troubles, map), testing::Optional(testing::Ne(0)));
+    EXPECT_EQ(likelier_culprit(troubles[0], troubles, map), 1);
+}
+
+TEST(Troubles, AShorterStallWithAThirdBoxShowsWhichEndIsAtFault) {
+    const Map map{.boxes = std::vector<Box>(3)};
+    const std::vector<Trouble> troubles{{0, 1, 1100ms}, {0, 2, 200ms}};
+    EXPECT_EQ(likelier_culprit(troubles[0], troubles, map), 0);
 }
 
 }  // namespace

@@ -17,6 +17,13 @@ Duration own_stall(const agent_frame::Report& report) {
     return std::max(report.disk_stall, report.lane_stall);
 }
 
+bool takes_a_copy(const Map& map, BoxId box) {
+    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
+        const Member* member = plan.find(box);
+        return member != nullptr && !member->has_held;
+    });
+}
+
 bool has_returned(const Box& before, const Box& after) {
     const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
     return restarted || (after.serves() && !before.serves() && after.strikes > 0);
@@ -49,6 +56,7 @@ void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
     for (const BoxId box : box_ids(map.boxes.size())) {
         witness_of(box).is_down = map.boxes[box].state == BoxState::down;
         const bool known = before != nullptr && box < before->boxes.size();
+        if (known && before->boxes[box].serves() && map.boxes[box].is_set_aside()) witness_of(box).set_aside = now;
         // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
     }
@@ -69,7 +77,9 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         if (now - witness.received <= reports_missed * tuning_.report) conditions[box].report = &witness.report;
     }
     for (const BoxId box : roster_.boxes()) {
-        if (is_silent(box, map, conditions, now)) conditions[box].fault = BoxFault::silent;
+        if (!is_silent(box, map, conditions, now)) continue;
+        conditions[box].fault = BoxFault::silent;
+        witnesses_[box].was_silent = now;
     }
     judge_stalls(map, conditions, now);
     for (const BoxId box : roster_.boxes()) {
@@ -118,8 +128,8 @@ std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<
     const auto add = [&](Trouble trouble) {
         const Witness& waiting = witnesses_[trouble.waiting];
         const Witness& awaited = witnesses_[trouble.awaited];
-        const Instant explained =
-            std::max({calm_since_, waiting.at_fault, waiting.returned, awaited.at_fault, awaited.returned});
+        const Instant explained = std::max({trouble.is_own() ? long_ago : calm_since_, waiting.was_silent,
+                                            waiting.returned, awaited.was_silent, awaited.returned});
         trouble.length = std::min(trouble.length, now - explained);
         trouble.may_blame_waiter = now - awaited.received < trouble.length;
         if (trouble.length > LaneReport::worth_reporting) troubles.push_back(trouble);
@@ -136,39 +146,62 @@ std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<
     return troubles;
 }
 
+Duration Diagnosis::usual_stall(Instant now) const {
+    std::vector<Duration> stalls;
+    for (const BoxId box : roster_.boxes()) {
+        if (now - witnesses_[box].received < stalls_remembered) stalls.push_back(own_stall(witnesses_[box].report));
+    }
+    if (stalls.empty()) return {};
+    const auto middle = stalls.begin() + (std::ssize(stalls) - 1) / 2;
+    std::ranges::nth_element(stalls, middle);
+    return *middle;
+}
+
 // Only two boxes are taken to be faulty, so the worst trouble that they cannot explain is what a sound box suffers.
+// After long that excuses only what most boxes have, since taking those down would leave nowhere to go.
 void Diagnosis::learn_stall_limit(const std::vector<Trouble>& troubles, Instant now) {
-    const Duration common = longest_unexplained(troubles, faulty_at_once);
+    const Duration unexplained = longest_unexplained(troubles, faulty_at_once);
+    const Duration common = std::max(std::min(unexplained, tuning_.longest_stall / outlier_factor), usual_stall(now));
     while (!common_stalls_.empty() && common_stalls_.back().second <= common) common_stalls_.pop_back();
     common_stalls_.emplace_back(now, common);
     while (now - common_stalls_.front().first > stalls_remembered) common_stalls_.pop_front();
-    stall_limit_ = std::clamp(outlier_factor * common_stalls_.front().second, tuning_.stall, tuning_.longest_stall);
+    stall_limit_ = std::max(outlier_factor * common_stalls_.front().second, tuning_.stall);
+}
+
+// One that is on probation is let in as soon as it is needed, but is no cure for the fault that it had itself.
+std::size_t Diagnosis::boxes_at_hand(const Map& map, const std::vector<Condition>& conditions, BoxFault to_cure) const {
+    return static_cast<std::size_t>(std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
+        const bool waits = witnesses_[box].is_down && conditions[box].report != nullptr &&
+                           witnesses_[box].well_since != far_ahead && map.boxes[box].fault != to_cure;
+        return conditions[box].fault == BoxFault::none && (map.boxes[box].serves() || waits);
+    }));
 }
 
 void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
     std::vector<Trouble> troubles = find_troubles(map, conditions, now);
     learn_stall_limit(troubles, now);
-    // A link gets twice as long, so that a box's word on itself, which says which end is at fault, comes first.
-    std::erase_if(troubles, [&](const Trouble& each) { return each.length < (each.is_own() ? 1 : 2) * stall_limit_; });
-    // One that is on probation is let in as soon as it is needed.
-    auto at_hand = std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
-        const bool waits =
-            witnesses_[box].is_down && conditions[box].report != nullptr && witnesses_[box].well_since != far_ahead;
-        return conditions[box].fault == BoxFault::none && (map.boxes[box].serves() || waits);
-    });
-    // A slow box is better than too few.
-    for (std::size_t taken = 0; taken < faulty_at_once && std::cmp_greater(at_hand--, copies_per_shard); ++taken) {
-        const auto own = std::ranges::find_if(troubles, &Trouble::is_own);
-        const std::optional<BoxId> culprit = own != troubles.end() ? own->waiting : likeliest_culprit(troubles, map);
-        if (!culprit) return;
-        const auto involved = [&](const Trouble& each) { return each.involves(*culprit); };
-        const Trouble trouble = own != troubles.end() ? *own : *std::ranges::find_if(troubles, involved);
+    // A copy that stalls its taker would otherwise be handed from box to box, and take each one down.
+    const auto set_aside_lately = std::ranges::count_if(
+        roster_.boxes(), [&](BoxId box) { return now - witnesses_[box].set_aside < tuning_.longest_stall; });
+    if (std::cmp_greater_equal(set_aside_lately, faulty_at_once))
+        std::erase_if(troubles, [&](const Trouble& each) { return takes_a_copy(map, each.awaited); });
+    for (std::size_t taken = 0; taken < faulty_at_once; ++taken) {
+        // A link gets twice as long, so that a box's word on itself, which says which end is at fault, comes first.
+        const auto excess = [&](const Trouble& each) { return each.length - (each.is_own() ? 1 : 2) * stall_limit_; };
+        const auto worst = std::ranges::max_element(troubles, {}, [&](const Trouble& each) {
+            return std::tuple(excess(each) >= Duration{}, each.is_own(), each.length);
+        });
+        if (worst == troubles.end() || excess(*worst) < Duration{}) return;
+        const Trouble trouble = *worst;
+        // A slow box is better than too few.
+        if (boxes_at_hand(map, conditions, trouble.fault) <= copies_per_shard) return;
+        const BoxId culprit = likelier_culprit(trouble, troubles, map);
         const std::string pair =
             fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
-        conditions[*culprit].fault = trouble.fault;
-        conditions[*culprit].evidence =
+        conditions[culprit].fault = trouble.fault;
+        conditions[culprit].evidence =
             fmt::format(" ({}for {} ms)", trouble.is_own() ? "" : pair, trouble.length / std::chrono::milliseconds(1));
-        forget_troubles_of(*culprit, troubles);
+        forget_troubles_of(culprit, troubles);
     }
 }
 

@@ -30,7 +30,7 @@ public:
     // True if the report has anything in it that may call for a new map soon.
     bool take(BoxId from, agent_frame::Report report, Instant now);
     void on_new_map(const Map* before, const Map& map, Instant now);
-    // Stalls and absences count only from now: they may stem from this box's own pause.
+    // Stalls of links, and absences, count only from now: they may stem from this box's own pause.
     void start_afresh(Instant now) { calm_since_ = now; }
 
     // By BoxId.
@@ -44,6 +44,8 @@ private:
         Instant received = long_ago;
         Instant well_since = far_ahead;
         Instant at_fault = long_ago;
+        Instant was_silent = long_ago;
+        Instant set_aside = long_ago;
         Instant returned = long_ago;
         bool is_down = false;
     };
@@ -53,7 +55,10 @@ private:
                                  Instant now) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const Map& map, const std::vector<Condition>& conditions,
                                                      Instant now) const;
+    [[nodiscard]] Duration usual_stall(Instant now) const;
     void learn_stall_limit(const std::vector<Trouble>& troubles, Instant now);
+    [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions,
+                                            BoxFault to_cure) const;
     void judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
 
     ClusterTuning tuning_;

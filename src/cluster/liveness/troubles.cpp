@@ -1,6 +1,5 @@
 #include "cluster/liveness/troubles.hpp"
 
-#include <map>
 #include <set>
 #include <tuple>
 
@@ -18,23 +17,17 @@ Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes) {
                     longest_unexplained(std::move(others), boxes - 1));
 }
 
-std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, const Map& map) {
-    struct Blame {
+BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, const Map& map) {
+    if (!trouble.may_blame_waiter) return trouble.awaited;
+    return std::ranges::max({trouble.waiting, trouble.awaited}, {}, [&](BoxId box) {
         std::set<BoxId> partners;
-        std::size_t accusers = 0;
-    };
-    std::map<BoxId, Blame> blames;
-    for (const Trouble& trouble : troubles) {
-        if (trouble.may_blame_waiter) blames[trouble.waiting].partners.insert(trouble.awaited);
-        blames[trouble.awaited].partners.insert(trouble.waiting);
-        ++blames[trouble.awaited].accusers;
-    }
-    const auto worst = std::ranges::max_element(blames, {}, [&](const auto& entry) {
-        const auto& [box, blame] = entry;
-        return std::tuple(blame.partners.size(), map.boxes[box].strikes, blame.accusers, box);
+        for (const Trouble& each : all) {
+            if (each.awaited == box) partners.insert(each.waiting);
+            if (each.waiting == box && each.may_blame_waiter) partners.insert(each.awaited);
+        }
+        const auto accusers = std::ranges::count(all, box, &Trouble::awaited);
+        return std::tuple(partners.size(), map.boxes[box].strikes, accusers, box);
     });
-    if (worst == blames.end()) return std::nullopt;
-    return worst->first;
 }
 
 void forget_troubles_of(BoxId box, std::vector<Trouble>& troubles) {

@@ -1,7 +1,6 @@
 // What is being waited for in the cluster just now, and the fewest boxes that explain it.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "cluster/map/map.hpp"
@@ -23,8 +22,8 @@ struct Trouble {
 // The longest trouble that is left, however well `boxes` boxes are chosen to take the blame for the rest.
 Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes);
 
-// The box that may be to blame for trouble with most others. Of equals, it is the one that has failed more often.
-std::optional<BoxId> likeliest_culprit(const std::vector<Trouble>& troubles, const Map& map);
+// The end of `trouble` that may be to blame for trouble with more boxes. Of equals, it is the one that has failed more.
+BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, const Map& map);
 
 void forget_troubles_of(BoxId box, std::vector<Trouble>& troubles);
 
