@@ -1,5 +1,6 @@
 # The front door: each target installs the Debian packages that it lacks, and leaves the building to CMake.
 PREFIX ?= /usr/local
+SEEDS ?= 500
 JOBS ?= $(shell scripts/count-jobs)
 CORES := $(shell nproc)
 
@@ -25,7 +26,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all demo test test-release test-sanitize lint install package clean
+.PHONY: all demo simulate test test-release test-sanitize lint install package clean
 .NOTPARALLEL:
 
 all:
@@ -36,6 +37,12 @@ all:
 demo: all
 	$(RELEASE)/bin/tandem bench --demo
 	@echo "$$NEXT_STEPS"
+
+simulate:
+	scripts/install-packages build test
+	cmake -G Ninja -B $(RELEASE)
+	cmake --build $(RELEASE) --parallel $(JOBS) --target tandem-simulate
+	$(RELEASE)/bin/tandem-simulate --from 0 --seeds $(SEEDS) --seconds 3600
 
 test: test-release test-sanitize
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/membership.hpp"
@@ -155,6 +156,8 @@ void Lane::place_shards(const Map* before) {
     for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
         const ShardPlan& plan = map.shards[shard];
         const bool had_files = may_have_files_[shard];
+        if (TANDEM_PLANTED("files-erased-while-listed") && had_files && plan.find(self) == nullptr)
+            lane_.store.drop(shard);
         may_have_files_[shard] = plan.names(self);
         if (!plan.names(self)) {
             if (had_files) lane_.store.drop(shard);
@@ -162,8 +165,8 @@ void Lane::place_shards(const Map* before) {
         }
         if (!by_shard_[shard]) {
             // Maps may have been skipped. If this host saw one that did not name it, it missed nothing since.
-            const Epoch first =
-                before == nullptr ? plan.epoch : std::min(plan.epoch, next(before->shards[shard].epoch));
+            Epoch first = before == nullptr ? plan.epoch : std::min(plan.epoch, next(before->shards[shard].epoch));
+            if (TANDEM_PLANTED("restart-fences-too-little") && plan.led != Term{}) first = epoch_of(plan.led);
             by_shard_[shard] = std::make_unique<Membership>(lane_, shard, node_for(shard), first, had_files);
             memberships_.push_back(by_shard_[shard].get());
         }

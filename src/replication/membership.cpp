@@ -1,5 +1,6 @@
 #include "replication/membership.hpp"
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "cluster/liveness/ring.hpp"
 #include "cluster/map/shard_edits.hpp"
@@ -48,8 +49,9 @@ bool Membership::could_lead() const {
 }
 
 void Membership::on(BoxId from, const peer::Claim& claim) {
-    const std::optional<Position> reach = replica.reach();
+    std::optional<Position> reach = replica.reach();
     if (from != box_of(claim.term) || !reach) return;
+    if (TANDEM_PLANTED("promise-omits-unsynced")) reach = replica.log().position_at(replica.log().durable());
     voter_.note(claim.term);
     const auto refuse = [&](Term higher) { lane_.send(from, peer::Refusal{replica.shard(), higher, claim.term}); };
     if (claim.term < voter_.promised() || claim.term <= reach->term)
@@ -63,7 +65,9 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
     const Log& log = replica.log();
     const bool can_send_the_rest =
         log.contains(claim.last) && log.between(claim.last.index, log.last()).size() <= lane_.tuning.window_bytes;
-    const bool is_better = !claim.has_state || (log.last_position() > claim.last && !can_send_the_rest);
+    const bool is_further =
+        TANDEM_PLANTED("furthest-log-by-index") ? log.last() > claim.last.index : log.last_position() > claim.last;
+    const bool is_better = !claim.has_state || (is_further && !can_send_the_rest);
     if (claim.term != voter_.promised() && could_lead() && is_better) {
         TANDEM_RARE("a claimant is refused for its log");
         voter_.take_first_turn();
@@ -71,9 +75,11 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
         return refuse(voter_.promised());
     }
     end_claim();
-    voter_.on_claim(claim.term);
+    if (!TANDEM_PLANTED("promise-does-not-bind")) voter_.on_claim(claim.term);
     lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.has_lost_entries(),
-                                   can_send_the_rest ? log.between(claim.last.index, log.last()) : ByteView{}});
+                                   can_send_the_rest && !TANDEM_PLANTED("promise-omits-unsynced")
+                                       ? log.between(claim.last.index, log.last())
+                                       : ByteView{}});
 }
 
 void Membership::on(BoxId from, const peer::Promise& promise) {
@@ -90,6 +96,7 @@ void Membership::on(BoxId from, const peer::Promise& promise) {
 void Membership::on(BoxId /*from*/, const peer::Refusal& refusal) {
     voter_.note(refusal.term);
     lane_.has_election = true;
+    if (primary && TANDEM_PLANTED("refused-primary-waits")) return;
     if (claim_ && refusal.refused == claim_->term()) {
         const bool for_its_log = refusal.term < refusal.refused;
         failed_claims_ = std::min(failed_claims_ + 1, most_claim_doublings);

@@ -7,11 +7,9 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Load busy{.cells = 40, .gap = 5ms};
-
-TEST(Detection, ASilentDeathIsHiddenInHalfASecondWhoeverDies) {
+TEST(Detection, WithNoSpareASilentDeathIsHiddenInHalfASecondWhoeverDies) {
     for (std::uint64_t seed = 0; seed < 20; ++seed) {
-        Story story(with_boxes(25, seed), busy);
+        Story story(with_spares(0, with_boxes(25, seed)), busy);
         story.workload.start();
         story.cluster.run_for(story.cluster.world().random().between(300ms, 400ms));
         const std::array victims{story.cluster.host(0)->agent().coordinator().value_or(0),
@@ -122,7 +120,7 @@ TEST(Detection, AStallOfEveryBoxOrEveryDiskCondemnsNone) {
     story.finish();
 }
 
-TEST(Detection, EachFaultOfOneBoxIsHiddenInASecond) {
+TEST_P(EitherWay, EachFaultOfOneBoxIsHidden) {
     const std::map<std::string, std::function<void(Cluster&)>> faults{
         {"stuck disk", [](Cluster& cluster) { cluster.set_disk_stuck(0, true); }},
         {"stuck lane", [](Cluster& cluster) { cluster.host(0)->lane(0).pause_until(cluster.world().now() + 15s); }},
@@ -137,28 +135,37 @@ TEST(Detection, EachFaultOfOneBoxIsHiddenInASecond) {
          }},
     };
     for (const auto& [name, inflict] : faults) {
-        Story story(with_boxes(7), busy);
+        Story story(boxes(7), busy);
         for (std::size_t number = 0; number < 3; ++number) story.workload.client(number).reconnect(1 + number);
         story.workload.start();
         story.cluster.run_for(1s);
         inflict(story.cluster);
         story.cluster.run_for(3s);
-        EXPECT_LT(story.finish(), 1s) << name;
+        EXPECT_LT(story.finish(), has_spare() ? 250ms : 1s) << name;
         EXPECT_THAT(story.boxes_ever_down(), ElementsAre(0)) << name;
     }
 }
 
-TEST(Detection, ASlowDiskStaysOutUntilItIsQuickAgain) {
-    Story story(with_boxes(5), busy);
-    story.workload.start();
-    story.cluster.host(3)->slow_disk_down(800ms);
-    story.cluster.run_for(40s);
-    EXPECT_EQ(story.cluster.map().failovers, 1);
-    EXPECT_FALSE(story.cluster.map().boxes[3].serves());
-    story.cluster.host(3)->slow_disk_down({});
-    story.cluster.run_for(2s);
-    EXPECT_TRUE(story.cluster.map().boxes[3].serves());
-    story.finish();
+// A box that is down writes nothing, so only trying it shows whether its disk is still slow.
+TEST_P(EitherWay, ASlowDiskCostsOnePauseAndIsTriedEverMoreSeldom) {
+    for (const Duration per_sync : {350ms, 800ms}) {
+        for (BoxId slow = 0; slow < 4; ++slow) {
+            SCOPED_TRACE(fmt::format("b{}, {} s", slow, seconds(per_sync)));
+            Story story(boxes(5), {.cells = 40, .gap = 15ms});
+            Cluster& cluster = story.cluster;
+            story.workload.start();
+            cluster.host(slow)->slow_disk_down(per_sync);
+            cluster.run_for(2500ms);
+            if (!has_spare()) story.workload.history().excuse({}, cluster.world().now());
+            EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
+            cluster.run_for(37500ms);
+            EXPECT_LE(cluster.map().failovers, 7);
+            EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
+            cluster.host(slow)->slow_disk_down({});
+            EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[slow].serves(); }, 31s));
+            EXPECT_LT(story.finish(), 100ms);
+        }
+    }
 }
 
 TEST(Detection, ASlowDiskThatIsOutStillGivesItsFilesToARecovery) {
@@ -177,7 +184,7 @@ TEST(Detection, ASlowDiskThatIsOutStillGivesItsFilesToARecovery) {
     story.finish();
 }
 
-TEST(Detection, RecoveriesThatNeedABoxWhichIsOutTakeTurnsToo) {
+TEST(Detection, ASlowDiskIsReadOnceForEachShardAndRecoveriesTakeTurns) {
     Options options = with_boxes(5);
     options.shards = 200;
     Story story(options);
@@ -186,13 +193,15 @@ TEST(Detection, RecoveriesThatNeedABoxWhichIsOutTakeTurnsToo) {
     for (BoxId box = 0; box < 5; ++box) cluster.start(box);
     cluster.host(3)->slow_disk_down(800ms);
     cluster.run_for(1s);
+    const auto shards_held =
+        std::ranges::count_if(cluster.map().shards, [](const ShardPlan& plan) { return plan.names(3); });
     std::size_t most_reads = 0;
     EXPECT_TRUE(cluster.run_until([&] {
         most_reads = std::max(most_reads, cluster.host(3)->lane(0).store().reads_waiting());
         return cluster.healthy();
     }));
     EXPECT_GT(most_reads, 0);
-    EXPECT_LE(most_reads, 4 * Tuning{}.copies_at_once);
+    EXPECT_LE(most_reads, shards_held + 4 * Tuning{}.copies_at_once);
 }
 
 TEST(Detection, ADiskThatSticksInARecoveryHoldsUpOnlyTheShardsThatNeedIt) {
@@ -221,11 +230,12 @@ TEST(Detection, ASlowDiskThatIsOutComesBackIfTooFewAreLeft) {
     ASSERT_THAT(story.boxes_ever_down(), ElementsAre(3));
     cluster.power_off(1);
     EXPECT_TRUE(cluster.run_until([&] { return cluster.healthy(); }));
-    EXPECT_EQ(cluster.map().failovers, 2);
+    const std::uint32_t failovers = cluster.map().failovers;
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.map().failovers, failovers);
     cluster.start(1);
-    cluster.run_for(20s);
-    EXPECT_FALSE(cluster.map().boxes[3].serves());
-    story.finish();
+    EXPECT_TRUE(cluster.run_until([&] { return !cluster.map().boxes[3].serves(); }, 20s));
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(1, 3));
 }
 
 TEST(Detection, ADiskThatTurnsSlowWhileItsBoxIsCopyingIsNotExcusedForLong) {
@@ -258,19 +268,6 @@ TEST(Detection, ADiskThatFailedOnceIsNotKeptOutByAnOccasionalSlowSync) {
     EXPECT_EQ(story.cluster.map().failovers, 1);
     EXPECT_TRUE(story.cluster.map().boxes[3].serves());
     story.finish();
-}
-
-TEST(Detection, ADiskJustTooQuickToBeStuckGoesInTheEndAndStaysOut) {
-    for (BoxId slow = 0; slow < 3; ++slow) {
-        Story story(with_boxes(5), busy);
-        story.workload.start();
-        story.cluster.host(slow)->slow_disk_down(350ms);
-        story.cluster.run_for(2500ms);
-        EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
-        story.cluster.run_for(20s);
-        EXPECT_EQ(story.cluster.map().failovers, 1);
-        story.finish();
-    }
 }
 
 TEST(Detection, ABoxOnProbationTakesThePlaceOfAStuckOneAmongTheLastThree) {
@@ -306,8 +303,8 @@ TEST(Detection, TwoDisksThatStickTogetherCostNoThirdBox) {
     }
 }
 
-TEST(Detection, ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsFound) {
-    Options options = with_boxes(5);
+TEST_P(EitherWay, ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsHidden) {
+    Options options = boxes(5);
     options.shards = 1;
     options.nodes_per_lane = 1;
     Story story(options);
@@ -317,7 +314,8 @@ TEST(Detection, ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsFound) {
     story.cluster.set_disk_stuck(box, true);
     story.cluster.run_for(40ms);
     story.workload.send(story.client_at(story.outsider()), story.cell);
-    EXPECT_LT(story.finish(), 1s);
+    story.cluster.run_for(1s);
+    EXPECT_LT(story.finish(), has_spare() ? no_pause : 1s);
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(box));
 }
 

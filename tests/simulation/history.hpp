@@ -32,6 +32,8 @@ public:
     [[nodiscard]] bool complete() const;
     // Returns the longest wait.
     Duration check();
+    // After `check`: the wait that this share of them all, excused or not, does not exceed.
+    [[nodiscard]] Duration wait_at(double share) const;
 
 private:
     struct Seen {

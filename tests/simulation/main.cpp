@@ -8,8 +8,10 @@
 #include <random>
 #include <thread>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
-#include "simulation/rare_report.hpp"
+#include "simulation/fleet.hpp"
+#include "simulation/markers.hpp"
 #include "simulation/trial.hpp"
 
 namespace tandem::sim {
@@ -32,7 +34,15 @@ extern "C" void name_the_seed(int signal) {
     std::array<char, 64> line{};
     const auto end = fmt::format_to_n(line.data(), line.size(), "seed {} crashed\n", running_seed);
     if (write(STDERR_FILENO, line.data(), end.size) >= 0) std::signal(signal, SIG_DFL);
+    if (!planted_bug.empty()) _exit(1);  // It was caught, and needs no core file.
     std::raise(signal);
+}
+
+void print_rare_paths(const std::map<std::string, std::uint64_t>& taken) {
+    for (const auto& [name, count] : taken) fmt::print("{:12}  {}\n", count, name);
+    for (const std::string& name : names_marked("TANDEM_RARE")) {
+        if (!taken.contains(name)) fmt::print("{:>12}  {}\n", "not reached", name);
+    }
 }
 
 class Campaign {
@@ -44,7 +54,7 @@ public:
         std::vector<std::jthread> threads;
         while (threads.size() < settings_.threads) threads.emplace_back([this] { work(); });
         threads.clear();
-        if (settings_.rare) print_rare_paths(TANDEM_SOURCES, rare_paths_);
+        if (settings_.rare) print_rare_paths(rare_paths_);
         fmt::print("{} seeds, {} failed; {:.0f} s simulated in {:.0f} s; longest promised wait {:.3f} s (seed {})\n",
                    done_, failed_.load(), seconds(simulated_), seconds(steady_now() - began_),
                    seconds(longest_wait_.first), longest_wait_.second);
@@ -92,6 +102,8 @@ int main(int argc, char** argv) {
     Settings settings;
     std::optional<std::uint64_t> replay;
     bool frames = false;
+    bool fleet_delays = false;
+    std::string bug;
     const std::map<std::string, Shape> shapes{
         {"small", Shape::small}, {"1000-nodes", Shape::thousand_nodes}, {"400-boxes", Shape::four_hundred}};
     CLI::App app("Runs whole clusters under seeded faults, and checks every promise.");
@@ -103,12 +115,17 @@ int main(int argc, char** argv) {
     app.add_option("--shape", settings.shape, "small, 1000-nodes or 400-boxes")
         ->transform(CLI::CheckedTransformer(shapes).description(""));
     app.add_flag("--rare", settings.rare, "List the rare paths reached and not reached");
+    app.add_option("--plant", bug, "Switch on this bug, which the seeds must then find")
+        ->check(CLI::IsMember(names_marked("TANDEM_PLANTED")));
+    app.add_flag("--fleet-delays", fleet_delays, "Measure the first seed's waits under the delays of real machines");
     CLI::Option* replaying = app.add_option("--replay", replay, "Run this one seed, with a trace");
     app.add_flag("--frames", frames, "Trace every frame too")->needs(replaying);
     CLI11_PARSE(app, argc, argv);
 
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
     for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, name_the_seed);
+    tandem::planted_bug = bug;
+    if (fleet_delays) return measure_under_fleet_delays(settings.shape, settings.first_seed) ? 0 : 1;
     if (!replay) return Campaign(settings).run() ? 0 : 1;
     running_seed = *replay;
     return run_trial(*replay, settings.shape, frames ? Trace::frames : Trace::events).problems.empty() ? 0 : 1;

@@ -23,6 +23,7 @@ void Nemesis::play_round() {
     if (random_.chance(0.2)) workload_.client(random_.below(8)).reconnect(pick_victim());
     if (random_.chance(0.06)) stop_map_store();
     if (random_.chance(0.06)) split();
+    if (cluster_.options().zones > 0 && random_.chance(0.15)) lose_zone();
     if (random_.chance(0.1)) undo_after(random_.between(0ms, 600ms), [this] { black_out(); });
     Duration delay{};
     for (int strikes = random_.one_of({1, 1, 1, 2, 2, 2, 2, 3, 4}); strikes > 0; --strikes) {
@@ -32,6 +33,16 @@ void Nemesis::play_round() {
     }
     cluster_.run_until([&] { return pending_ == 0; });
     if (random_.chance(0.7)) await_repair();
+}
+
+void Nemesis::play_contest() {
+    favourite_ = cluster_.shard_of(cell_name(0));
+    go_beyond_promise();
+    // Then nothing but the members' own rules stands between a bad claim and the lead.
+    if (random_.chance(0.3)) stop_map_store();
+    random_.chance(0.5) ? corner_laggard() : harry_members();
+    cluster_.run_until([&] { return pending_ == 0; });
+    await_repair();
 }
 
 void Nemesis::strike_at_birth() {
@@ -58,10 +69,14 @@ void Nemesis::await_repair() {
     affected_.clear();
 }
 
+void Nemesis::await_rest() {
+    if (!cluster_.run_until([&] { return cluster_.at_rest(); }))
+        world_.fail("some shard never got its spare back, or its home box as primary");
+}
+
 void Nemesis::check_bystanders() {
-    for (BoxId box = 0; box < static_cast<BoxId>(cluster_.map().boxes.size()) && !went_beyond_promise_; ++box) {
-        if (cluster_.map().boxes[box].strikes > 0 && !ever_affected_.contains(box))
-            world_.fail("b{} was taken down though sound", box);
+    for (const BoxId box : cluster_.map_store().replaced()) {
+        if (!went_beyond_promise_ && !ever_affected_.contains(box)) world_.fail("b{} was replaced though sound", box);
     }
     const std::vector<std::string> alerts = cluster_.alerts();
     if (spoilt_.empty() && !alerts.empty()) world_.fail("with every disk sound, {}", alerts.front());
@@ -76,6 +91,11 @@ BoxId Nemesis::pick_victim() {
     if (random_.chance(0.15)) box = cluster_.map_store().leader().value_or(box);
     if (random_.chance(0.15)) box = static_cast<BoxId>(coordinator % cluster_.box_count());
     return cluster_.map().boxes[box].state == BoxState::removed ? pick_victim() : box;
+}
+
+BoxId Nemesis::pick_member() {
+    const Members& members = cluster_.map().shards[favourite_].members();
+    return members.empty() ? pick_victim() : random_.among(members).box;
 }
 
 Duration Nemesis::pick_length() {
@@ -140,10 +160,14 @@ void Nemesis::kill(BoxId victim, Duration length) {
     undo_after(length, [=, this] { cluster_.start(victim); });
 }
 
+// Damage can lie unnoticed on a complete copy for long, so a run has two bad disks at most.
+bool Nemesis::may_spoil(BoxId victim) {
+    if (spoilt_.size() < 2) spoilt_.insert(victim);
+    return spoilt_.contains(victim);
+}
+
 void Nemesis::spoil_disk(BoxId victim, Duration length) {
-    // Damage can lie unnoticed on a complete copy for long, so a run has two bad disks at most.
-    if (spoilt_.size() == 2 && !spoilt_.contains(victim)) return kill(victim, length);
-    spoilt_.insert(victim);
+    if (!may_spoil(victim)) return kill(victim, length);
     Disk& disk = cluster_.machine(victim).disk;
     if (random_.chance(0.25)) {
         world_.trace("bits flip on b{}'s disk", victim);
@@ -178,10 +202,16 @@ void Nemesis::cut_one_way(BoxId victim, Duration length) {
 }
 
 void Nemesis::cut_pair(BoxId victim, Duration length) {
-    const BoxId other = pick_victim();
+    cut_between(victim, pick_victim(), length, random_.chance(0.5));
+}
+
+void Nemesis::cut_from_member(BoxId victim, Duration length) {
+    cut_between(victim, pick_member(), length, random_.chance(0.5));
+}
+
+void Nemesis::cut_between(BoxId victim, BoxId other, Duration length, bool both_ways) {
     if (other == victim) return;
     affect(other);
-    const bool both_ways = random_.chance(0.5);
     world_.trace("b{} cannot reach b{}{}", victim, other, both_ways ? ", nor be reached" : "");
     cluster_.network().cut(victim, other);
     if (both_ways) cluster_.network().cut(other, victim);
@@ -278,6 +308,71 @@ void Nemesis::split() {
     undo_after(pick_length(), [=, this] {
         for (const BoxId box : side) cluster_.reconnect(box);
     });
+}
+
+void Nemesis::lose_zone() {
+    const std::string zone = cluster_.map().boxes[pick_victim()].zone;
+    const Duration length = pick_length();
+    for (BoxId box = 0; box < cluster_.box_count(); ++box) {
+        const Box& listed = cluster_.map().boxes[box];
+        if (listed.zone != zone || listed.state == BoxState::removed) continue;
+        affect(box);
+        kill(box, length);
+    }
+}
+
+// Faults too short for the map to act on, one on the heels of another, so that claims, commits and restarts overlap.
+void Nemesis::harry_members() {
+    Duration delay{};
+    for (int strikes = 0; strikes < 30; ++strikes) {
+        delay += random_.between({}, 120ms);
+        const Fault fault = random_.one_of<Fault>(
+            {&Nemesis::cut_from_member, &Nemesis::cut_from_member, &Nemesis::cut_from_member, &Nemesis::cut_from_member,
+             &Nemesis::pause, &Nemesis::stick_disk, &Nemesis::isolate, &Nemesis::bad_weather});
+        undo_after(delay, [=, this] {
+            const BoxId victim = random_.chance(0.4) ? cluster_.primary_of(cell_name(0)).value_or(0) : pick_member();
+            (this->*(random_.chance(0.03) ? &Nemesis::kill : fault))(victim, random_.between(30ms, 300ms));
+            press_favourite();
+        });
+    }
+    if (random_.chance(0.3)) undo_after(delay + random_.between({}, 20ms), [this] { black_out(); });
+}
+
+// One member misses some commits, and is then left alone with another that has them, or had until it restarted.
+void Nemesis::corner_laggard() {
+    const BoxId primary = cluster_.primary_of(cell_name(0)).value_or(0);
+    const BoxId laggard = pick_member();
+    const BoxId partner = pick_member();
+    if (laggard == primary || partner == primary || partner == laggard) return harry_members();
+    const auto cut_from_the_rest = [=, this](BoxId box) {
+        for (const Member& member : cluster_.map().shards[favourite_].members()) {
+            if (member.box != laggard && member.box != partner) cut_between(box, member.box, 1500ms, true);
+        }
+    };
+    const Disk old_disk = cluster_.machine(partner).disk;
+    cut_from_the_rest(laggard);
+    if (random_.chance(0.4)) return let_partner_answer_late(primary, laggard, partner);
+    press_favourite();
+    undo_after(random_.between(20ms, 200ms), [=, this] {
+        cut_from_the_rest(partner);
+        if (random_.chance(0.3) || !may_spoil(partner)) return;
+        kill(partner, 10ms);
+        cluster_.machine(partner).disk = old_disk;
+    });
+}
+
+// The partner stops hearing the primary, which still hears it, and has entries unsynced while the laggard claims.
+void Nemesis::let_partner_answer_late(BoxId primary, BoxId laggard, BoxId partner) {
+    cluster_.network().set_weather(laggard, {.delay = random_.between(20ms, 80ms)});
+    undo_after(1500ms, [=, this] { cluster_.network().set_weather(laggard, {}); });
+    stick_disk(partner, random_.between(100ms, 350ms));
+    press_favourite();
+    undo_after(30ms, [=, this] { cut_between(primary, partner, 1500ms, false); });
+}
+
+void Nemesis::press_favourite() {
+    for (std::size_t client = 0; client < workload_.load().clients; ++client)
+        workload_.send(workload_.client(client), cell_name(0));
 }
 
 void Nemesis::stop_map_store() {

@@ -1,5 +1,5 @@
 // Inflicts rounds of random faults, alone and overlapping, and undoes each in the end. It knows what the cluster owes
-// in return: with two boxes affected at most, no long pause and no healthy box taken down; and always a full recovery.
+// in return: with two boxes affected at most, no long pause and no sound box replaced; and always a full recovery.
 #pragma once
 
 #include <set>
@@ -15,20 +15,26 @@ public:
 
     // Runs until the round's faults are over. It may leave their repair unfinished for the next round.
     void play_round();
+    // A round aimed at the election of one shard. No pause is promised in it, but every answer must be right.
+    void play_contest();
     // Makes the first round fall while the cluster is being founded and its shards born.
     void strike_at_birth();
     // Runs until the cluster is healthy again.
     void await_repair();
-    // Fails the run if a box was taken down, or a copy given up, that no fault accounts for.
+    // And then until the work in the background is done too.
+    void await_rest();
+    // Fails the run if a box's state was copied away, or a copy given up, that no fault accounts for.
     void check_bystanders();
 
 private:
     using Fault = void (Nemesis::*)(BoxId victim, Duration length);
 
     BoxId pick_victim();
+    BoxId pick_member();
     Duration pick_length();
     void strike(BoxId victim, Duration delay);
     void affect(BoxId box);
+    bool may_spoil(BoxId victim);
     void go_beyond_promise();
     void excuse_outage(Instant start, Instant end);
     void undo_after(Duration length, Job undo);
@@ -42,6 +48,8 @@ private:
     void isolate(BoxId victim, Duration length);
     void cut_one_way(BoxId victim, Duration length);
     void cut_pair(BoxId victim, Duration length);
+    void cut_from_member(BoxId victim, Duration length);
+    void cut_between(BoxId victim, BoxId other, Duration length, bool both_ways);
     void flap(BoxId victim, Duration length);
     void bad_weather(BoxId victim, Duration length);
     void stick_disk(BoxId victim, Duration length);
@@ -51,8 +59,14 @@ private:
     // Faults of the whole, and an operator's doings.
     void black_out();
     void split();
+    void lose_zone();
     void stop_map_store();
     void change_boxes();
+    // Contests for the lead of the favourite shard.
+    void harry_members();
+    void corner_laggard();
+    void let_partner_answer_late(BoxId primary, BoxId laggard, BoxId partner);
+    void press_favourite();
 
     Cluster& cluster_;
     Workload& workload_;

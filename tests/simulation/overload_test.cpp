@@ -1,4 +1,4 @@
-// Slowness that a failover cannot cure must not cause one, and must not hide a box that has really stopped.
+// Slowness that a copy cannot cure must not cause one, and must not hide a box that has really stopped.
 #include <set>
 
 #include "simulation/story.hpp"
@@ -10,15 +10,13 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr Load busy{.cells = 40, .gap = 5ms};
-
 bool takes_a_copy(const Map& map, BoxId box) {
     return std::ranges::any_of(
         map.shards, [&](const ShardPlan& plan) { return plan.find(box) != nullptr && !plan.find(box)->complete; });
 }
 
-// For `length`, calls `burden` with each running box that takes a copy and has not yet had its turn.
-void burden_joiners(Cluster& cluster, Duration length, const std::function<void(BoxId)>& burden) {
+// For `length`, calls `burden` with each running box that takes a copy and has not yet had its turn. Counts them.
+std::size_t burden_joiners(Cluster& cluster, Duration length, const std::function<void(BoxId)>& burden) {
     std::set<BoxId> burdened;
     for (const Instant end = cluster.world().now() + length; cluster.world().now() < end; cluster.run_for(1ms)) {
         for (BoxId box = 0; box < cluster.box_count(); ++box) {
@@ -26,6 +24,7 @@ void burden_joiners(Cluster& cluster, Duration length, const std::function<void(
                 burden(box);
         }
     }
+    return burdened.size();
 }
 
 class Overload : public testing::Test {
@@ -40,17 +39,25 @@ protected:
     World& world = cluster.world();
 };
 
-TEST_F(Overload, ALaneThatRunsForLongStaysAndOneThatNeverEndsItsTurnGoes) {
-    cluster.host(4)->overwork_until(world.now() + 1800ms);
+TEST_P(EitherWay, ALaneThatRunsForLongIsHiddenAndASpareSavesItsCopies) {
+    Story story(boxes(12), busy);
+    Cluster& cluster = story.cluster;
+    for (std::size_t client = 0; client < 3; ++client) story.workload.client(client).reconnect(0);
+    story.workload.start();
+    cluster.run_for(2s);
+    cluster.host(4)->overwork_until(cluster.world().now() + 1800ms);
     cluster.run_for(4s);
-    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
-    cluster.host(4)->overwork_until(world.now() + 10s);
+    if (has_spare()) {
+        EXPECT_EQ(cluster.bytes_copied(), 0);
+    }
+    cluster.host(4)->overwork_until(cluster.world().now() + 10s);
     cluster.run_for(2200ms);
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
-    story.finish();
+    EXPECT_FALSE(cluster.map().boxes[4].serves());
+    EXPECT_LT(story.finish(), has_spare() ? 150ms : 1s);
 }
 
-TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
+TEST_F(Overload, EveryBoxBeingSlowCopiesNothingButAStuckDiskAmongThemIsFound) {
     story.promise_no_pause();
     const auto labour = [&](Duration length) {
         for (Duration done{}; done < length; done += 100ms) {
@@ -60,15 +67,21 @@ TEST_F(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
             cluster.run_for(100ms);
         }
     };
-    labour(30s);
-    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    // Until the longer pauses have been learnt, a box may be dropped for a moment.
+    labour(10s);
+    const std::uint32_t failovers = cluster.map().failovers;
+    labour(20s);
+    EXPECT_EQ(cluster.map().failovers, failovers);
+    EXPECT_THAT(story.boxes_replaced(), IsEmpty());
+    EXPECT_EQ(cluster.bytes_copied(), 0);
     cluster.set_disk_stuck(7, true);
-    labour(4s);
-    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(7));
+    labour(6s);
+    EXPECT_EQ(cluster.map().boxes[7].fault, BoxFault::stuck_disk);
+    EXPECT_EQ(cluster.map().failovers, failovers + 1);
     story.finish();
 }
 
-TEST_F(Overload, WhileManyNodesLagALaneMayBlockForLong) {
+TEST_F(Overload, WhileManyNodesLagALaneThatBlocksCostsNoCopy) {
     story.promise_no_pause();
     const auto slow_nodes = [&](Duration per_turn) {
         for (BoxId box = 0; box < 12; ++box) cluster.host(box)->lane(0).node(0).slow_down(per_turn);
@@ -78,7 +91,9 @@ TEST_F(Overload, WhileManyNodesLagALaneMayBlockForLong) {
     cluster.host(4)->lane(0).pause_until(world.now() + 1800ms);
     cluster.run_for(3s);
     slow_nodes({});
-    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    EXPECT_THAT(story.boxes_ever_down(), testing::IsSubsetOf({4}));
+    EXPECT_THAT(story.boxes_replaced(), IsEmpty());
+    EXPECT_EQ(cluster.bytes_copied(), 0);
     story.finish();
 }
 
@@ -104,36 +119,25 @@ TEST_F(Overload, ThreeDisksThatStickForGoodAreRemovedInTheEnd) {
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(3, 6, 9));
 }
 
-Options with_one_shard() {
-    Options options = with_boxes(12);
-    options.shards = 1;
-    return options;
-}
-
-TEST(Chains, ACopyThatKeepsItsTakerBusyForLongIsNotHandedOn) {
-    Story story(with_one_shard());
-    Cluster& cluster = story.cluster;
-    story.promise_no_pause();
-    story.workload.start();
-    const BoxId victim = story.member(1);
-    cluster.power_off(victim);
-    burden_joiners(cluster, 12s, [&](BoxId box) { cluster.host(box)->overwork_until(cluster.world().now() + 8s); });
-    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(victim));
-    story.finish();
-}
-
-TEST(Chains, ACopyThatStallsEveryDiskIsHandedOnOnlyOnce) {
-    Story story(with_one_shard());
-    Cluster& cluster = story.cluster;
-    story.promise_no_pause();
-    story.workload.start();
-    cluster.power_off(story.member(1));
-    burden_joiners(cluster, 15s, [&](BoxId box) {
-        cluster.set_disk_stuck(box, true);
-        cluster.world().after(8s, [&cluster, box] { cluster.set_disk_stuck(box, false); });
-    });
-    EXPECT_THAT(story.boxes_ever_down(), SizeIs(2));
-    story.finish();
+TEST_P(EitherWay, ACopyThatStallsItsTakerIsHandedOnTwiceAtMost) {
+    for (const bool is_disk : {false, true}) {
+        Options options = boxes(12);
+        options.shards = 1;
+        Story story(options);
+        Cluster& cluster = story.cluster;
+        if (!has_spare()) story.promise_no_pause();
+        story.workload.start();
+        const BoxId victim = story.member(1);
+        cluster.power_off(victim);
+        const std::size_t takers = burden_joiners(cluster, 25s, [&](BoxId box) {
+            if (!is_disk) return cluster.host(box)->overwork_until(cluster.world().now() + 8s);
+            cluster.set_disk_stuck(box, true);
+            cluster.world().after(8s, [&cluster, box] { cluster.set_disk_stuck(box, false); });
+        });
+        EXPECT_THAT(story.boxes_ever_down(), SizeIs(testing::Le(takers + 1)));
+        EXPECT_THAT(takers, testing::AllOf(testing::Ge(1), testing::Le(has_spare() ? 3 : 4)));
+        EXPECT_TRUE(cluster.healthy());
+    }
 }
 
 std::vector<std::set<BoxId>> holders_of(const Map& map) {

@@ -64,7 +64,7 @@ TEST(Rules, AWronglySuspectedMemberKeepsItsFilesUntilThreeAreComplete) {
 }
 
 TEST(Rules, ALoneCompleteMemberThatRestartsWithAnOldDiskTakesItsJoinersEntries) {
-    Options options = with_boxes(7);
+    Options options = with_spares(0, with_boxes(7));
     options.shards = 1;
     Story story(options, {.ballast = 1000});
     story.promise_no_pause();
@@ -184,6 +184,7 @@ TEST(Blackout, TheClusterWaitsForAMissingDiskUntilAnOperatorNamesItGone) {
 TEST(Blackout, AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo) {
     Story story;
     send_and_wait(story);
+    story.expect_loss();
     black_out(story);
     for (const Member& member : story.cluster.plan_of(story.cell).members())
         story.cluster.machine(member.box).disk = {};

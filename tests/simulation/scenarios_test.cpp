@@ -128,7 +128,7 @@ TEST(Scenario, PoisonParksOnlyItsOwnProcess) {
 }
 
 TEST(Scenario, ADamagedSnapshotIsRefusedAndSentAgain) {
-    Story story(with_boxes(5), {.ballast = 5000});
+    Story story(with_spares(0, with_boxes(5)), {.ballast = 5000});
     story.workload.start();
     story.cluster.run_for(2s);
     for (BoxId box = 0; box < 5; ++box) story.cluster.network().set_weather(box, {.garble = 0.4});
@@ -185,8 +185,8 @@ TEST(Scenario, ARefusedChangeIsNotMadeLaterByAnotherCoordinator) {
     EXPECT_EQ(story.cluster.map().boxes[0].state, BoxState::removed);
 }
 
-TEST(Scenario, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
-    Options options = with_boxes(10);
+TEST_P(EitherWay, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
+    Options options = boxes(10);
     options.link_bytes_per_second = 1U << 20U;
     Story story(options, {.cells = 100, .gap = 10ms, .ballast = 20'000});
     const std::vector<ShardPlan> before = story.cluster.map().shards;
@@ -210,7 +210,7 @@ TEST(Scenario, ARebuildOverSlowLinksCondemnsNoSurvivorAndEndsInBalance) {
 }
 
 TEST(Scenario, ALargeStateReachesItsNewBackupOverASlowLinkThatBreaks) {
-    Options options = with_boxes(5);
+    Options options = with_spares(0, with_boxes(5));
     options.link_bytes_per_second = 2U << 20U;
     options.lane_tuning.chunk_bytes = 32U << 10U;
     Story story(options, {.cells = 1, .ballast = 900'000});
@@ -241,10 +241,10 @@ void feed_every_cell(Story& story, int rounds) {
 }
 
 // Commits are small and get through, so nothing counts against the box. Each of its copies would take ten seconds.
-TEST(Scenario, ARepairGoesAroundABoxWithANarrowLinkWhicheverEndItIs) {
+TEST_P(EitherWay, ARepairGoesAroundABoxWithANarrowLinkWhicheverEndItIs) {
     for (BoxId narrow = 0; narrow < 4; ++narrow) {
         SCOPED_TRACE(narrow);
-        Story story(with_boxes(5), {.cells = 20, .ballast = 500'000});
+        Story story(boxes(5), {.cells = 20, .ballast = 500'000});
         feed_every_cell(story, 1);
         story.cluster.network().set_weather(narrow, {.per_kilobyte = 20ms});
         story.cluster.power_off(4);
@@ -255,15 +255,15 @@ TEST(Scenario, ARepairGoesAroundABoxWithANarrowLinkWhicheverEndItIs) {
     }
 }
 
-TEST(Scenario, ARepairStaysWhereItIsIfEveryLinkIsSlow) {
-    for (const BoxId boxes : std::to_array<BoxId>({5, 8})) {
-        SCOPED_TRACE(boxes);
-        Options options = with_boxes(boxes);
+TEST_P(EitherWay, ARepairStaysWhereItIsIfEveryLinkIsSlow) {
+    for (const BoxId count : std::to_array<BoxId>({5, 8})) {
+        SCOPED_TRACE(count);
+        Options options = boxes(count);
         options.shards = 8;
         options.entries_per_snapshot = 1000;
         Story story(options, {.cells = 40, .ballast = 1'000'000});
         feed_every_cell(story, 1);
-        for (BoxId box = 0; box < boxes; ++box) story.cluster.network().set_weather(box, {.per_kilobyte = 150us});
+        for (BoxId box = 0; box < count; ++box) story.cluster.network().set_weather(box, {.per_kilobyte = 150us});
         story.cluster.power_off(4);
         feed_every_cell(story, 20);
         story.cluster.network().heal_all();
@@ -287,25 +287,27 @@ TEST(Scenario, OnlySickBoxesAreTakenDown) {
     story.finish();
 }
 
-TEST(Scenario, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
-    Story story(with_boxes(5), {.cells = 1, .steps = 0});
+// One slow node is left behind. The shard slows only once it has no copy that keeps up.
+TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
+    Story story(boxes(12), {.cells = 1, .steps = 0});
+    Cluster& cluster = story.cluster;
     const std::uint64_t refused_before = rare_paths_taken()["request refused as busy"];
-    const ShardPlan flooded = story.cluster.plan_of("cell/flooded");
-    ASSERT_EQ(flooded.find(story.member(0)), nullptr);
-    Host& backup = *story.cluster.host(flooded.members()[1].box);
-    for (NodeId node = 0; node < 2; ++node) backup.lane(0).node(node).slow_down(900ms);
-    Client& flooder = story.cluster.add_client("flooder", flooded.primary().value());
+    std::string name = "cell/flooded";
+    while (cluster.plan_of(name).find(story.member(0)) != nullptr) name += '+';
+    const ShardPlan flooded = cluster.plan_of(name);
+    for (const Member& member : flooded.members()) cluster.host(member.box)->slow_nodes_down(900ms);
+    Client& flooder = cluster.add_client("flooder", flooded.primary().value());
     std::size_t saved = 0;
     for (int input = 0; input < 20'000; ++input) {
-        flooder.send("cell/flooded", encode_message(Start{}), [&](const answer::Any& /*answer*/) { ++saved; });
+        flooder.send(name, encode_message(Start{}), [&](const answer::Any& /*answer*/) { ++saved; });
     }
     story.workload.start();
-    story.cluster.run_for(3s);
+    cluster.run_for(3s);
     EXPECT_GT(rare_paths_taken()["request refused as busy"], refused_before);
     EXPECT_LT(saved, 20'000);
 
-    for (NodeId node = 0; node < 2; ++node) backup.lane(0).node(node).slow_down({});
-    EXPECT_TRUE(story.cluster.run_until([&] { return saved == 20'000; }));
+    cluster.end_faults();
+    EXPECT_TRUE(cluster.run_until([&] { return saved == 20'000; }));
     EXPECT_LT(story.finish(), 1s);
 }
 

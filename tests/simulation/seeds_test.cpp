@@ -18,16 +18,7 @@ TEST_P(Seeds, KeepEveryPromise) {
     }
 }
 
-INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, 8 * seeds_per_batch, seeds_per_batch));
-
-class Seed : public testing::TestWithParam<std::uint64_t> {};
-
-TEST_P(Seed, KeepsEveryPromise) {
-    EXPECT_THAT(run_trial(GetParam()).problems, IsEmpty());
-}
-
-// Each of these once failed for a fault of its own. A change in the product's timing may lead one elsewhere.
-INSTANTIATE_TEST_SUITE_P(OnceFailed, Seed, testing::Values(133155644, 140960574, 150008685, 160313038, 180019558));
+INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, FIXED_SEEDS, seeds_per_batch));
 
 TEST(Simulator, RepeatsARunExactlyFromItsSeed) {
     for (std::uint64_t seed = 0; seed < 10; ++seed) {

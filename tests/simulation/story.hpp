@@ -1,4 +1,5 @@
 // A healthy cluster with the default timeouts and a workload, for tests that tell one story.
+// --gtest_random_seed=N tells every story on other seeds, and TANDEM_TRACE=1 prints its faults and maps.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -11,20 +12,17 @@ namespace tandem::sim {
 using namespace std::chrono_literals;
 
 struct Story {
-    explicit Story(Options options = options_for(Shape::small, 1), Load load = {})
-        : cluster(std::move(options)), workload(cluster, load) {
-        EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
-    }
+    explicit Story(Options options = options_for(Shape::small, 1), Load load = {});
+    Story(const Story&) = delete;
+    Story& operator=(const Story&) = delete;
+    // Unless the test has finished the story, this ends its faults and does so.
+    ~Story();
 
-    void settle() {
-        ASSERT_TRUE(cluster.run_until([&] { return cluster.healthy(); }));
-    }
+    void settle();
     // Ends the workload, expects every promise to have held, and returns the longest wait.
-    Duration finish() {
-        const Duration longest_wait = workload.finish();
-        EXPECT_THAT(cluster.problems(), testing::IsEmpty());
-        return longest_wait;
-    }
+    Duration finish();
+    // For a story that destroys more disks than any promise covers, and that cannot be finished.
+    void expect_loss() { loses_data = true; }
     // For a story in which more fails than the short pause is promised for.
     void promise_no_pause() { workload.history().excuse({}, never); }
 
@@ -53,10 +51,15 @@ struct Story {
         return boxes;
     }
 
+    // Those whose state was copied away because they were down.
+    [[nodiscard]] const std::set<BoxId>& boxes_replaced() { return cluster.map_store().replaced(); }
+
     const std::string cell = cell_name(0);
     Cluster cluster;
     Workload workload;
     int stayers = 0;
+    bool is_finished = false;
+    bool loses_data = false;
 };
 
 inline Options with_boxes(BoxId boxes, std::uint64_t seed = 1) {
@@ -65,5 +68,22 @@ inline Options with_boxes(BoxId boxes, std::uint64_t seed = 1) {
     options.shards = 4 * boxes;
     return options;
 }
+
+inline Options with_spares(int spares, Options options) {
+    options.spares = static_cast<std::uint8_t>(spares);
+    return options;
+}
+
+// For a story that is told with a spare and without.
+struct EitherWay : testing::TestWithParam<int> {
+    static Options boxes(BoxId count, std::uint64_t seed = 1) {
+        return with_spares(GetParam(), with_boxes(count, seed));
+    }
+    static bool has_spare() { return GetParam() > 0; }
+};
+
+// A wait that shows that nothing was noticed: a few syncs and hops.
+constexpr Duration no_pause = 30ms;
+constexpr Load busy{.cells = 40, .gap = 5ms};
 
 }  // namespace tandem::sim

@@ -11,6 +11,7 @@ constexpr std::size_t tight_window = 750;
 
 void vary_shape(Options& options, Random& random) {
     options.boxes = random.one_of<BoxId>({3, 4, 5, 5, 5, 5, 5, 5, 5, 6, 6, 7, 12});
+    options.zones = random.one_of<BoxId>({0, 0, 0, 2, 3, 4});
     options.lanes = random.one_of<LaneId>({1, 1, 1, 2});
     options.nodes_per_lane = random.one_of<NodeId>({1, 2});
     options.shards = random.one_of({1, 2, 3, 4, 6, 10});
@@ -94,6 +95,8 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
         vary_shape(options, random);
         vary_tuning(options, random);
     }
+    const bool is_contest = shape == Shape::small && seed % 3 == 0;
+    if (is_contest) std::tie(options.boxes, options.shards) = std::pair(random.one_of<BoxId>({4, 5, 7}), 1);
     Cluster cluster(options);
     World& world = cluster.world();
     world.trace("seed {}: {} boxes of {} lanes, {} shards", seed, options.boxes, options.lanes, options.shards);
@@ -110,9 +113,11 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     } else {
         nemesis.await_repair();
     }
-    for (int rounds = random.one_of({1, 2, 3}); rounds > 0 && world.problems().empty(); --rounds) nemesis.play_round();
+    for (int rounds = is_contest ? 4 : random.one_of({1, 2, 3}); rounds > 0 && world.problems().empty(); --rounds)
+        is_contest ? nemesis.play_contest() : nemesis.play_round();
     nemesis.await_repair();
     const Duration longest_wait = workload.finish();
+    nemesis.await_rest();
     nemesis.check_bystanders();
     return {world.problems(), longest_wait, world.now().time_since_epoch(), world.fingerprint()};
 }

@@ -1,5 +1,7 @@
 #include "cluster/map/shard_edits.hpp"
 
+#include "base/planted.hpp"
+
 namespace tandem {
 
 void open_epoch(ShardPlan& plan, const Members& members, WallTime time) {
@@ -25,6 +27,8 @@ void record(ShardPlan& plan, const Petition& petition) {
         }
     }
     if (!petition.is_settled) return;
+    if (TANDEM_PLANTED("late-removal-keeps-newest"))
+        plan.line_ups.erase(plan.line_ups.begin(), plan.line_ups.end() - 1);
     while (plan.line_ups.size() > 1 && plan.line_ups[1].since <= epoch) plan.line_ups.erase(plan.line_ups.begin());
     plan.line_ups.front().since = std::max(plan.line_ups.front().since, epoch);
 }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 
 namespace tandem {
@@ -49,7 +50,10 @@ bool Claim::wins_with_own_log() const {
     const Position last = replica_.log().last_position();
     if (!replica_.has_state() || replica_.reach() != last || last.term < plan.led) return false;
     std::vector<Vote> not_further;
-    std::ranges::copy_if(votes_, std::back_inserter(not_further), [&](const Vote& vote) { return vote.reach <= last; });
+    std::ranges::copy_if(votes_, std::back_inserter(not_further), [&](const Vote& vote) {
+        if (TANDEM_PLANTED("lagging-claimant-wins")) return true;
+        return TANDEM_PLANTED("furthest-log-by-index") ? vote.reach.index <= last.index : vote.reach <= last;
+    });
     return quorum_of(*lane_.map, plan, epoch_of(last.term), not_further) == Quorum::reached;
 }
 

@@ -1,5 +1,7 @@
 #include "replication/election/quorum.hpp"
 
+#include "base/planted.hpp"
+
 namespace tandem {
 namespace {
 
@@ -15,7 +17,7 @@ Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const V
         const auto vote = std::ranges::find(votes, member.box, &Vote::box);
         if (vote == votes.end()) {
             ++(map.boxes[member.box].state == BoxState::removed ? count.bad_disks : count.silent);
-        } else if (vote->first_epoch <= std::max(from, line_up.since)) {
+        } else if (vote->first_epoch <= std::max(from, line_up.since) || TANDEM_PLANTED("restarted-box-vouches")) {
             ++count.vouching;
         } else if (vote->has_lost_entries || (member.has_held && vote->reach == Position{})) {
             ++count.bad_disks;
@@ -27,12 +29,14 @@ Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const V
 std::span<const LineUp> line_ups_from(const ShardPlan& plan, Epoch from) {
     std::span<const LineUp> line_ups(plan.line_ups);
     while (line_ups.size() > 1 && line_ups[1].since <= from) line_ups = line_ups.subspan(1);
+    if (TANDEM_PLANTED("own-line-up-skipped") && line_ups.size() > 1) return line_ups.subspan(1);
     return line_ups;
 }
 
 }  // namespace
 
 Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes) {
+    if (TANDEM_PLANTED("any-two-answers-do") && votes.size() >= 2) return Quorum::reached;
     Quorum quorum = Quorum::reached;
     for (const LineUp& line_up : line_ups_from(plan, from)) {
         const auto [vouching, silent, bad_disks] = count(map, line_up, from, votes);

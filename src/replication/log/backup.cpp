@@ -1,5 +1,6 @@
 #include "replication/log/backup.hpp"
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 
 namespace tandem {
@@ -15,7 +16,9 @@ bool Backup::is_open() {
 
 bool Backup::compare(Position position) {
     const Log& log = replica_.log();
-    if (position.index > log.committed() && !log.contains(position)) {
+    const bool has_it =
+        TANDEM_PLANTED("logs-compared-by-index") ? position.index <= log.last() : log.contains(position);
+    if (position.index > log.committed() && !has_it) {
         candidate_ = std::min(candidate_, log.last_that_may_lead_to(position));
         return false;
     }
@@ -65,6 +68,7 @@ void Backup::on(const peer::Probe& probe) {
 }
 
 LogIndex Backup::held() const {
+    if (TANDEM_PLANTED("no-sync")) return matched_.value_or(LogIndex{});
     const Log& log = replica_.log();
     return matched_ ? std::min(std::max(*matched_, log.committed()), log.durable()) : LogIndex{};
 }

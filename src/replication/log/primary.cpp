@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
 #include "replication/log/verdict.hpp"
@@ -98,6 +99,7 @@ void Primary::on(const from_node::Leading& leading) {
     replica_.advance_clock_to(leading.time);
     Service& service = service_.emplace(Service{Channels(lane_, replica_.shard())});
     for (const auto& [from, highest] : leading.taken) service.highest_taken[from] = highest;
+    if (TANDEM_PLANTED("channels-forgotten")) service.highest_taken.clear();
     // The previous primary may or may not have let these out. Receivers drop the repeats.
     service.gate.hold(led_from_, leading.outputs);
     // Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
@@ -127,7 +129,8 @@ void Primary::on(Endpoint from, const peer::Message& message) {
     }
     highest = message.number;
     log(event::Message{message.from, message.number, message.payload});
-    serving->gate.hold(replica_.log().last() + 1, Gate::Confirmation{message.from, message.number});
+    const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : replica_.log().last() + 1;
+    serving->gate.hold(cause, Gate::Confirmation{message.from, message.number});
     const std::uint64_t letters = Parcel::open(message.payload).count;
     lane_.figures.messages_taken += letters;
     lane_.figures.events_logged += letters - 1;
@@ -209,7 +212,8 @@ void Primary::release() {
     Service* serving = service();
     if (serving == nullptr) return;
     // Confirming only what has also run is how a slow receiver comes to slow its senders.
-    const LogIndex safe = std::min(replica_.log().committed(), replica_.executed());
+    const LogIndex committed = replica_.log().committed() + (TANDEM_PLANTED("output-one-entry-early") ? 1 : 0);
+    const LogIndex safe = std::min(committed, replica_.executed());
     serving->gate.release_through(
         safe, replicator_->saved(),
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 
 namespace tandem {
@@ -13,7 +14,7 @@ constexpr std::chrono::seconds wait_for_opening{1};
 
 LogIndex third_highest(std::array<LogIndex, most_members> indexes) {
     std::ranges::sort(indexes, std::greater<>{});
-    return indexes[copies_per_shard - 1];
+    return indexes[TANDEM_PLANTED("commit-on-two") ? 1 : copies_per_shard - 1];
 }
 
 }  // namespace
@@ -60,7 +61,8 @@ void Replicator::ship(Follower& follower) {
 Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, bool unbroken) {
     const auto follower = std::ranges::find(followers_, from, &Follower::box);
     // A backup may answer long after the term has ended. That answer proves nothing now.
-    if (term != term_ || follower == followers_.end() || held > replica_.log().last()) {
+    const bool is_stale = term != term_ && !TANDEM_PLANTED("late-answer-counts");
+    if (is_stale || follower == followers_.end() || held > replica_.log().last()) {
         ++lane_.figures.frames_dropped;
         return nullptr;
     }
@@ -111,7 +113,7 @@ void Replicator::rewind(Follower& follower, const peer::Status& status) {
 // abandoned branch on some disk could outrank them.
 void Replicator::advance_commit() {
     const Log& log = replica_.log();
-    std::array<LogIndex, most_members> held{log.durable()};
+    std::array<LogIndex, most_members> held{TANDEM_PLANTED("no-sync") ? log.last() : log.durable()};
     std::array<LogIndex, most_members> unbroken{replica_.is_unbroken() ? log.durable() : LogIndex{}};
     for (std::size_t place = 0; place < followers_.size(); ++place) {
         held[place + 1] = followers_[place].held;
@@ -120,8 +122,8 @@ void Replicator::advance_commit() {
     if (const LogIndex saved = third_highest(unbroken); saved >= first_of_term_ && saved > saved_) {
         lane_.new_petition |= std::exchange(saved_, saved) == LogIndex{};
     }
-    // What a dropped member lacks is not known, so all is kept from when it left.
-    if (lane_.plan_of(replica_.shard()).former.empty()) {
+    // What a dropped member lacks is not known, so all is kept from when it left until a term has it again.
+    if (const ShardPlan& plan = lane_.plan_of(replica_.shard()); plan.former.empty() && plan.epoch == epoch_of(term_)) {
         const auto members = std::span(held).first(followers_.size() + 1);
         replica_.keep_after(std::max(replica_.kept_after(), std::ranges::min(members)));
     }

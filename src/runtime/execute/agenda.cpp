@@ -1,5 +1,6 @@
 #include "runtime/execute/agenda.hpp"
 
+#include "base/planted.hpp"
 #include "runtime/execute/run.hpp"
 
 namespace tandem::runtime {
@@ -37,7 +38,7 @@ void run_agenda(Turn& turn, ByteView encoded) {
     const std::optional<Agenda> agenda = encoded.empty() ? Agenda{} : wire::decode<Agenda>(encoded);
     if (!agenda) throw std::runtime_error("a Tick is malformed");
     ++turn.logged_runs;
-    run_due_timers(turn, agenda->last_timer);
+    if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
     for (const ByteView process : agenda->backlogs) {
         run_backlog(turn, process, limits::steps_per_tick / std::ssize(agenda->backlogs),
                     limits::send_bytes_per_entry / agenda->backlogs.size());

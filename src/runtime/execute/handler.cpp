@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/run.hpp"
@@ -193,6 +194,7 @@ private:
     // The same for every call within one step, and no other step's.
     [[nodiscard]] std::uint64_t fresh_id() const {
         std::uint64_t step = shard_.random + (static_cast<std::uint64_t>(shard_.position.index) << 32U) + turn_.ordinal;
+        if (TANDEM_PLANTED("seed-not-logged") && turn_.outputs == nullptr) ++step;
         return short_id(next_random(step));
     }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -128,6 +129,7 @@ void Producers::load(wire::Reader& in) {
         in.read(other.disputed);
         for (Reply& reply : in.get<std::vector<Reply>>()) other.add(std::move(reply));
     }
+    if (TANDEM_PLANTED("producers-not-in-snapshot")) *this = {};
 }
 
 void Producers::load_format_2(wire::Reader& in, WallTime now) {

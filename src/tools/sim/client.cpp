@@ -7,8 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration watch_interval = 50ms;
-constexpr Duration gateway_silence = 200ms;
+constexpr Duration watch_interval = 10ms;
+constexpr Duration repeat_interval = 50ms;
+constexpr Duration gateway_silence = 50ms + watch_interval;
 constexpr Duration answer_patience = 2s;
 constexpr std::size_t calls_per_shard = 64;
 
@@ -209,6 +210,8 @@ void Client::watch() {
         }
         if (!serving.empty()) return reconnect(world_.random().among(serving));
     }
+    if (world_.now() < repeat_at_) return;
+    repeat_at_ = world_.now() + repeat_interval;
     for (auto& [id, call] : calls_) {
         if (call.to_repeat) transmit(id, call);
     }

@@ -75,6 +75,7 @@ private:
     std::uint64_t last_id_ = 0;
     std::deque<Stream> streams_;
     Instant served_at_;
+    Instant repeat_at_;
     bool stays_ = false;
     bool reading_ = true;
 };

@@ -143,10 +143,30 @@ void Cluster::reconnect(BoxId box) {
     }
 }
 
+void Cluster::end_faults() {
+    network_.heal_all();
+    map_store_.set_down(false);
+    for (const BoxId box : box_ids(map().boxes.size())) {
+        if (box >= box_count() || map().boxes[box].state == BoxState::removed) continue;
+        start(box);
+        hosts_[box]->set_disk_stuck(false);
+        hosts_[box]->slow_disk_down({});
+        hosts_[box]->slow_nodes_down({});
+    }
+}
+
 std::uint64_t Cluster::divergences() const {
+    return total(&LaneFigures::divergences);
+}
+
+std::uint64_t Cluster::bytes_copied() const {
+    return total(&LaneFigures::bytes_copied);
+}
+
+std::uint64_t Cluster::total(std::uint64_t LaneFigures::*counter) const {
     std::uint64_t count = 0;
     for (const auto& host : every_host_) {
-        for (LaneId lane = 0; lane < options_.lanes; ++lane) count += host->lane(lane).figures().divergences;
+        for (LaneId lane = 0; lane < options_.lanes; ++lane) count += host->lane(lane).figures().*counter;
     }
     return count;
 }

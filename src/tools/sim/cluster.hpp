@@ -41,6 +41,8 @@ public:
     void partition(const std::vector<BoxId>& side);
     // Heals every cut to or from the box.
     void reconnect(BoxId box);
+    // Mends every link, disk and node, and starts the map store and every box that has not been removed.
+    void end_faults();
 
     World& world() { return world_; }
     Network& network() { return network_; }
@@ -59,6 +61,8 @@ public:
     [[nodiscard]] const std::vector<std::string>& problems() const { return world_.problems(); }
     // How often any copy has reported that it differs from its primary.
     [[nodiscard]] std::uint64_t divergences() const;
+    // Of snapshots and journals that boxes have fetched from each other.
+    [[nodiscard]] std::uint64_t bytes_copied() const;
     // What the lanes have had to tell an operator, such as that a copy was damaged.
     [[nodiscard]] std::vector<std::string> alerts() const;
 
@@ -66,6 +70,7 @@ private:
     void deliver(Packet packet, Instant at) override;
     void tell_link_broke(BoxId told, BoxId peer) override;
     void reset_links(BoxId box);
+    [[nodiscard]] std::uint64_t total(std::uint64_t LaneFigures::*counter) const;
 
     Options options_;
     World world_;

@@ -64,6 +64,12 @@ void Host::slow_disk_down(Duration per_sync) {
     for (const auto& lane : lanes_) lane->store().slow_down(per_sync);
 }
 
+void Host::slow_nodes_down(Duration per_turn) {
+    for (const auto& lane : lanes_) {
+        for (NodeId node = 0; node < site_.options.nodes_per_lane; ++node) lane->node(node).slow_down(per_turn);
+    }
+}
+
 Instant Host::disk_slow_until() const {
     Instant end = journal_slow_until_;
     for (const auto& lane : lanes_) end = std::max(end, lane->store().slow_until());

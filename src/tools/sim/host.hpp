@@ -27,6 +27,7 @@ public:
     void overwork_until(Instant end);
     void set_disk_stuck(bool stuck);
     void slow_disk_down(Duration per_sync);
+    void slow_nodes_down(Duration per_turn);
 
     [[nodiscard]] bool frozen() const { return world().now() < frozen_until_; }
     [[nodiscard]] bool may_serve() const { return agent_.may_serve(site_.steady()); }

@@ -1,7 +1,5 @@
 #include "tools/sim/map_rules.hpp"
 
-#include <set>
-
 #include "tools/sim/describe.hpp"
 
 namespace tandem::sim {
@@ -57,6 +55,18 @@ std::vector<std::string> breaches_of_rules(const Map& before, const Map& after) 
         }
     }
     return breaches;
+}
+
+std::set<BoxId> boxes_replaced(const Map& before, const Map& after) {
+    std::set<BoxId> replaced;
+    for (ShardId shard = 0; shard < after.shards.size(); ++shard) {
+        const auto is_new = [&](Member member) { return !before.shards[shard].names(member.box); };
+        if (std::ranges::none_of(after.shards[shard].members(), is_new)) continue;
+        for (const BoxId box : after.shards[shard].former) {
+            if (after.boxes[box].state == BoxState::down) replaced.insert(box);
+        }
+    }
+    return replaced;
 }
 
 }  // namespace tandem::sim

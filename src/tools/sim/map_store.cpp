@@ -18,6 +18,8 @@ Map new_cluster(const Options& options) {
     std::vector<Box> founders;
     for (BoxId box = 0; box < options.boxes; ++box)
         founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
+    for (BoxId box = 0; box < options.boxes && options.zones > 0; ++box)
+        founders[box].zone = fmt::format("z{}", box % options.zones);
     const std::string module = fmt::format("{:016x}", static_cast<std::uint64_t>(Options::first_module));
     Map map = first_map(std::move(founders), options.shards, options.lanes, module);
     map.spares = options.spares;
@@ -69,6 +71,7 @@ void MapStore::try_swap(BoxId from, Host& host, std::uint64_t expected, Blob byt
             if (!next) return world_.fail("b{} proposed a malformed map", from);
             for (const std::string& breach : breaches_of_rules(*map_, *next))
                 world_.fail("map {}: {}", next->version, breach);
+            replaced_.merge(boxes_replaced(*map_, *next));
             store(std::move(next), bytes);
         }
         if (linked()) host.on_stored_map(bytes_, world_.now() + options_.network_delay);

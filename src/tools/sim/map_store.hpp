@@ -3,6 +3,7 @@
 // newest map once every box is back. Every map stored is checked against the rules.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/coordinator/changes.hpp"
@@ -26,6 +27,8 @@ public:
     [[nodiscard]] std::optional<BoxId> leader() const { return leader_; }
     [[nodiscard]] bool has_quorum() const;
     [[nodiscard]] bool has_every_seat() const;
+    // The boxes whose state has ever been copied away because they were down.
+    [[nodiscard]] const std::set<BoxId>& replaced() const { return replaced_; }
 
 private:
     struct Seat {
@@ -49,6 +52,7 @@ private:
     MapPtr map_;
     Blob bytes_;
     std::vector<Seat> seats_;
+    std::set<BoxId> replaced_;
     std::optional<BoxId> leader_;
     Instant elect_at_ = never;
     Instant found_at_{};

@@ -20,6 +20,7 @@ std::uint64_t link_of(const Packet& packet) {
 
 void Network::send(Packet packet) {
     if (packet.service == Service::control) control_bytes_[packet.from.box] += packet.bytes.size();
+    if (packet.service != Service::control) lane_bytes_to_[packet.to.box] += packet.bytes.size();
     const auto cut = cuts_.find({packet.from.box, packet.to.box});
     if (cut == cuts_.end()) return carry(std::move(packet));
     cut->second.push_back(std::move(packet));
@@ -39,6 +40,9 @@ void Network::carry(Packet packet) {
     Random& random = world_.random();
     const Weather weather = weather_between(packet.from.box, packet.to.box);
     Instant at = world_.now() + weather.delay + random.between(options_.network_delay / 4, options_.network_delay);
+    for (const BoxId end : {packet.from.box, packet.to.box}) {
+        if (const auto held = held_until_.find(end); held != held_until_.end()) at = std::max(at, held->second);
+    }
     // A packet that follows a lost one gives its loss away. Otherwise only a timeout does, and that doubles.
     if (random.chance(weather.loss)) {
         at += random.chance(0.5) ? random.between(1ms, 50ms) : retransmission_timeout;

@@ -50,6 +50,8 @@ public:
     // Drops what a dead box had yet to get through.
     void forget(BoxId box);
     void set_weather(BoxId box, Weather weather) { weather_[box] = weather; }
+    // Nothing that is sent to or by the box from now on arrives before `end`.
+    void hold_until(BoxId box, Instant end) { held_until_[box] = end; }
     [[nodiscard]] bool connected(BoxId one, BoxId other) const { return passes(one, other) && passes(other, one); }
     [[nodiscard]] bool passes(BoxId from, BoxId to) const { return !cuts_.contains({from, to}); }
     // Whether more waits on that link than it should be given.
@@ -57,6 +59,8 @@ public:
 
     // Payload only, by sender.
     [[nodiscard]] std::uint64_t control_bytes(BoxId box) { return control_bytes_[box]; }
+    // All that lanes have sent to the box.
+    [[nodiscard]] std::uint64_t lane_bytes_to(BoxId box) { return lane_bytes_to_[box]; }
 
 private:
     [[nodiscard]] Weather weather_between(BoxId one, BoxId other) const;
@@ -69,6 +73,8 @@ private:
     std::map<BoxId, Weather> weather_;
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
+    boost::unordered_flat_map<BoxId, std::uint64_t> lane_bytes_to_;
+    boost::unordered_flat_map<BoxId, Instant> held_until_;
 };
 
 }  // namespace tandem::sim

@@ -19,7 +19,8 @@ struct Options {
     NodeId nodes_per_lane = 2;
     std::uint32_t shards = 10;
     std::uint8_t spares = 1;
-    std::shared_ptr<const Module> module;                                   // What every shard starts with.
+    BoxId zones = 0;                       // The founders are dealt out among so many, in turn.
+    std::shared_ptr<const Module> module;  // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
     Trace trace = Trace::off;
     Instant (*handler_clock)() = nullptr;  // Without one, no handler ever seems slow.

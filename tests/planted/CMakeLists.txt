@@ -1,0 +1,24 @@
+# The sources that name a planted bug, compiled with their switches. A program that links these objects never takes
+# their namesakes from the product's libraries.
+add_library(tandem_planted OBJECT)
+target_compile_definitions(tandem_planted PUBLIC TANDEM_WITH_PLANTED_BUGS)
+target_link_libraries(tandem_planted PUBLIC tandem_sim)
+
+file(GLOB_RECURSE sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
+foreach(source IN LISTS sources)
+    file(READ ${source} text)
+    string(REGEX MATCHALL "TANDEM_PLANTED\\(\"[a-z-]+" found "${text}")
+    if(found)
+        target_sources(tandem_planted PRIVATE ${source})
+        list(APPEND bugs ${found})
+    endif()
+endforeach()
+list(TRANSFORM bugs REPLACE ".*\"" "")
+list(REMOVE_DUPLICATES bugs)
+
+# Each must fail one of the seeds that pass without it.
+foreach(bug IN LISTS bugs)
+    add_test(NAME planted.${bug}
+             COMMAND tandem-simulate --plant ${bug} --from 0 --seeds ${TANDEM_FIXED_SEEDS} --failures 1 --threads 1 --seconds 900)
+    set_tests_properties(planted.${bug} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ (failed|crashed)" TIMEOUT 900)
+endforeach()

@@ -1,0 +1,93 @@
+#include "simulation/fleet.hpp"
+
+#include <cmath>
+
+#include "simulation/workload.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration time_to_adapt = 2s;
+constexpr Duration quiet_run = 15s;
+
+// A few machines have most of the delays, and over half have none.
+double delays_per_second(Random& random) {
+    const std::size_t twentieth = random.below(20);
+    if (twentieth == 0) return 3.3;
+    if (twentieth == 1) return 1.3;
+    return twentieth < 9 ? 0.19 : 0;
+}
+
+// Above 0, and at most 1.
+double draw_share(Random& random) {
+    return static_cast<double>((random.bits() >> 11U) + 1) * 0x1p-53;
+}
+
+// Pareto, from 50 ms.
+Duration draw_length(Random& random) {
+    return std::min<Duration>(1300ms, std::chrono::round<Duration>(50ms * std::pow(draw_share(random), -1 / 2.8)));
+}
+
+void delay_now_and_then(Cluster& cluster, BoxId box, double per_second) {
+    World& world = cluster.world();
+    const Duration length = draw_length(world.random());
+    const std::size_t percentile = world.random().below(100);
+    if (percentile < 2) {
+        cluster.pause(box, length);
+    } else if (percentile < 9) {
+        cluster.set_disk_stuck(box, true);
+        world.after(length, [&cluster, box] { cluster.set_disk_stuck(box, false); });
+    } else {
+        cluster.network().hold_until(box, world.now() + length);
+    }
+    const auto gap = std::chrono::round<Duration>(1s * -std::log(draw_share(world.random())) / per_second);
+    world.after(std::max(gap, length), [=, &cluster] { delay_now_and_then(cluster, box, per_second); });
+}
+
+void begin_delays(Cluster& cluster) {
+    World& world = cluster.world();
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        const double per_second = delays_per_second(world.random());
+        if (per_second == 0) continue;
+        const Duration first = world.random().between({}, std::chrono::round<Duration>(1s / per_second));
+        world.after(first, [=, &cluster] { delay_now_and_then(cluster, box, per_second); });
+    }
+}
+
+bool measure(Shape shape, std::uint64_t seed, bool with_death) {
+    Options options = options_for(shape, seed);
+    options.shards = std::min<std::uint32_t>(options.shards, 2 * options.boxes);
+    Cluster cluster(options);
+    Workload workload(cluster, {.cells = 2 * options.shards, .clients = 40, .gap = Duration(1s) / options.shards});
+    cluster.run_until([&] { return cluster.at_rest(); });
+    begin_delays(cluster);
+    workload.start();
+    cluster.run_for(time_to_adapt);
+    workload.history().excuse({}, cluster.world().now());
+
+    const Map before = cluster.map();
+    const Duration length = with_death ? 1s : quiet_run;
+    if (with_death) cluster.power_off(static_cast<BoxId>(cluster.world().random().below(options.boxes)));
+    cluster.run_for(length);
+    const Duration longest = workload.finish();
+    const History& history = workload.history();
+    fmt::print(
+        "seed {}, {} for {} s: waits of {} ms at p99, {} at p99.9, {} at most; {} take-overs, {} boxes taken down, "
+        "{} replaced\n",
+        seed, with_death ? "a death" : "no fault", length / 1s, history.wait_at(0.99) / 1ms,
+        history.wait_at(0.999) / 1ms, longest / 1ms, cluster.map().takeovers - before.takeovers,
+        cluster.map().failovers - before.failovers, cluster.map_store().replaced().size());
+    for (const std::string& problem : cluster.problems()) fmt::print("seed {} failed: {}\n", seed, problem);
+    return cluster.problems().empty();
+}
+
+}  // namespace
+
+bool measure_under_fleet_delays(Shape shape, std::uint64_t seed) {
+    const bool is_sound = measure(shape, seed, false);
+    return measure(shape, seed, true) && is_sound;
+}
+
+}  // namespace tandem::sim
