@@ -6,12 +6,18 @@ import struct
 import subprocess
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, NamedTuple
 
 import network
 
 PORT = 7400
 JOURNAL_BYTES = 4 << 20  # Small, so that snapshots and trimming happen throughout a short run.
+
+
+class Shape(NamedTuple):
+    boxes: int = 5
+    spares: int = 1
+    zones: int = 0  # Box N is in zone N modulo this.
 
 
 def kind_of(process: Path) -> str:
@@ -130,11 +136,13 @@ class Box:
         set_dial(self._disk_delay, round(seconds * 1000))
 
 
-def found_cluster(build: Path, folder: Path, count: int, lanes: int) -> list[Box]:
-    places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(count)]
+def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int) -> list[Box]:
+    places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(shape.boxes)]
+    zones = [f"--zone=b{box}=zone{box % shape.zones}" for box in range(shape.boxes) if shape.zones]
     subprocess.run([build / "bin/tandem", "init", "--dir", folder, "--nodes", "2", "--lanes", str(lanes), *places,
-                    "--module", build / "tests/faults/walk.so"], check=True, stdout=subprocess.DEVNULL)
+                    *zones, "--spares", str(shape.spares), "--module", build / "tests/faults/walk.so"],
+                   check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())
         config.write_text(f"journal_bytes = {JOURNAL_BYTES}\n{others}")
-    return [Box(box, build, folder) for box in range(count)]
+    return [Box(box, build, folder) for box in range(shape.boxes)]

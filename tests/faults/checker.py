@@ -79,6 +79,9 @@ def answers_are_true(history: History) -> Breaches:
                 yield f"{answer} asks for an input that had been acknowledged"
             if answer.expected > 1 and (answer.name, answer.producer, answer.expected - 1) not in history.applied:
                 yield f"{answer} skips an input that was never applied"
+    for reuse in history.reuses:
+        if reuse.status == 200:
+            yield f"an input was acknowledged under the number of another: {reuse}"
 
 
 def nothing_stale(history: History) -> Breaches:

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import record
 from checker import judge
 from history import IDLE_DELAY_US, History, next_digest
-from record import Answered, Audited, Cut, Event, Excuse, Gap, Read, Recorder, Seen, Sent, Step, Trouble
+from record import Answered, Audited, Cut, Event, Excuse, Gap, Read, Recorder, Reused, Seen, Sent, Step, Trouble
 
 Kind = TypeVar("Kind")
 
@@ -212,6 +212,10 @@ class CheckerTest(unittest.TestCase):
         self.story.events.append(Cut(self.story.tick(), self.story.at + 1, [3, 4]))
         self.story.send("a", 3)
         self.breaks()
+
+    def test_a_number_that_is_used_for_two_inputs(self) -> None:
+        self.story.events += [Reused(self.story.tick(), "a", "p", 2, status) for status in (422, 200)]
+        self.breaks("answers_are_true")
 
     def test_an_input_that_is_never_acknowledged(self) -> None:
         self.story.events.append(Sent(self.story.tick(), "a", "p", 3, 7))

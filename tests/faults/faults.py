@@ -30,6 +30,17 @@ def after(seconds: float, action: Callable[[], object]) -> None:
     action()
 
 
+def in_turn(stage: Stage, *steps: Callable[[], object]) -> None:
+    for step in steps:
+        step()
+        stage.settle()
+        time.sleep(0.5)
+
+
+def primary(stage: Stage, walker: int = 0) -> Box:
+    return stage.holders(f"walker/{walker}")[0]
+
+
 @contextmanager
 def dead(stage: Stage, *boxes: Box, silently: bool = True) -> Iterator[None]:
     """All die at one moment. A silent death sends no resets, as when a machine loses its power."""

@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import Iterable
 
-from record import Answered, Audited, Cut, Event, Excuse, Gap, Note, Read, Seen, Sent, Step, Trouble
+from record import Answered, Audited, Cut, Event, Excuse, Gap, Note, Read, Reused, Seen, Sent, Step, Trouble
 
 IDLE_DELAY_US = 250_000
 InputId = tuple[str, str, int]  # Walker, producer, number.
@@ -34,6 +34,7 @@ class History:
         self.jumps: list[tuple[Seen | Gap, int]] = []  # With the number that the reader should have had next.
         self.sent: dict[InputId, Sent] = {}
         self.answers: list[Answered] = []
+        self.reuses: list[Reused] = []
         self.reads: list[Read] = []
         self.gaps: list[Gap] = []
         self.audits: list[Audited] = []
@@ -82,6 +83,8 @@ class History:
                 self.sent[input_id(event)] = event
             case Answered():
                 self.answers.append(event)
+            case Reused():
+                self.reuses.append(event)
             case Read():
                 self.reads.append(event)
             case Gap():

@@ -83,6 +83,12 @@ class Load:
         self._followers.append(spawn(self.recorder, lambda: reader.follow(self._done)))
         return reader
 
+    def add_neighbour(self, group: str) -> None:
+        """A walker in that group's shard, with inputs and a reader, so that the record shows how that shard waits."""
+        walker = f"walker/{{{group}}}"
+        self.follow(walker)
+        self._repeat(0.05, partial(self.producer().send, walker))
+
     def add_crowd(self, walker: str) -> None:
         """More readers, in a process of their own: in this one they would keep the other clients from running."""
         words = (self.access.path, self._folder / f"crowd{next(self._serials)}.record", walker)

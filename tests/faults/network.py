@@ -38,6 +38,12 @@ def inside(box: int) -> list[str]:
     return ["nsenter", f"--net=/run/netns/b{box}"]
 
 
+def bytes_sent_to(box: int) -> int:
+    """As the router counts them, so the box's own word is not needed."""
+    ports = dict(line.strip().split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return int(ports[f"port{box}"].split()[8])
+
+
 def links(senders: Iterable[int], receivers: Iterable[int]) -> list[Link]:
     return [(sender, receiver) for receiver in receivers for sender in senders if sender != receiver]
 
@@ -47,9 +53,11 @@ def both_ways(one_side: list[int], other_side: list[int]) -> list[Link]:
 
 
 class Network:
-    def __init__(self, boxes: int) -> None:
+    def __init__(self) -> None:
         self._rules: list[str] = []
         self._lock = threading.Lock()
+
+    def connect(self, boxes: int) -> None:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         run(*ANSWER_ARP)
         for box in range(boxes):

@@ -2,9 +2,11 @@
 import json
 import time
 import uuid
+from collections import Counter
 from functools import partial
-from typing import Any
+from typing import Any, Iterable
 
+from gateways import Gateways
 from producers import RETRY_PAUSE
 from record import Audited
 from stage import Stage, together
@@ -13,11 +15,15 @@ PUMPS = 1000
 CLIENTS = 4
 DROPS = 50  # For each input, so that one round of all the pumps is several seconds' work for the sink.
 WORDS_A_MEGABYTE = 125_000
+SINKS = 64  # That share the ballast.
+Input = tuple[str, str, dict[str, Any]]  # Process, message, body.
 
 
 class Pressure:
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage: Stage, sink: str = "sink/0") -> None:
+        """That sink hoards and is audited. Drops always go to sink/0."""
         self._stage = stage
+        self._sink = sink
         self._inputs_saved = [0] * CLIENTS
         self._words = 0
         self.pushbacks = 0
@@ -34,15 +40,19 @@ class Pressure:
             return lines if status == 200 else []
         return self._stage.until(f"{process} to take {message}", attempt)[0].get("reply")
 
+    def call_all(self, inputs: Iterable[Input]) -> None:
+        """In one batch, as a new producer."""
+        self._send_batch(self._stage.load.gateways(), str(uuid.uuid4()), Counter(), inputs)
+
     def hoard(self, megabytes: int) -> None:
         for _ in range(megabytes // 10):
-            self.call("sink/0", "Hoard", {"words": 10 * WORDS_A_MEGABYTE})
+            self.call(self._sink, "Hoard", {"words": 10 * WORDS_A_MEGABYTE})
             self._words += 10 * WORDS_A_MEGABYTE
 
-    def add_ballast(self) -> None:
-        """A megabyte or two for each shard: what its kept output comes to after five minutes of the steady load."""
-        for sink in range(1, 65):
-            self.call(f"sink/{sink}", "Hoard", {"words": WORDS_A_MEGABYTE})
+    def add_ballast(self, megabytes: int = SINKS) -> None:
+        """By default a megabyte or two for each shard, as its kept output is after five minutes of the steady load."""
+        for sink in range(1, SINKS + 1):
+            self.call(f"sink/{sink}", "Hoard", {"words": megabytes * WORDS_A_MEGABYTE // SINKS})
 
     def whirl(self, seconds: int) -> None:
         """Two processes flood each other, and one messages itself."""
@@ -55,27 +65,33 @@ class Pressure:
     def audit(self, other_drops: int = 0) -> None:
         """Waits for as long as the sink is still catching up."""
         drops = DROPS * sum(self._inputs_saved) + other_drops
-        before, account = None, self.call("sink/0", "Audit", {})
+        before, account = None, self.call(self._sink, "Audit", {})
         while account != before and account["drops"] < drops:
             time.sleep(5)
-            before, account = account, self.call("sink/0", "Audit", {})
+            before, account = account, self.call(self._sink, "Audit", {})
         self._stage.note(f"the sink has {account}, after {self.pushbacks} inputs were pushed back")
         self._stage.load.recorder.add(Audited(drops, self._words, **account))
 
     def _pump(self, client: int, deadline: float) -> None:
         gateways = self._stage.load.gateways()
         producer = str(uuid.uuid4())
-        seq = 0
+        numbers: Counter[str] = Counter()
+        pours: list[Input] = [(f"pump/{pump}", "Pour", {"drops": DROPS}) for pump in range(client, PUMPS, CLIENTS)]
         while time.monotonic() < deadline:
-            seq += 1
-            pending = [json.dumps({"to": f"pump/{pump}", "type": "Pour", "body": {"drops": DROPS},
-                                   "producer": producer, "seq": seq}) for pump in range(client, PUMPS, CLIENTS)]
-            while pending:
-                status, lines = gateways.call("POST", "/v1/inputs", "\n".join(pending))
-                unsaved = pending if status != 200 else [
-                    sent for sent, line in zip(pending, lines) if line["status"] not in ("saved", "duplicate")]
-                self._inputs_saved[client] += len(pending) - len(unsaved)
-                if pending := unsaved:
-                    self.pushbacks += len(pending)
-                    gateways.move_on()
-                    time.sleep(RETRY_PAUSE)
+            self._send_batch(gateways, producer, numbers, pours)
+            self._inputs_saved[client] += len(pours)
+
+    def _send_batch(self, gateways: Gateways, producer: str, numbers: Counter[str], inputs: Iterable[Input]) -> None:
+        pending = []
+        for process, message, body in inputs:
+            numbers[process] += 1
+            pending.append(json.dumps({"to": process, "type": message, "body": body, "producer": producer,
+                                       "seq": numbers[process]}))
+        while pending:
+            status, lines = gateways.call("POST", "/v1/inputs", "\n".join(pending))
+            if status == 200:
+                pending = [sent for sent, line in zip(pending, lines) if line["status"] not in ("saved", "duplicate")]
+            if pending:
+                self.pushbacks += len(pending)
+                gateways.move_on()
+                time.sleep(RETRY_PAUSE)

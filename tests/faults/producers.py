@@ -8,7 +8,7 @@ from typing import Any
 
 from gateways import NETWORK_ERRORS, Gateways
 from history import is_saved
-from record import Answered, Recorder, Sent
+from record import Answered, Recorder, Reused, Sent
 
 RETRY_PAUSE = 0.03
 FAR_AHEAD = 10**9
@@ -37,14 +37,16 @@ class Producer:
         self._deliver(self._write_down(walker, f"{self._name}-key-{self._keys}", 1))
 
     def send_clumsily(self, walker: str) -> None:
-        """Hangs up before the answer, repeats what was acknowledged, and jumps ahead, each through another box."""
+        """Hangs up before the answer, repeats what was acknowledged, uses its number again, and jumps ahead."""
         sent = self._next_input(walker)
         with suppress(*NETWORK_ERRORS):
             self._gateways.start("POST", *self._request(sent))
         for _ in range(2):
             self._gateways.move_on()
             self._deliver(sent)
-        if self._try(sent._replace(seq=sent.seq + FAR_AHEAD)).status != "gap":
+        status, _ = self._gateways.call("POST", *self._request(sent._replace(nonce=sent.nonce ^ 1)))
+        self._recorder.add(Reused(time.monotonic(), walker, sent.producer, sent.seq, status))
+        if status == 0 or self._try(sent._replace(seq=sent.seq + FAR_AHEAD)).status != "gap":
             self._gateways.move_on()
 
     def send_batch(self, walkers: list[str]) -> None:

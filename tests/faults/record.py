@@ -32,6 +32,15 @@ class Answered(NamedTuple):
     expected: int | None = None
 
 
+class Reused(NamedTuple):
+    """The HTTP status of a different input, sent under the number of its producer's latest acknowledged one."""
+    at: float
+    name: str
+    producer: str
+    seq: int
+    status: int
+
+
 class Read(NamedTuple):
     """A walker's state; number 0 if it was not running. A final read was made with nothing left under way.
 
@@ -111,7 +120,7 @@ class Trouble(NamedTuple):
     text: str
 
 
-Event = Sent | Answered | Read | Seen | Gap | Audited | Excuse | Cut | Note | Trouble
+Event = Sent | Answered | Reused | Read | Seen | Gap | Audited | Excuse | Cut | Note | Trouble
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 

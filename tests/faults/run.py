@@ -7,20 +7,22 @@ import shutil
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import faults
 import record
-from boxes import Box, found_cluster
+from boxes import Box, Shape, found_cluster
 from checker import RULES, judge, waits
 from gateways import Access
 from history import History
 from load import Load
 from network import enter_sandbox
 from record import Note, Trouble
-from scenarios import SCENARIOS, Scenario
+from scenarios import SCENARIOS, SHAPES, Scenario
 from stage import Failure, Stage
 from usage import Usage, describe, is_flat
+from workloads import heavy_load
 
 LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
 LOG_LINES = 200
@@ -36,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     soak = commands.add_parser("soak", help="random faults, for as long as asked")
     load = commands.add_parser("load", help="only the clients, against a cluster that runs walk.so and is still unused")
     load.add_argument("cluster", type=Path, help="its cluster.json")
+    load.add_argument("--heavy", action="store_true", help="add state, and handlers that compute, throw and exit")
     check = commands.add_parser("check", help="judge the record of an earlier run")
     check.add_argument("dir", type=Path)
     for command in (play, soak, load):
@@ -45,7 +48,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--seed", type=int, default=random.randrange(10**6))
         command.add_argument("--pace", type=float, default=1.0, help="1 is about 300 inputs a second")
     for command in (play, soak):
-        command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N", default=5)
+        command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N",
+                             help="5, unless the scenario has its own number")
+        command.add_argument("--spares", type=int, choices=[0, 1], help="1, unless the scenario has its own number")
         command.add_argument("--lanes", type=int, choices=[1, 2], default=1)
     soak.add_argument("--faults", choices=faults.SOAKS, default="spaced",
                       help="a spaced fault waits until every box is back in, and a hurried one only until the status "
@@ -67,7 +72,9 @@ def load_for(cluster_file: Path, options: argparse.Namespace, folder: Path) -> L
 
 
 def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
-    boxes = found_cluster(options.build.resolve(), folder / "cluster", options.boxes, options.lanes)
+    chosen = {name: value for name in ("boxes", "spares") if (value := getattr(options, name)) is not None}
+    shape = SHAPES.get(scenario, Shape())._replace(**chosen)
+    boxes = found_cluster(options.build.resolve(), folder / "cluster", shape, options.lanes)
     load = load_for(folder / "cluster/cluster.json", options, folder)
     stage = Stage(options.build, boxes, load, options.seed)
     usage = Usage(boxes, folder / "usage.csv")
@@ -94,6 +101,8 @@ def only_load(options: argparse.Namespace, folder: Path) -> None:
     load = load_for(options.cluster, options, folder)
     load.recorder.add(Note(time.monotonic(), f"the Unix time is {time.time():.3f}"))
     load.start()
+    if options.heavy:
+        load.run_beside(partial(heavy_load, Stage(options.build, [], load, options.seed), options.seconds))
     time.sleep(options.seconds)
     load.finish()
 

@@ -7,28 +7,17 @@ from typing import Callable
 
 import disks
 import faults
+import shapes
 import surroundings
-from boxes import Box
-from faults import LONG_ENOUGH, dead
+import workloads
+from boxes import Box, Shape
+from faults import LONG_ENOUGH, dead, in_turn, primary
 from load import WALKERS
 from network import both_ways, faster_than, links, loss
 from pressure import Pressure
-from sleepers import PACKED_AFTER, Sleepers
 from stage import Stage, together
-from usage import Usage, describe, is_flat, spilled_mb
 
 Scenario = Callable[[Stage], None]
-
-
-def in_turn(stage: Stage, *steps: Callable[[], object]) -> None:
-    for step in steps:
-        step()
-        stage.settle()
-        time.sleep(0.5)
-
-
-def primary(stage: Stage, walker: int = 0) -> Box:
-    return stage.holders(f"walker/{walker}")[0]
 
 
 def set_clocks(stage: Stage, offset: int) -> None:
@@ -383,18 +372,6 @@ def deploys(stage: Stage) -> None:
         faults.deploy(stage, fault)
 
 
-def exits(stage: Stage) -> None:
-    """Processes exit and start afresh, watched from their own shard and from others, through deaths and a blackout."""
-    parents, generations = 16, 1000
-    pressure = Pressure(stage)
-    for serial in range(parents):
-        key = f"{{{serial}}}" if serial % 2 else str(serial)  # In braces, a key names a group.
-        pressure.call(f"parent/{key}", "Breed", {"child": f"mayfly/{key}", "generations": generations})
-    in_turn(stage, lambda: faults.kill_two_holders(stage), lambda: faults.kill_child(stage, primary(stage)),
-            lambda: faults.blackout(stage, harmed=2), lambda: faults.pause_box(stage, primary(stage), 3))
-    pressure.audit(other_drops=parents * generations)
-
-
 def slow_reader(stage: Stage) -> None:
     """Beside 100 readers, one stops through a failover. Another stops until the clocks have passed what is kept."""
     for _ in range(4):
@@ -411,90 +388,6 @@ def slow_reader(stage: Stage) -> None:
     in_turn(stage, *(partial(faults.kill_host, stage, box) for box in stage.boxes), late.reading.set)
 
 
-def overload(stage: Stage) -> None:
-    """A thousand senders flood one slow process, others flood each other, and the slow one's primary dies."""
-    seconds = 45
-    pressure = Pressure(stage)
-    usage = Usage(stage.boxes, stage.boxes[0].log.with_name("overload.csv"))
-    pressure.whirl(seconds)
-    flood = stage.load.run_beside(lambda: pressure.flood(seconds + 5))
-    time.sleep(seconds)
-    thirds = usage.thirds(since=0)
-    stage.note(f"under overload the boxes used {describe(thirds)}")
-    stage.expect(is_flat(thirds), f"memory or disk use did not level off: {describe(thirds)}")
-    faults.kill_box(stage, stage.holders("sink/0")[0], disks.intact)
-    stage.until("the flood's last inputs to be taken", lambda: not flood.is_alive())
-    pressure.audit()
-
-
-def bursts(stage: Stage) -> None:
-    """One event sends 20 MB. Its primary dies; then, with such a backlog on disk, the receiver's, and every box."""
-    drops = 100_000
-    pressure = Pressure(stage)
-
-    def kill_primary(process: str) -> None:
-        with dead(stage, stage.holders(process)[0]):
-            stage.settle()
-
-    def await_spill() -> None:
-        stage.until("the backlog to reach a disk", lambda: sum(map(spilled_mb, stage.boxes)) > 10)
-
-    stories: list[list[Callable[[], object]]] = [
-        [lambda: kill_primary("pump/1")], [await_spill, lambda: kill_primary("sink/0")],
-        [await_spill, lambda: faults.blackout(stage, harmed=2)]]
-    for pump, steps in enumerate(stories, start=1):
-        pressure.call(f"pump/{pump}", "Pour", {"drops": drops})
-        for step in steps:
-            step()
-        stage.settle()
-        pressure.audit(other_drops=pump * drops)
-
-
-def long_idle(stage: Stage) -> None:
-    """Processes lie idle until they are packed, and are woken in a failover, after a move and after a blackout."""
-    sleepers, producer = Sleepers(stage), stage.load.producer()
-    groups = [[f"{group}{serial}" for serial in range(8)] for group in "abc"]
-
-    def wake(*keys: str) -> None:
-        together(*(partial(sleepers.wake, key) for key in keys))
-        producer.send_batch([f"walker/{key}" for key in keys])
-
-    everyone = [key for group in groups for key in group]
-    for key in everyone:
-        stage.load.follow(f"walker/{key}")
-    wake(*everyone)
-    wake(*everyone[::2])  # A process that has had one event is packed at once, and any other only later.
-    for seconds in range(PACKED_AFTER, PACKED_AFTER + 20):
-        sleepers.set_alarm(seconds)
-    time.sleep(PACKED_AFTER)
-    with dead(stage, *(victims := stage.holders("sleeper/b0")[:2])):
-        wake(*groups[0])
-        for box in victims:
-            faults.harm_disk(stage, box, disks.empty)
-    stage.settle()
-    in_turn(stage, lambda: faults.restart_gently(stage, stage.holders("sleeper/b0")[0]), lambda: wake(*groups[1]),
-            lambda: faults.blackout(stage, harmed=2), lambda: wake(*everyone))
-    sleepers.audit()
-
-
-def large_state(stage: Stage) -> None:
-    """A process of 200 MB loses a backup. The links to the replacement are slow, and break once."""
-    pressure = Pressure(stage)
-    pressure.hoard(200)
-    holders = stage.holders("sink/0")
-    source, strangers = [holders[0].index], stage.others(*holders)
-    with stage.excused(), dead(stage, holders[1]):  # Acknowledgements wait for the copy, which is slow on purpose.
-        with stage.network.dropping(links(source, strangers), faster_than(30)):
-            time.sleep(3)
-            stage.expect(not stage.ask("/v1/status")["healthy"], "the missing copy did not show in the status")
-            with stage.network.dropping(both_ways(source, strangers)):
-                time.sleep(0.15)
-            stage.settle()
-    with stage.excused(), dead(stage, holders[0], holders[2]):
-        stage.settle()
-        pressure.audit()
-
-
 def rebuild(stage: Stage) -> None:
     """With every link capped, a box dies, and returns empty a minute later. No survivor is taken down."""
     before = stage.ask("/v1/status")["failovers"]
@@ -506,9 +399,16 @@ def rebuild(stage: Stage) -> None:
     stage.expect(stage.ask("/v1/status")["failovers"] == before + 1, "a survivor was taken down")
 
 
+SHAPES: dict[Scenario, Shape] = {
+    shapes.three_boxes: Shape(boxes=3), shapes.four_boxes: Shape(boxes=4), shapes.no_spares: Shape(spares=0),
+    shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES)}
+
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
     flapping, probation, three_left, few_seats, steward_links, healed_cuts, lone_learner, sick_boxes, lossy_joiner,
-    lossy_box, lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, exits,
-    slow_reader, overload, bursts, long_idle, large_state, rebuild, confirmed_changes, slow_recovery,
-    surroundings.heal_then_two, surroundings.drain_then_two, surroundings.forgetful_firewall, surroundings.bad_boots]}
+    lossy_box, lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, slow_reader,
+    rebuild, confirmed_changes, slow_recovery, *SHAPES, shapes.lagging_member,
+    surroundings.heal_then_two, surroundings.drain_then_two, surroundings.forgetful_firewall, surroundings.bad_boots,
+    surroundings.live_copies, workloads.exits, workloads.overload, workloads.overloaded_rejoin, workloads.bursts,
+    workloads.long_idle, workloads.large_state, workloads.no_wait_for_a_copy, workloads.return_with_disk,
+    workloads.long_computation, workloads.throws, workloads.heavy_handlers]}

@@ -31,19 +31,23 @@ class Stage:
     def __init__(self, build: Path, boxes: list[Box], load: Load, seed: int) -> None:
         self.boxes = boxes
         self.load = load
-        self.network = Network(len(boxes))
+        self.network = Network()
         self.chance = random.Random(seed)
         self.build = build
 
     def open(self) -> None:
+        self.network.connect(len(self.boxes))
         for box in self.boxes:
             box.start()
         self.settle()
         for box in self.boxes:
-            with box.frozen():
-                self.until(f"{box.name} to stand still", box.is_still)
-                disks.keep_backup(box.data)
+            self.keep_backup(box)
         self.settle()
+
+    def keep_backup(self, box: Box) -> None:
+        with box.frozen():
+            self.until(f"{box.name} to stand still", box.is_still)
+            disks.keep_backup(box.data)
 
     def note(self, text: str) -> None:
         self.load.recorder.add(Note(time.monotonic(), text))
@@ -70,6 +74,14 @@ class Stage:
     def holders(self, process: str) -> list[Box]:
         """The primary comes first."""
         return [self.named(name) for name in self.ask(f"/v1/processes/{process}?state=false")["boxes"]]
+
+    def members(self, process: str) -> list[Box]:
+        """Its holders and then its spare, once it has one."""
+        def listed() -> list[Box]:
+            answer = self.ask(f"/v1/processes/{process}?state=false")
+            return [self.named(name) for name in [*answer["boxes"], answer["spare"]]] if answer["spare"] else []
+        members: list[Box] = self.until(f"{process} to have a spare", listed)
+        return members
 
     def tandem(self, *words: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([str(self.build / "bin/tandem"), *words, "--cluster", str(self.load.access.path)],
@@ -106,6 +118,10 @@ class Stage:
             started = {each.name for each in self.started()}
             return up == started if all_in else up <= started
         self.until("a healthy cluster", lambda: all(map(is_content, self.started())))
+
+    def await_spares(self) -> None:
+        self.settle()
+        self.until("every shard to have its spare", lambda: self.ask("/v1/status")["shards"]["without_spare"] == 0)
 
     def until(self, what: str, look: Callable[[], Any]) -> Any:
         deadline = time.monotonic() + HEALING_TIME

@@ -1,7 +1,9 @@
 """Stories about etcd's quorum, and about what a cluster depends on outside itself."""
 import json
 import subprocess
+import threading
 import time
+from functools import partial
 
 import disks
 import faults
@@ -10,6 +12,9 @@ from faults import dead
 from network import both_ways, inside
 from pressure import Pressure
 from stage import Stage, together
+
+COURIERS = 16
+LETTERS = 8
 
 
 def heal_then_two(stage: Stage) -> None:
@@ -75,3 +80,35 @@ def bad_boots(stage: Stage) -> None:
             await_advice(stage, f"b0 cannot run etcd: the disk of {first.data}")
             first.kill()
         first.start()
+
+
+def post_letters(stage: Stage, batch: str) -> list[str]:
+    """From each courier of that batch to each. Every batch uses the same shards. Returns the couriers."""
+    couriers = [f"courier/{{{group}}}{batch}" for group in range(COURIERS)]
+    Pressure(stage).call_all((sender, "Post", {"to": receiver, "letters": LETTERS})
+                             for sender in couriers for receiver in couriers)
+    return couriers
+
+
+def live_copies(stage: Stage) -> None:
+    """Every data folder is restored from a live copy, each made a second after the last. No new message is lost."""
+    def keep_posting() -> None:
+        while not copied.is_set():
+            post_letters(stage, "old")
+
+    def has_all_letters(courier: str) -> bool:
+        return bool(stage.ask(f"/v1/processes/{courier}")["state"]["received"] == COURIERS * LETTERS)
+
+    stage.load.finish()  # Going back in time takes acknowledged inputs with it, so the walkers come to rest first.
+    copied = threading.Event()
+    poster = stage.load.run_beside(keep_posting)
+    for box in stage.boxes:
+        time.sleep(1)
+        stage.keep_backup(box)
+    copied.set()
+    poster.join()
+    with stage.excused(), dead(stage, *stage.boxes, silently=False):
+        for box in stage.boxes:
+            faults.harm_disk(stage, box, disks.old)
+    for courier in post_letters(stage, "new"):
+        stage.until(f"every new letter to reach {courier}", partial(has_all_letters, courier))

@@ -1,10 +1,11 @@
 // The fault workload. Walkers pass inputs on at random, through messages, replies and timers, and favour a few busy
-// keys. Pumps, sinks and whirls make the overload and the large state, sleepers lie idle, and mayflies exit.
-// history.py knows the digest and the idle delay.
+// keys. Pumps, sinks and whirls make the overload and the large state, sleepers lie idle or throw, crunchers
+// compute, mayflies exit, and couriers count their letters. history.py knows the digest and the idle delay.
 #include "walk.hpp"
 
 #include <bit>
 #include <map>
+#include <stdexcept>
 #include <vector>
 
 using namespace std::chrono_literals;
@@ -139,6 +140,9 @@ struct Ring {
 };
 TANDEM_FIELDS(Ring, heir)
 
+struct Trip {};
+TANDEM_FIELDS(Trip)
+
 struct Count {
     std::uint64_t events = 0;
 };
@@ -160,10 +164,49 @@ struct Sleeper {
         count(ctx);
         ctx.send(ring.heir, Nudge{});
     }
+    void on(tandem::Context& ctx, const Trip& /*trip*/) {
+        count(ctx);  // Must be undone, and so must its message.
+        throw std::runtime_error("tripped");
+    }
 
     void count(tandem::Context& ctx) { ctx.send("sink/0", Drop{++events, {}}); }
 };
 TANDEM_FIELDS(Sleeper, events)
+
+struct Crunch {
+    std::uint64_t events = 0;
+};
+TANDEM_FIELDS(Crunch, events)
+
+// Uses about a quarter of a core, some milliseconds at a time, and tells the sink of each event.
+struct Cruncher {
+    std::uint64_t events = 0;
+    std::uint64_t churn = 0;
+
+    void on(tandem::Context& ctx, const Crunch& plan) {
+        constexpr std::uint64_t work = 3'000'000;
+        for (std::uint64_t round = 0; round < work; ++round) churn = mix(churn, round);
+        ctx.send("sink/0", Drop{++events, {}});
+        if (events < plan.events) ctx.after(16ms, plan);
+    }
+};
+TANDEM_FIELDS(Cruncher, events, churn)
+
+struct Post {
+    std::string to;
+    std::uint32_t letters = 0;
+};
+TANDEM_FIELDS(Post, to, letters)
+
+struct Courier {
+    std::uint64_t received = 0;
+
+    static void on(tandem::Context& ctx, const Post& post) {
+        for (std::uint32_t letter = 0; letter < post.letters; ++letter) ctx.send(post.to, Nudge{});
+    }
+    void on(tandem::Context& /*ctx*/, const Nudge& /*nudge*/) { ++received; }
+};
+TANDEM_FIELDS(Courier, received)
 
 struct Breed {
     std::string child;
@@ -283,7 +326,9 @@ TANDEM_MODULE(types) {
     using namespace walk;
     types.process<Walker, Push, Token, Alarm, Idle>("walker");
     types.process<Pump, Pour>("pump");
-    types.process<Sleeper, Nudge, Doze, Ring>("sleeper");
+    types.process<Sleeper, Nudge, Doze, Ring, Trip>("sleeper");
+    types.process<Cruncher, Crunch>("cruncher");
+    types.process<Courier, Post, Nudge>("courier");
     types.process<Mayfly, Nudge>("mayfly");
     types.process<Parent, Breed, Count>("parent");
     types.process<Sink, Drop, Hoard, Audit>("sink");
