@@ -1,12 +1,14 @@
 """Judges a run by its record alone. Each rule yields a sentence for every breach of one promise in docs/promises.md."""
 from collections import Counter, defaultdict
 from itertools import islice, zip_longest
+from statistics import median
 from typing import Callable, Iterator, NamedTuple
 
 from history import IDLE_DELAY_US, History, input_id, is_saved, next_digest
 from record import STALLING, Seen
 
 LONGEST_PAUSE = 5.0
+USUAL_WAIT = 0.2  # Less than TCP takes to resend a lost packet, or a slow disk to sync.
 CUT_OFF_GRACE = 2.0  # A second to notice, and one for records that are already on their way to the client.
 KEPT_RECORDS = 1000
 KEPT_US = 300_000_000
@@ -181,6 +183,11 @@ def pauses_are_short(history: History) -> Breaches:
         yield f"{wait.what} took {wait.seconds:.2f} s, until {wait.ended:.3f}"
     for key in history.sent.keys() - history.saved_at.keys():
         yield f"{history.sent[key]} was never acknowledged"
+    for hidden in history.hidden:
+        delays = [history.saved_at[key] - sent.at for key, sent in history.sent.items()
+                  if hidden.began < sent.at < hidden.at and key in history.saved_at]
+        if (usual := median(delays or [LONGEST_PAUSE])) > USUAL_WAIT:
+            yield f"the median acknowledgement took {usual:.2f} s during {hidden}"
 
 
 def run_is_complete(history: History) -> Breaches:

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import record
 from checker import judge
 from history import IDLE_DELAY_US, History, next_digest
-from record import Answered, Audited, Cut, Event, Excuse, Gap, Read, Recorder, Reused, Seen, Sent, Step, Trouble
+from record import Answered, Audited, Cut, Event, Excuse, Gap, Hidden, Read, Recorder, Reused, Seen, Sent, Step, Trouble
 
 Kind = TypeVar("Kind")
 
@@ -227,6 +227,12 @@ class CheckerTest(unittest.TestCase):
 
     def test_a_pause_just_beyond_the_limit(self) -> None:
         self.story.send("a", 3, delay=5.1)
+        self.breaks("pauses_are_short")
+
+    def test_a_slow_box_that_is_not_hidden(self) -> None:
+        began = self.story.tick()
+        self.story.send("a", 3, delay=0.3)
+        self.story.events.append(Hidden(began, self.story.tick()))
         self.breaks("pauses_are_short")
 
     def test_a_read_that_took_many_tries(self) -> None:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import Iterable
 
-from record import Answered, Audited, Cut, Event, Excuse, Gap, Note, Read, Reused, Seen, Sent, Step, Trouble
+from record import Answered, Audited, Cut, Event, Excuse, Gap, Hidden, Note, Read, Reused, Seen, Sent, Step, Trouble
 
 IDLE_DELAY_US = 250_000
 InputId = tuple[str, str, int]  # Walker, producer, number.
@@ -39,6 +39,7 @@ class History:
         self.gaps: list[Gap] = []
         self.audits: list[Audited] = []
         self.excuses: list[Excuse] = []
+        self.hidden: list[Hidden] = []
         self.cuts: list[Cut] = []
         self.notes: list[Note] = []
         self.troubles: list[Trouble] = []
@@ -94,6 +95,8 @@ class History:
                 self.audits.append(event)
             case Excuse():
                 self.excuses.append(event)
+            case Hidden():
+                self.hidden.append(event)
             case Cut():
                 self.cuts.append(event)
             case Note():

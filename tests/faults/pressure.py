@@ -15,6 +15,7 @@ PUMPS = 1000
 CLIENTS = 4
 DROPS = 50  # For each input, so that one round of all the pumps is several seconds' work for the sink.
 WORDS_A_MEGABYTE = 125_000
+BALLAST_MB = 64
 SINKS = 64  # That share the ballast.
 Input = tuple[str, str, dict[str, Any]]  # Process, message, body.
 
@@ -49,7 +50,7 @@ class Pressure:
             self.call(self._sink, "Hoard", {"words": 10 * WORDS_A_MEGABYTE})
             self._words += 10 * WORDS_A_MEGABYTE
 
-    def add_ballast(self, megabytes: int = SINKS) -> None:
+    def add_ballast(self, megabytes: int = BALLAST_MB) -> None:
         """By default a megabyte or two for each shard, as its kept output is after five minutes of the steady load."""
         for sink in range(1, SINKS + 1):
             self.call(f"sink/{sink}", "Hoard", {"words": megabytes * WORDS_A_MEGABYTE // SINKS})

@@ -102,6 +102,12 @@ class Excuse(NamedTuple):
     at: float
 
 
+class Hidden(NamedTuple):
+    """A time in which one box was slow, and most acknowledgements were not to wait for it."""
+    began: float
+    at: float
+
+
 class Cut(NamedTuple):
     """A time in which a minority of boxes could reach clients, but none of the other boxes."""
     began: float
@@ -120,7 +126,7 @@ class Trouble(NamedTuple):
     text: str
 
 
-Event = Sent | Answered | Reused | Read | Seen | Gap | Audited | Excuse | Cut | Note | Trouble
+Event = Sent | Answered | Reused | Read | Seen | Gap | Audited | Excuse | Hidden | Cut | Note | Trouble
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 

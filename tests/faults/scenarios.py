@@ -1,9 +1,9 @@
 """Named stories of faults. Each runs on a cluster of its own, under the steady load."""
 import json
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from functools import partial
-from typing import Callable
+from typing import Callable, Iterator
 
 import disks
 import faults
@@ -14,7 +14,8 @@ from boxes import Box, Shape
 from faults import LONG_ENOUGH, dead, in_turn, primary
 from load import WALKERS
 from network import both_ways, faster_than, links, loss
-from pressure import Pressure
+from pressure import BALLAST_MB, Pressure
+from record import Hidden
 from stage import Stage, together
 
 Scenario = Callable[[Stage], None]
@@ -24,6 +25,32 @@ def set_clocks(stage: Stage, offset: int) -> None:
     stage.note(f"set every clock {offset} s off")
     for box in stage.boxes:
         box.set_clock(offset)
+
+
+@contextmanager
+def sparing_all_but(stage: Stage, *sick: Box) -> Iterator[None]:
+    """No other box is taken down."""
+    before = stage.ask("/v1/status")["boxes"]
+    yield
+    stage.settle()
+    after = stage.ask("/v1/status")["boxes"]
+    for index in stage.others(*sick):
+        stage.expect(after[index]["since_ms"] == before[index]["since_ms"], f"b{index} was healthy, and was taken down")
+
+
+@contextmanager
+def hiding(stage: Stage, slow: Box) -> Iterator[None]:
+    """Most clients do not wait for that box, and no more is copied than its ballast, once away and once back."""
+    stage.await_spares()
+    allowed, before = 2 * BALLAST_MB * stage.share_of(slow), stage.copied_mb()
+    with sparing_all_but(stage, slow):
+        began = time.monotonic()
+        yield
+        stage.load.recorder.add(Hidden(began, time.monotonic()))
+    stage.await_spares()
+    copied = stage.copied_mb() - before
+    stage.note(outcome := f"the boxes copied {copied:.1f} MB, and were allowed {allowed:.1f} MB")
+    stage.expect(copied <= allowed, outcome)
 
 
 def crashes(stage: Stage) -> None:
@@ -260,12 +287,9 @@ def lone_learner(stage: Stage) -> None:
 def sick_boxes(stage: Stage) -> None:
     """A box cannot hear; then one is starved while another loses packets. Healthy boxes stay in."""
     one, other = stage.chance.sample(stage.boxes, 2)
-    before = stage.ask("/v1/status")["boxes"]
-    in_turn(stage, lambda: faults.deafen(stage, one), lambda: faults.mute(stage, other),
-            lambda: together(lambda: faults.starve(stage, one), lambda: faults.lose_packets(stage, other, 5)))
-    after = stage.ask("/v1/status")["boxes"]
-    for index in stage.others(one, other):
-        stage.expect(after[index]["since_ms"] == before[index]["since_ms"], f"b{index} was healthy, and was taken down")
+    with sparing_all_but(stage, one, other):
+        in_turn(stage, lambda: faults.deafen(stage, one), lambda: faults.mute(stage, other),
+                lambda: together(lambda: faults.starve(stage, one), lambda: faults.lose_packets(stage, other, 5)))
 
 
 def harm_joiner(stage: Stage, sickness: faults.BoxFault, harm: faults.BoxFault = lambda stage, box: None) -> None:
@@ -288,28 +312,14 @@ def lossy_joiner(stage: Stage) -> None:
 
 
 def lossy_box(stage: Stage) -> None:
-    """A box loses packets for 30 s. It alone is taken out, and stays out. A little loss everywhere takes none out."""
-    def expect_failovers(before: int, count: int, cause: str) -> None:
-        stage.settle()
-        failovers = stage.ask("/v1/status")["failovers"] - before
-        stage.expect(failovers == count, f"{cause} caused {failovers} failovers")
-
+    """A box loses packets for 30 s, and holds up few clients. A little loss everywhere takes no box down."""
     Pressure(stage).add_ballast()
     for percent in (20, 30):
-        before = stage.ask("/v1/status")["failovers"]
-        lossy = stage.chance.choice(stage.boxes)
-        witness = stage.boxes[stage.others(lossy)[0]]
-        stage.note(f"lose {percent}% of the packets between {lossy.name} and other boxes")
-        with stage.network.dropping(both_ways([lossy.index], stage.others(lossy)), loss(percent)):
-            time.sleep(30)
-            status = stage.until(f"the status of {witness.name}", partial(stage.ask_box, witness, "/v1/status"))
-        stage.expect(status["boxes"][lossy.index]["state"] == "down", f"{lossy.name} was in after 30 s of loss")
-        expect_failovers(before, 1, f"a box that lost {percent}% of its packets")
-    before = stage.ask("/v1/status")["failovers"]
+        with hiding(stage, lossy := stage.chance.choice(stage.boxes)):
+            faults.lose_packets(stage, lossy, percent, seconds=30)
     stage.note("lose 3% of the packets between all boxes")
-    with stage.network.dropping(links(stage.others(), stage.others()), loss(3)):
+    with sparing_all_but(stage), stage.network.dropping(links(stage.others(), stage.others()), loss(3)):
         time.sleep(15)
-    expect_failovers(before, 0, "a loss of 3% everywhere")
 
 
 def lossy_link(stage: Stage) -> None:
@@ -347,18 +357,15 @@ def two_sick(stage: Stage) -> None:
 
 
 def slow_disks(stage: Stage) -> None:
-    """Two of a process's disks stick. Then one is slow for 40 s, and is not let back in over and over."""
+    """Two of a process's disks stick. Then one is slow for 40 s, and its state is not copied over and over."""
     Pressure(stage).add_ballast()
     one, other, _ = stage.holders("walker/0")
     with faults.slow_disk(stage, one, faults.STUCK), faults.slow_disk(stage, other, faults.STUCK):
         time.sleep(LONG_ENOUGH)
         stage.expect(not stage.is_up(one) and not stage.is_up(other), "a box with a stuck disk was up")
     stage.settle()
-    before = stage.ask("/v1/status")["failovers"]
-    faults.drag_disk(stage, stage.boxes[stage.others(one, other)[0]], delay=0.7, seconds=40)
-    stage.settle()
-    failovers = stage.ask("/v1/status")["failovers"] - before
-    stage.expect(1 <= failovers <= 2, f"one slow disk caused {failovers} failovers")
+    with hiding(stage, slow := stage.boxes[stage.others(one, other)[0]]):
+        faults.drag_disk(stage, slow, delay=0.7, seconds=40)
 
 
 def rolling_restart(stage: Stage) -> None:
@@ -401,7 +408,8 @@ def rebuild(stage: Stage) -> None:
 
 SHAPES: dict[Scenario, Shape] = {
     shapes.three_boxes: Shape(boxes=3), shapes.four_boxes: Shape(boxes=4), shapes.no_spares: Shape(spares=0),
-    shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES)}
+    shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES),
+    workloads.large_state: Shape(spares=0)}
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
@@ -410,5 +418,5 @@ SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     rebuild, confirmed_changes, slow_recovery, *SHAPES, shapes.lagging_member,
     surroundings.heal_then_two, surroundings.drain_then_two, surroundings.forgetful_firewall, surroundings.bad_boots,
     surroundings.live_copies, workloads.exits, workloads.overload, workloads.overloaded_rejoin, workloads.bursts,
-    workloads.long_idle, workloads.large_state, workloads.no_wait_for_a_copy, workloads.return_with_disk,
+    workloads.long_idle, workloads.no_wait_for_a_copy, workloads.return_with_disk,
     workloads.long_computation, workloads.throws, workloads.heavy_handlers]}

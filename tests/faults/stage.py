@@ -102,6 +102,19 @@ class Stage:
         status = self.ask_box(box, "/v1/status")
         return bool(status and status["in_touch"] and status["boxes"][box.index]["state"] == "up")
 
+    def share_of(self, box: Box) -> float:
+        """The part of all shards that it has a copy of."""
+        status = self.ask("/v1/status")
+        copies: int = status["boxes"][box.index]["primaries"] + status["boxes"][box.index]["backups"]
+        return copies / int(status["shards"]["total"])
+
+    def copied_mb(self) -> float:
+        """All state that the boxes have copied since their hosts started."""
+        def figures() -> list[Any]:
+            found = [box.get("figures") for box in self.ask("/v1/status")["boxes"]]
+            return found if all(found) else []
+        return float(sum(box["bytes_copied"] for box in self.until("the figures of every box", figures)) / 1e6)
+
     def started(self) -> list[Box]:
         return [box for box in self.boxes if box.is_started()]
 

@@ -150,7 +150,7 @@ def long_idle(stage: Stage) -> None:
 
 
 def large_state(stage: Stage) -> None:
-    """A process of 200 MB loses a backup. The links to the replacement are slow, and break once."""
+    """A process of 200 MB, with no spare, loses a backup. The links to the replacement are slow, and break once."""
     pressure = Pressure(stage)
     pressure.hoard(200)
     holders = stage.holders("sink/0")
@@ -201,9 +201,7 @@ def return_with_disk(stage: Stage) -> None:
     megabytes = 320
     Pressure(stage).add_ballast(megabytes)
     stage.await_spares()
-    box, status = primary(stage), stage.ask("/v1/status")
-    copies = status["boxes"][box.index]["primaries"] + status["boxes"][box.index]["backups"]
-    held = megabytes * copies / status["shards"]["total"]
+    held = megabytes * stage.share_of(box := primary(stage))
     with dead(stage, box):
         time.sleep(3)
         before = bytes_sent_to(box.index)
