@@ -115,8 +115,10 @@ public:
                 {"module", text_or_null(map_.modules.current)},
                 {"deploying", text_or_null(map_.modules.deploying)},
                 {"can_lose", can_lose()},
+                {"can_lose_zone", is_current() && health_.can_lose_zone},
                 {"longest_wait_ms", milliseconds(longest_wait_)},
                 {"failovers", map_.failovers},
+                {"takeovers", map_.takeovers},
                 {"processes", total(&TypeCensus::processes)},
                 {"parked", total(&TypeCensus::parked)},
                 {"advice", json::value_from(advice())},
@@ -259,6 +261,7 @@ private:
                 {"lost", health_.lost},
                 {"unanswered", unanswered_.size()},
                 {"moving", mapped_.moving},
+                {"without_spare", mapped_.without_spare},
                 {"by_complete_copies", json::value_from(by_copies)},
                 {"stopped_ids", json::value_from(stopped)},
                 {"waiting_for", json::value_from(names(view_.quorum && view_.in_touch ? health_.awaited : unheard_))}};
