@@ -48,7 +48,7 @@ void Claim::on(BoxId from, const peer::Chunk& chunk) {
 bool Claim::wins_with_own_log() const {
     const ShardPlan& plan = lane_.plan_of(replica_.shard());
     const Position last = replica_.log().last_position();
-    if (!replica_.has_state() || replica_.reach() != last || last.term < plan.led) return false;
+    if (!replica_.has_state() || replica_.reach() != last || last.term < plan.led || last.term >= term_) return false;
     std::vector<Vote> not_further;
     std::ranges::copy_if(votes_, std::back_inserter(not_further), [&](const Vote& vote) {
         if (TANDEM_PLANTED("lagging-claimant-wins")) return true;
