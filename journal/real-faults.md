@@ -95,7 +95,7 @@ Memory by thirds was 939, 981 and 1,047 MB, so it rose by about 50 MB a third ag
 ## The check repeated
 
 After the fixes the rules were compared with the design and the manual afresh, again without reading `src/`, and every
-scenario was run with new seeds. [The manual](../docs/promises.md#what-these-rules-do-not-check) lists what no rule covers.
+scenario was run with new seeds. [The manual](../docs/checking.md#what-these-rules-do-not-check) lists what no rule covers.
 
 | Reviewed | Finding |
 |---|---|
