@@ -60,3 +60,7 @@ Their inputs get no digest, and any repeat of them is acknowledged as before.
 | An idempotency key | 17 |
 
 A process's record grew by 8 bytes, and by about 10 at rest or in a snapshot.
+
+On the node, an input that causes three events took 369 ns before and 387 after (`runtime_benchmark`, `grouped/1`, the best of
+twelve runs each on a busy machine, where runs differed by more than that). In a profile, all of `take_input` is 2.3% of that benchmark.
+A JSON body is read a second time for its digest, which was not timed.

@@ -109,9 +109,11 @@ public:
 
     [[nodiscard]] std::string json() const {
         std::vector<const ProducerSummary*> largest_first;
+        largest_first.reserve(totals_.size());
         for (const auto& [id, total] : totals_) largest_first.push_back(&total);
         std::ranges::stable_sort(largest_first, std::greater(), &ProducerSummary::bytes);
         std::vector<std::string> items;
+        items.reserve(totals_.size());
         for (const ProducerSummary* const total : largest_first) {
             items.push_back(fmt::format(R"({{"name":{},"processes":{},"bytes":{}}})",
                                         json_string(total->name.empty() ? name_by_hash(total->id) : total->name),
