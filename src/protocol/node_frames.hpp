@@ -62,7 +62,7 @@ struct TakeSnapshot {
     ShardId shard = 0;
     BinNumber bin = 0;
     bool to_save = false;  // It is for this box's disk, so the next increment counts from it.
-    Position extends;      // Of the snapshot on that disk, if an increment to it will do.
+    Position extends;      // Of a snapshot on this box's disk or else on another's, if an increment to it will do.
 };
 
 struct Drop {

@@ -143,12 +143,18 @@ using from_gateway::Request;
 using to_gateway::Answer;
 using to_gateway::Busy;
 
+struct SnapshotFrom {
+    LogIndex index{};  // It must stand at or after this entry.
+    Position extends;  // Of a snapshot that the asking box has, if an increment to that will do.
+    friend bool operator==(const SnapshotFrom&, const SnapshotFrom&) = default;
+};
+
 // Asks for one chunk of a copy. With no length, it asks only whether the earlier chunks have been sent.
 struct Fetch {
     ShardId shard = 0;
     wire::Fixed64 ticket{};  // Drawn at random for each copy.
-    // A snapshot that stands at or after this entry. With none, it is all that the box holds of the shard.
-    std::optional<LogIndex> snapshot_from;
+    // With none, it is all that the box holds of the shard.
+    std::optional<SnapshotFrom> snapshot_from;
     std::uint64_t offset = 0;
     std::uint64_t length = 0;
     Instant stamp;
@@ -159,6 +165,7 @@ struct Chunk {
     wire::Fixed64 ticket{};
     wire::Fixed64 upload{};  // Drawn at random for the whole, so that chunks of two are never mixed. Zero: not yet.
     Position position;       // Of the snapshot, or else the sender's reach.
+    Position extends;        // {0, 0} unless it is an increment.
     std::uint64_t total = 0;
     std::uint64_t offset = 0;
     Instant stamp;             // Of the Fetch.

@@ -127,6 +127,7 @@ private:
         // A malformed entry decodes as index zero, which the copy reports as out of order.
         slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
+        slot.snapshotter->on_executed();
         slot.unsaved_work += now() - began;
         if (slot.unsaved_work < snapshot_options_.longest_replay) return;
         if (slot.unsaved_work < slot.snapshotter->longest_replay()) return;

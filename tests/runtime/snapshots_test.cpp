@@ -137,6 +137,30 @@ TEST_F(Snapshots, IncrementsGoOnFromALoadedSnapshotButNotFromAnother) {
     EXPECT_EQ(save().extends, Position{});
 }
 
+TEST_F(Snapshots, AnotherBoxIsGivenWhatHasChangedSinceItsOwn) {
+    const auto increment_to = [&](Position theirs) {
+        bin = shelf.take_bin();
+        order(to_node::TakeSnapshot{0, bin->number(), false, theirs});
+        return finish().extends == theirs ? std::string(bin->view()) : "whole";
+    };
+    for (int entry = 0; entry < 2000; ++entry) run(1, {{add, 1}});
+    const std::string theirs = whole();
+    const Position at = position;
+    run(2, {{Verb::exit}});
+    for (int entry = 0; entry < 2000; ++entry) run(3, {{add, 1}});
+    use_a_key();
+    save();
+    const std::string increment = increment_to(at);
+    EXPECT_LT(increment.size(), 4 * state_bytes);
+    EXPECT_TRUE(loaded_and_saved(0, theirs + increment) == whole());
+    EXPECT_EQ(increment_to({at.term, position.index + 1}), "whole");
+
+    // An increment for a later snapshot lacks the move of the last process into the place of the one that exited.
+    const Position later = position;
+    run(3, {{add, 1}});
+    EXPECT_EQ(loaded_and_saved(0, theirs + increment_to(later)), "");
+}
+
 TEST_F(Snapshots, ANewBaseKeepsTheDiskNearTheSizeOfTheState) {
     const std::uint64_t base = save().state.size;
     std::uint64_t written = 0;

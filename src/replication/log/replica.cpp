@@ -133,6 +133,7 @@ void Replica::execute_ahead(bool ahead) {
 
 void Replica::load(Position position, const BinPtr& snapshot) {
     state_ = State::live;
+    trusts_own_snapshot_ = true;
     load_generation_ = ++lane_.last_generation;
     fed_ = executed_ = position.index;
     awaited_.clear();
@@ -210,6 +211,7 @@ void Replica::mark_damaged(std::string_view why) {
     if (!has_state()) return;
     TANDEM_RARE("copy damaged");
     drop_state();
+    trusts_own_snapshot_ = false;
     snapshot_needed_from_ = log_.committed();
     lane_.has_election = true;
     lane_.alert(fmt::format("the copy of shard {} is fetched again: {}", shard_, why));
@@ -227,6 +229,13 @@ void Replica::on(const from_node::Faulted& faulted) {
     if (faulted.in_saving) retries_[faulted.step] = most_retries;  // That it ran before shows nothing.
 }
 
+peer::SnapshotFrom Replica::snapshot_needed_from() const {
+    const Position own = lane_.store.snapshot_to_extend(shard_);
+    // One of 0.4.0 has epoch zero, and takes no increment. One from before a fork is of another history.
+    const bool is_usable = epoch_of(own.term) >= std::max(lane_.plan_of(shard_).forked, Epoch{1});
+    return {snapshot_needed_from_, trusts_own_snapshot_ && is_usable ? own : Position{}};
+}
+
 void Replica::install(const ShardSnapshot& snapshot) {
     // Only committed state is handed out, so whatever here does not lead to it is of no use.
     const LogIndex index = snapshot.position.index;
@@ -234,7 +243,7 @@ void Replica::install(const ShardSnapshot& snapshot) {
     if (index > log_.committed()) commit_through(index);
     installing_ = snapshot.position;
     save(snapshot);
-    if (snapshot.position.index < log_.base().index) {
+    if (snapshot.position.index < log_.base().index || snapshot.extends != Position{}) {
         TANDEM_RARE("joiner catches up from its journal");
         state_ = State::reading;
         return reload();
@@ -246,7 +255,9 @@ void Replica::install(const ShardSnapshot& snapshot) {
 
 void Replica::save(const ShardSnapshot& snapshot) {
     last_saved_ = snapshot.position;
-    lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    if (snapshot.extends == Position{}) return lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    TANDEM_RARE("a snapshot is extended");
+    lane_.store.extend_snapshot(shard_, snapshot.position, snapshot.state);
 }
 
 void Replica::on_snapshot_saved(Position position) {
@@ -256,44 +267,52 @@ void Replica::on_snapshot_saved(Position position) {
     std::erase_if(retries_, [&](const auto& tried) { return tried.first.index <= position.index; });
 }
 
-void Replica::request_snapshot(bool to_save) {
+void Replica::request_snapshot(bool to_save, Position extends) {
     if (state_ != State::live) return;
-    (to_save ? snapshot_to_save_ : snapshot_to_hand_over_) = true;
+    snapshot_to_save_ |= to_save;
+    if (!to_save) copy_wanted_ = extends;
+    order_snapshot();
+}
+
+// A copy goes first. If it is whole, it serves for the disk as well.
+void Replica::order_snapshot() {
+    if (!snapshot_to_save_ && !copy_wanted_) return;
     feed();
     if (state_ != State::live || std::exchange(snapshot_requested_, true)) return;
-    const BinNumber bin = lane_.lend(node_, lane_.ports.shelf().take_bin());
-    const Position extends = snapshot_to_hand_over_ ? Position{} : lane_.store.snapshot_to_extend(shard_);
-    lane_.order(node_, to_node::TakeSnapshot{shard_, bin, snapshot_to_save_, extends});
+    is_copy_ordered_ = copy_wanted_.has_value();
+    const bool to_save = snapshot_to_save_ && copy_wanted_.value_or(Position{}) == Position{};
+    const Position extends = copy_wanted_.value_or(lane_.store.snapshot_to_extend(shard_));
+    lane_.order(node_,
+                to_node::TakeSnapshot{shard_, lane_.lend(node_, lane_.ports.shelf().take_bin()), to_save, extends});
 }
 
 void Replica::on(const from_node::Snapshot& snapshot) {
     const auto lent = lane_.lent_bins.find(snapshot.state.bin);
     if (lent == lane_.lent_bins.end()) return;
     lent->second.bin->open(snapshot.state.size);
-    taken_ = ShardSnapshot{snapshot.position, lent->second.bin};
-    taken_extends_ = snapshot.extends;
+    taken_ = ShardSnapshot{snapshot.position, lent->second.bin, snapshot.extends};
     save_committed_increment();
 }
 
 void Replica::save_committed_increment() {
-    if (!is_taken_committed() || taken_extends_ == Position{}) return;
-    TANDEM_RARE("a snapshot is extended");
+    if (!is_taken_committed() || !is_taken_own_increment()) return;
     const ShardSnapshot increment = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
     snapshot_requested_ = false;
     // Otherwise the store has found the file damaged meanwhile.
-    if (lane_.store.snapshot_to_extend(shard_) == taken_extends_) {
+    if (lane_.store.snapshot_to_extend(shard_) == increment.extends) {
         snapshot_to_save_ = false;
-        last_saved_ = increment.position;
-        lane_.store.extend_snapshot(shard_, increment.position, increment.state);
+        save(increment);
     }
-    if (snapshot_to_save_ || snapshot_to_hand_over_) request_snapshot(snapshot_to_save_);
+    order_snapshot();
 }
 
 ShardSnapshot Replica::take_snapshot() {
     TANDEM_CHECK(taken_.has_value());
     ShardSnapshot snapshot = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
-    snapshot_requested_ = snapshot_to_hand_over_ = false;
-    if (std::exchange(snapshot_to_save_, false)) save(snapshot);
+    snapshot_requested_ = false;
+    copy_wanted_.reset();  // Whoever cannot use this one asks again.
+    if (snapshot.extends == Position{} && std::exchange(snapshot_to_save_, false)) save(snapshot);
+    order_snapshot();
     return snapshot;
 }
 

@@ -16,6 +16,7 @@ namespace tandem {
 struct ShardSnapshot {
     Position position;
     BinPtr state;
+    Position extends;  // {0, 0} unless it is an increment.
 };
 
 class Replica {
@@ -43,8 +44,8 @@ public:
     [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
     // Of the latest snapshot that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return last_saved_; }
-    // The earliest place from which a snapshot would give it state again.
-    [[nodiscard]] LogIndex snapshot_needed_from() const { return snapshot_needed_from_; }
+    // What would give it state again.
+    [[nodiscard]] peer::SnapshotFrom snapshot_needed_from() const;
     [[nodiscard]] const Log& log() const { return log_; }
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
@@ -86,9 +87,10 @@ public:
     // Snapshots. One that came from another box is saved and loaded.
     void install(const ShardSnapshot& snapshot);
     void on_snapshot_saved(Position position);
-    void request_snapshot(bool to_save);
+    // For the disk, or else as a copy for another box, for which `extends` is as in peer::SnapshotFrom.
+    void request_snapshot(bool to_save, Position extends = {});
     // Hands over a requested snapshot, once its last entry is committed.
-    [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && taken_extends_ == Position{}; }
+    [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !is_taken_own_increment(); }
     ShardSnapshot take_snapshot();
 
     // A handler that is not deterministic can fail on being replayed. Parking it then would take back sends that have
@@ -111,7 +113,11 @@ private:
     void feed();
     void save(const ShardSnapshot& snapshot);
     [[nodiscard]] bool is_taken_committed() const { return taken_ && taken_->position.index <= log_.committed(); }
+    [[nodiscard]] bool is_taken_own_increment() const {
+        return taken_ && taken_->extends != Position{} && !is_copy_ordered_;
+    }
     void save_committed_increment();
+    void order_snapshot();
 
     LaneContext& lane_;
     ShardId shard_;
@@ -120,7 +126,8 @@ private:
     bool ahead_ = false;
     bool snapshot_requested_ = false;
     bool snapshot_to_save_ = false;
-    bool snapshot_to_hand_over_ = false;
+    bool is_copy_ordered_ = false;
+    bool trusts_own_snapshot_ = false;  // It has been loaded, and no doubt has fallen on it since.
     Generation load_generation_ = 0;
     Log log_;
     ShardClock clock_;
@@ -133,7 +140,7 @@ private:
     Instant replay_at_;
     std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
-    Position taken_extends_;  // {0, 0} unless it is an increment.
+    std::optional<Position> copy_wanted_;  // What it may extend.
     std::optional<Position> installing_;
     std::uint64_t read_ticket_ = 0;
     std::uint64_t opening_ticket_ = 0;

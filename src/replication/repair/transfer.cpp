@@ -18,7 +18,7 @@ wire::Fixed64 checksum_of(peer::Chunk chunk) {
 
 }  // namespace
 
-Download::Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<LogIndex> snapshot_from)
+Download::Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<peer::SnapshotFrom> snapshot_from)
     : lane_(lane), shard_(shard), source_(source), snapshot_from_(snapshot_from), ticket_{lane.ports.random_seed()} {
     ++lane_.downloads;
     fetch(0);
@@ -81,7 +81,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
         return std::nullopt;
     }
     lane_.send(source_, peer::Fetched{shard_, ticket_}, Traffic::bulk);
-    return ShardSnapshot{chunk.position, std::move(whole_)};
+    return ShardSnapshot{chunk.position, std::move(whole_), chunk.extends};
 }
 
 void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
@@ -94,9 +94,9 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
     upload.asked_at = lane_.now;
     if (!upload.content.state && fetch.snapshot_from) {
         // Silence sends the joiner to another source.
-        if (!replica.has_state() || !is_of_this_history || log.committed() < *fetch.snapshot_from)
+        if (!replica.has_state() || !is_of_this_history || log.committed() < fetch.snapshot_from->index)
             return static_cast<void>(uploads_.erase(key));
-        replica.request_snapshot(false);
+        replica.request_snapshot(false, fetch.snapshot_from->extends);
     } else if (!upload.content.state && upload.read_ticket == 0) {
         upload.content.position = replica.reach().value_or(Position{});
         upload.unsynced = log.between(log.base().index, log.last());
@@ -113,8 +113,9 @@ void Uploads::on(BoxId from, const peer::Fetched& fetched) {
 void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
     for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
         Upload& upload = at->second;
-        const std::optional<LogIndex> from = upload.fetch.snapshot_from;
-        if (!upload.content.state && from && snapshot.position.index >= *from) begin(at->first, upload, snapshot);
+        const std::optional<peer::SnapshotFrom> from = upload.fetch.snapshot_from;
+        if (upload.content.state || !from || snapshot.position.index < from->index) continue;
+        if (snapshot.extends == Position{} || snapshot.extends == from->extends) begin(at->first, upload, snapshot);
     }
 }
 
@@ -137,7 +138,7 @@ void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
 void Uploads::answer(Key key, const Upload& upload) {
     const ByteView whole = upload.content.state ? upload.content.state->view() : ByteView{};
     const peer::Fetch& fetch = upload.fetch;
-    peer::Chunk chunk{key.first,    fetch.ticket, upload.id,  upload.content.position,
+    peer::Chunk chunk{key.first,    fetch.ticket, upload.id,  upload.content.position, upload.content.extends,
                       whole.size(), fetch.offset, fetch.stamp};
     chunk.bytes = whole.substr(std::min(fetch.offset, whole.size()), std::min(fetch.length, lane_.tuning.chunk_bytes));
     chunk.checksum = checksum_of(chunk);

@@ -19,13 +19,13 @@ struct SentHoldings {
 class Download {
 public:
     // `snapshot_from` is as in peer::Fetch.
-    Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<LogIndex> snapshot_from);
+    Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<peer::SnapshotFrom> snapshot_from);
     Download(const Download&) = delete;
     Download& operator=(const Download&) = delete;
     ~Download() { --lane_.downloads; }
 
     [[nodiscard]] BoxId source() const { return source_; }
-    [[nodiscard]] std::optional<LogIndex> snapshot_from() const { return snapshot_from_; }
+    [[nodiscard]] std::optional<peer::SnapshotFrom> snapshot_from() const { return snapshot_from_; }
     // The source says nothing, not even that the copy is being made.
     [[nodiscard]] bool is_abandoned() const;
     // Returns the whole with its last chunk.
@@ -40,7 +40,7 @@ private:
     LaneContext& lane_;
     ShardId shard_;
     BoxId source_;
-    std::optional<LogIndex> snapshot_from_;
+    std::optional<peer::SnapshotFrom> snapshot_from_;
     wire::Fixed64 ticket_;
     wire::Fixed64 upload_{};
     BinPtr whole_;

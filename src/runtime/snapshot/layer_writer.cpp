@@ -5,7 +5,8 @@
 
 namespace tandem::runtime {
 
-LayerWriter::LayerWriter(const ShardState& shard, LayerContents contents, BinNumber bin, std::size_t piece_bytes)
+LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes contents, BinNumber bin,
+                         std::size_t piece_bytes)
     : shard_(shard),
       modules_(shard.ran),
       piece_bytes_(piece_bytes),
@@ -17,7 +18,7 @@ LayerWriter::LayerWriter(const ShardState& shard, LayerContents contents, BinNum
     for (auto gone = unsaved_.first_from(shard.processes.size()); gone; gone = unsaved_.first_from(*gone)) {
         unsaved_.erase(*gone);
     }
-    wire::put(open_piece(), snapshot_format, LayerHead{modules_, contents.tables});
+    wire::put(open_piece(), snapshot_format, LayerHead{modules_, tables});
 }
 
 void LayerWriter::save_process(std::size_t place) {

@@ -6,20 +6,15 @@
 
 #include "base/running_hash.hpp"
 #include "protocol/shelf.hpp"
+#include "runtime/snapshot/change_history.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
 
-struct LayerContents {
-    ByteView tables;  // The shard's, as they are now.
-    PlaceSet processes;
-    KeyNumber first_key = 0;  // And all later ones.
-};
-
 class LayerWriter {
 public:
-    // The shard must outlive the writer.
-    LayerWriter(const ShardState& shard, LayerContents contents, BinNumber bin, std::size_t piece_bytes);
+    // `tables` are the shard's as they are now. The shard must outlive the writer.
+    LayerWriter(const ShardState& shard, ByteView tables, Changes contents, BinNumber bin, std::size_t piece_bytes);
 
     // These two leave out what has been saved already, or is not part of the layer.
     void save_process(std::size_t place);

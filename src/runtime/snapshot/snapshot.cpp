@@ -267,14 +267,20 @@ void load_draining(ShardState& shard, wire::Reader& in) {
     }
 }
 
+// An increment may come from another copy than its base. If the two ever differed, their records may not fit together.
+wire::Fixed64 checksum_of_records(const ShardState& shard) {
+    return wire::Fixed64{shard.processes.checksum() ^ shard.keys.checksum()};
+}
+
 void load_processes(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Workspace& workspace) {
     const std::uint64_t count = tables.varint();
+    const auto checksum = tables.get<wire::Fixed64>();
     for (const auto& [record, layer] : newest_records(layers, RecordKind::process, 0, count)) {
         wire::Reader in(record);
         load_process(shard, in, snapshot_format, layer->head.modules, workspace);
         if (!in.ok() || !in.done()) return tables.fail();
     }
-    if (shard.processes.size() != count) tables.fail();
+    if (shard.processes.size() != count || checksum_of_records(shard) != checksum) tables.fail();
 }
 
 std::uint32_t format_of(ByteView snapshot) {
@@ -309,7 +315,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     shard.last_records.save(out);
     wire::put(out, shard.caution);
     wire::put(out, shard.losses);
-    wire::put(out, shard.processes.size());
+    wire::put(out, shard.processes.size(), checksum_of_records(shard));
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
     for (const Process* const process : shard.draining) wire::put(out, process->name);

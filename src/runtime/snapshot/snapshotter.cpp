@@ -7,9 +7,11 @@ namespace tandem::runtime {
 Snapshotter::Snapshotter(ShardState& shard, LayerSizes loaded, const SnapshotOptions& options)
     : shard_(shard),
       options_(options),
+      history_(shard.position.index),
+      first_changed_key_(shard.keys.end_number()),
       saved_at_(shard.position),
       saved_sizes_(loaded),
-      first_changed_key_(shard.keys.end_number()) {
+      unsaved_{.first_key = first_changed_key_} {
     shard_.processes.take_changes();
     shard_.processes.watch_changes(this);
     shard_.keys.watch_changes(this);
@@ -22,10 +24,10 @@ Snapshotter::~Snapshotter() {
 
 void Snapshotter::before_process_changes(std::size_t place) {
     if (writer_) writer_->save_process(place);
-    if (changed_.contains(place)) return;
+    if (unsaved_.processes.contains(place)) return;
     constexpr std::uint64_t beside_the_state = 48;
     const Process* const process = shard_.processes.awake_at(place);
-    changed_process_bytes_ += beside_the_state + (process == nullptr ? 0 : process->audited_size);
+    unsaved_process_bytes_ += beside_the_state + (process == nullptr ? 0 : process->audited_size);
 }
 
 void Snapshotter::before_key_changes(KeyNumber key) {
@@ -37,29 +39,40 @@ void Snapshotter::before_key_expires(KeyNumber key) {
     if (writer_) writer_->save_keys_through(key);
 }
 
-std::uint64_t Snapshotter::changed_bytes() const {
+std::uint64_t Snapshotter::unsaved_bytes() const {
     constexpr std::uint64_t key_bytes = 64;
-    return changed_process_bytes_ + key_bytes * (shard_.keys.end_number() - first_changed_key_);
+    return unsaved_process_bytes_ + key_bytes * (shard_.keys.end_number() - unsaved_.first_key);
+}
+
+void Snapshotter::end_stretch() {
+    Changes changes{shard_.processes.take_changes(), std::exchange(first_changed_key_, shard_.keys.end_number())};
+    unsaved_.add(changes);
+    history_.add(shard_.position.index, std::move(changes));
+}
+
+// Empty if the snapshot must be whole.
+std::optional<Changes> Snapshotter::increment_for(const to_node::TakeSnapshot& order, std::size_t table_bytes) const {
+    if (order.extends == Position{}) return std::nullopt;
+    if (!order.to_save) return history_.since(order.extends.index, shard_.keys.end_number());
+    const std::uint64_t increments = saved_sizes_.increments + unsaved_bytes() + table_bytes;
+    const bool has_room = 100 * increments <= options_.most_increments_percent * saved_sizes_.base;
+    return order.extends == saved_at_ && has_room ? std::optional(unsaved_) : std::nullopt;
 }
 
 void Snapshotter::begin(const to_node::TakeSnapshot& order) {
-    changed_.insert_all(shard_.processes.take_changes());
+    end_stretch();
     Buffer tables;
     save_tables(shard_, tables);
-    const std::uint64_t increments = saved_sizes_.increments + changed_bytes() + tables.size();
-    const bool has_room = 100 * increments <= options_.most_increments_percent * saved_sizes_.base;
-    const bool is_increment = order.to_save && order.extends != Position{} && order.extends == saved_at_ && has_room;
-
-    LayerContents contents = is_increment ? LayerContents{tables.view(), changed_, first_changed_key_}
-                                          : LayerContents{tables.view(), PlaceSet::all_below(shard_.processes.size())};
-    writer_.emplace(shard_, std::move(contents), order.bin, options_.piece_bytes);
-    taking_ = {shard_.id, 0, shard_.position, {order.bin}, is_increment ? saved_at_ : Position{}};
+    std::optional<Changes> increment = increment_for(order, tables.size());
+    taking_ = {shard_.id, 0, shard_.position, {order.bin}, increment ? order.extends : Position{}};
+    writer_.emplace(shard_, tables.view(),
+                    increment ? std::move(*increment) : Changes{PlaceSet::all_below(shard_.processes.size())},
+                    order.bin, options_.piece_bytes);
     is_to_save_ = order.to_save;
     if (!is_to_save_) return;
     saved_at_ = shard_.position;
-    changed_ = {};
-    changed_process_bytes_ = 0;
-    first_changed_key_ = shard_.keys.end_number();
+    unsaved_ = {.first_key = shard_.keys.end_number()};
+    unsaved_process_bytes_ = 0;
 }
 
 std::optional<from_node::Snapshot> Snapshotter::write_piece(NodeShelf& shelf) {
@@ -77,7 +90,7 @@ std::optional<from_node::Snapshot> Snapshotter::write_piece(NodeShelf& shelf) {
 // A busy process that is also large would otherwise keep the disk busy with nothing but its snapshots.
 Duration Snapshotter::longest_replay() const {
     constexpr std::uint64_t most_bytes_per_microsecond = 32;
-    return std::max(options_.longest_replay, Duration(changed_bytes() / most_bytes_per_microsecond));
+    return std::max(options_.longest_replay, Duration(unsaved_bytes() / most_bytes_per_microsecond));
 }
 
 }  // namespace tandem::runtime

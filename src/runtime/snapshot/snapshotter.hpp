@@ -1,4 +1,4 @@
-// Takes the snapshots of one copy of a shard. It knows what has changed since the last one that was saved,
+// Takes the snapshots of one copy of a shard. It knows what has changed since earlier places in the log,
 // chooses between an increment and a new base, and says when replaying the log since then would take too long.
 // All of this depends on timing, and none of it affects execution.
 #pragma once
@@ -19,6 +19,10 @@ public:
     Snapshotter& operator=(const Snapshotter&) = delete;
     ~Snapshotter() override;
 
+    void on_executed() {
+        if (shard_.position.index - history_.end() >= entries_in_stretch) end_stretch();
+    }
+
     // Between two entries, and not while another is being taken.
     void begin(const to_node::TakeSnapshot& order);
     [[nodiscard]] bool is_taking() const { return writer_.has_value(); }
@@ -30,21 +34,27 @@ public:
     [[nodiscard]] Duration longest_replay() const;
 
 private:
+    static constexpr std::uint64_t entries_in_stretch = 1024;
+
+    void end_stretch();
+    [[nodiscard]] std::optional<Changes> increment_for(const to_node::TakeSnapshot& order,
+                                                       std::size_t table_bytes) const;
     void before_process_changes(std::size_t place) override;
     void before_key_changes(KeyNumber key) override;
     void before_key_expires(KeyNumber key) override;
-    [[nodiscard]] std::uint64_t changed_bytes() const;
+    [[nodiscard]] std::uint64_t unsaved_bytes() const;
 
     ShardState& shard_;
     const SnapshotOptions options_;
 
-    // Of the snapshot that was last saved or loaded.
+    ChangeHistory history_;
+    KeyNumber first_changed_key_;  // Since the history's end. The table knows the same of its processes.
+
+    // Of the snapshot that was last saved or loaded, and then what has changed since, up to the history's end.
     Position saved_at_;
     LayerSizes saved_sizes_;
-    // What has changed since, apart from what the table has yet to hand over, and about how large that is.
-    PlaceSet changed_;
-    std::uint64_t changed_process_bytes_ = 0;
-    KeyNumber first_changed_key_;
+    Changes unsaved_;
+    std::uint64_t unsaved_process_bytes_ = 0;  // An estimate, up to now.
 
     std::optional<LayerWriter> writer_;
     from_node::Snapshot taking_;

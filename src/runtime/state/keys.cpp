@@ -29,6 +29,7 @@ void Keys::insert(const Age& age, Use use) {
     const auto [added, is_new] = uses_.emplace(age.id, std::move(use));
     if (!is_new) return;
     oldest_first_.push_back(age);
+    checksum_ ^= static_cast<std::uint64_t>(age.id.low);
     count(added->second, 1);
 }
 
@@ -53,6 +54,7 @@ void Keys::expire(WallTime now) {
         if (watcher_ != nullptr) watcher_->before_key_expires(first_number_);
         const auto found = uses_.find(oldest_first_.front().id);
         count(found->second, -1);
+        checksum_ ^= static_cast<std::uint64_t>(found->first.low);
         uses_.erase(found);
         oldest_first_.pop_front();
         ++first_number_;

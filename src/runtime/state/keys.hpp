@@ -42,6 +42,8 @@ public:
 
     [[nodiscard]] KeyNumber first_number() const { return first_number_; }
     [[nodiscard]] KeyNumber end_number() const { return first_number_ + oldest_first_.size(); }
+    // Of which keys it has.
+    [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
 
     // The table is saved without its keys, and each key by itself. Loading returns how many must follow, oldest first.
@@ -72,6 +74,7 @@ private:
     boost::unordered_flat_map<KeyId, Use, ByLowHalf, ByLowHalf> uses_;
     Fifo<Age> oldest_first_;
     KeyNumber first_number_ = 0;
+    std::uint64_t checksum_ = 0;
     ChangeWatcher* watcher_ = nullptr;
     std::int64_t bytes_ = 0;
     bool is_closed_ = false;

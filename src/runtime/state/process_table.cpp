@@ -25,6 +25,7 @@ Process& ProcessTable::add(std::string_view name) {
     if (all_.size() == all_.capacity()) all_.reserve(all_.size() + all_.size() / 4 + 16);  // Doubling wastes more.
     const Record record = all_.emplace_back(new Process{.name = std::string(name)});
     record.place() = static_cast<std::uint32_t>(all_.size() - 1);
+    toggle_in_checksum(record);
     if (4 * all_.size() <= 3 * slots_.size()) {
         index(record);
     } else {
@@ -90,7 +91,10 @@ void ProcessTable::tidy_rare(Process& process) {
     const Record record(&process);
     note_change(all_.size() - 1);
     unindex(record);
+    toggle_in_checksum(record);
+    toggle_in_checksum(all_.back());
     all_.back().place() = process.place;
+    toggle_in_checksum(all_.back());
     all_[process.place] = all_.back();
     all_.pop_back();
     record.destroy();

@@ -39,6 +39,8 @@ public:
     PlaceSet take_changes() { return std::exchange(changes_, {}); }
 
     [[nodiscard]] std::size_t size() const { return all_.size(); }
+    // Of which name is at which place.
+    [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
     [[nodiscard]] std::string_view name_at(std::size_t place) const { return all_[place].name(); }
     // Null if it rests.
     [[nodiscard]] const Process* awake_at(std::size_t place) const {
@@ -148,6 +150,7 @@ private:
         return process;
     }
 
+    void toggle_in_checksum(Record record) { checksum_ ^= hash64(record.name(), record.place()); }
     void note_first_change(std::size_t place);
     Process& add(std::string_view name);
     Process& wake(Record record);
@@ -167,6 +170,7 @@ private:
     Resting::Habits habits_;
     Buffer scratch_;
     ChangeWatcher* watcher_ = nullptr;
+    std::uint64_t checksum_ = 0;
 };
 
 }  // namespace tandem::runtime
