@@ -33,10 +33,13 @@ protected:
     }
 
     void use_a_key() {
-        Buffer request;
-        const auto key = static_cast<ProducerId>(position.index);
-        wire::put_frame<request::Any>(request, request::Input{name_on(0), key, 0, encode_message(Script{})});
-        log(event::Request{{}, 1, request.view()});
+        ask(request::Input{name_on(0), static_cast<ProducerId>(position.index), 0, encode_message(Script{})});
+    }
+
+    void ask(const auto& request) {
+        Buffer payload;
+        wire::put_frame<request::Any>(payload, request);
+        log(event::Request{{}, 1, payload.view()});
     }
 
     void log(const auto& event) {
@@ -96,11 +99,14 @@ protected:
 };
 
 TEST_F(Snapshots, AnIncrementHoldsOnlyTheProcessesThatChanged) {
+    run(10, {{emit, 1}});
     EXPECT_GT(save().state.size, processes * state_bytes);
     const Position base = saved_at;
     run(7, {{add, 1}});
     whole();  // One for another box is no reason to forget that.
     run(8, {{add, 1}});
+    ask(request::Read{name_on(0, 9)});
+    ask(request::Subscribe{name_on(0, 10), std::nullopt});
     const from_node::Snapshot increment = save();
     EXPECT_EQ(increment.extends, base);
     EXPECT_LT(increment.state.size, 3 * state_bytes);

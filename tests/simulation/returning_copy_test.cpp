@@ -39,7 +39,8 @@ std::uint64_t bytes_for_returning_box(std::uint64_t seed, bool is_damaged) {
 
     send_to(0, cells, 1);
     if (is_damaged) {
-        story.workload.finish();
+        story.loses_data = true;  // So that the next check stands in for the usual one, which allows no problem.
+        story.finish();
         EXPECT_THAT(story.cluster.problems(), testing::Each(testing::EndsWith("the snapshot fails its checksum")));
     } else {
         story.finish();

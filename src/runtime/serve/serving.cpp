@@ -36,7 +36,8 @@ public:
     void operator()(const request::Subscribe& subscribe) {
         if (const schema::Problem problem = check_name(turn_, subscribe.process)) return refuse(*problem);
         shard_.subscriptions.remove(client_, shard_.processes);
-        Process& process = shard_.processes.find_or_add(subscribe.process);
+        Process* const known = shard_.processes.find_to_read(subscribe.process);
+        Process& process = known != nullptr && known->output ? *known : shard_.processes.find_or_add(subscribe.process);
         const OutputLog& log = shard_.output_of(process).log;
         const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()));
         if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
@@ -140,8 +141,8 @@ private:
     }
 
     // Returns null once it has answered.
-    Process* find_alive(std::string_view name) {
-        Process* const process = shard_.processes.find(name);
+    const Process* find_alive(std::string_view name) {
+        const Process* const process = shard_.processes.find_to_read(name);
         if (process != nullptr && process->is_alive()) return process;
         answer(answer::NotFound{});
         return nullptr;

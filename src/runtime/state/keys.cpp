@@ -37,7 +37,9 @@ void Keys::count(const Use& use, std::int64_t times) {
     constexpr std::int64_t bookkeeping = 128;
     const std::int64_t change = times * (bookkeeping + std::ssize(use.reply));
     bytes_ += change;
-    if ((bytes_by_process_[use.process] += change) == 0) bytes_by_process_.erase(use.process);
+    std::int64_t& of_process = bytes_by_process_[use.process];
+    of_process += change;
+    if (of_process == 0) bytes_by_process_.erase(use.process);
 }
 
 void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply) {

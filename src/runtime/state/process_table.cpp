@@ -86,6 +86,7 @@ void ProcessTable::unindex(Record record) {
 }
 
 void ProcessTable::tidy_rare(Process& process) {
+    note_change(process.place);
     if (process.ties && process.ties->empty()) process.ties.reset();
     if (process.instance || process.ties || process.output || !process.producers.empty()) return;
     const Record record(&process);

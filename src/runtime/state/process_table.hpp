@@ -14,7 +14,7 @@
 namespace tandem::runtime {
 
 // Whatever it hands out to be changed counts as changed. Snapshots rely on that, so a process that is reached through a
-// pointer kept from an earlier entry must go through `will_change`.
+// pointer kept from an earlier entry must be looked up again before it is changed.
 class ProcessTable {
 public:
     ProcessTable() = default;
@@ -22,10 +22,15 @@ public:
     ProcessTable& operator=(const ProcessTable&) = delete;
     ~ProcessTable();
 
-    // These three wake a process that rests.
-    [[nodiscard]] Process* find(std::string_view name) {
+    // These four wake a process that rests. The first is for a caller that changes nothing which a snapshot saves.
+    [[nodiscard]] Process* find_to_read(std::string_view name) {
         const Record record = probe(hash64(name), [&](Record found) { return same_bytes(found.name(), name); });
-        return record == Record() ? nullptr : &to_change(record);
+        return record.rests() ? &wake(record) : record.process();
+    }
+    [[nodiscard]] Process* find(std::string_view name) {
+        Process* const process = find_to_read(name);
+        if (process != nullptr) note_change(process->place);
+        return process;
     }
     Process& find_or_add(std::string_view name) {
         Process* const process = find(name);
@@ -33,7 +38,6 @@ public:
     }
     Process& at(std::size_t place) { return to_change(all_[place]); }
 
-    void will_change(const Process& process) { note_change(process.place); }
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
     // The places whose process has changed, come or gone since the last call.
     PlaceSet take_changes() { return std::exchange(changes_, {}); }
@@ -146,7 +150,7 @@ private:
     }
     Process& to_change(Record record) {
         Process& process = record.rests() ? wake(record) : *record.process();
-        will_change(process);
+        note_change(process.place);
         return process;
     }
 

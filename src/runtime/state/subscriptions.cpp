@@ -31,7 +31,6 @@ void Subscriptions::remove(Subscriber subscriber, ProcessTable& processes) {
     if (lease->second.by_id.empty()) leases_.erase(lease);
 
     Process& process = *removed.mapped();
-    processes.will_change(process);
     std::erase(process.output->subscribers, subscriber);
     if (process.output->subscribers.empty() && process.latest_record() == 0) process.output.reset();
     processes.tidy(process);
