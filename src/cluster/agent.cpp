@@ -205,6 +205,14 @@ private:
     void on(BoxId from, agent_frame::RollCall /*call*/, Instant /*now*/) {
         if (own_entry() != nullptr) reporter_.on_roll_call(from);
     }
+    // A host that has yet to be admitted leads nothing, whatever its predecessor did.
+    void on(BoxId from, const agent_frame::Ping& ping, Instant /*now*/) {
+        const Box* own = own_entry();
+        if (own != nullptr && own->incarnation == config_.incarnation) post_.send(from, agent_frame::Pong{ping.stamp});
+    }
+    void on(BoxId from, const agent_frame::Pong& pong, Instant now) {
+        if (pong.stamp <= now) shell_.on_pong(from, pong.stamp);
+    }
     void on(BoxId from, const agent_frame::FetchMap& fetch, Instant /*now*/) {
         if (maps_.version() > fetch.newer_than) maps_.push_to(from);
     }
@@ -265,6 +273,10 @@ void Agent::on_journaled(Instant now) {
 
 std::uint64_t Agent::request(const change::Any& change, Instant now) {
     return parts_->requester_.request(change, now);
+}
+
+void Agent::ping(BoxId box, Instant stamp) {
+    parts_->post_.send(box, agent_frame::Ping{stamp});
 }
 
 void Agent::fence(std::uint32_t founding) {

@@ -37,6 +37,8 @@ public:
     // Ends a `request`. With no refusal, the change is in `Agent::newest()` and is saved. A refusal that starts with
     // "unknown" means that time ran out, and that the change may have been made, or may yet be.
     virtual void on_change_done(std::uint64_t id, std::optional<std::string> refusal) = 0;
+    // That box has answered the `ping` with this stamp.
+    virtual void on_pong(BoxId from, Instant stamp) = 0;
     // A line for the log, such as why a box is being taken down.
     virtual void note(std::string_view line) = 0;
 };
@@ -71,6 +73,7 @@ public:
     void on_journaled(Instant now);
     // Asks the coordinator for a change, and returns the id that `on_change_done` will name within ten seconds.
     std::uint64_t request(const change::Any& change, Instant now);
+    void ping(BoxId box, Instant stamp);
     // Ignores maps of earlier foundings, so that `newest` stays as it is while a fresh store is founded. Zero ends it.
     void fence(std::uint32_t founding);
 

@@ -59,6 +59,15 @@ struct Report {
 // Asks for a Report at once.
 struct RollCall {};
 
+// For a lane, whose partner on the other box is late. Answered by Pong at once.
+struct Ping {
+    Instant stamp;
+};
+
+struct Pong {
+    Instant stamp;
+};
+
 struct FetchMap {
     std::uint64_t newer_than = 0;
 };
@@ -81,6 +90,6 @@ struct RefuseChange {
     ByteView reason;
 };
 
-using Any = std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange>;
+using Any = std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange, Ping, Pong>;
 
 }  // namespace tandem::agent_frame

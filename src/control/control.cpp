@@ -29,6 +29,14 @@ bool Control::in_touch() const {
     return plane_->in_touch();
 }
 
+void Control::ping(BoxId box, Instant stamp) {
+    plane_->ping(box, stamp);
+}
+
+Instant Control::answered_ping(BoxId box) const {
+    return plane_->answered_ping(box);
+}
+
 void Control::report(LaneId lane, LaneReport report) {
     plane_->report(lane, std::move(report));
 }

@@ -56,6 +56,10 @@ public:
     [[nodiscard]] WallTime now() const;
     [[nodiscard]] bool in_touch() const;
 
+    // As in Ports.
+    void ping(BoxId box, Instant stamp);
+    [[nodiscard]] Instant answered_ping(BoxId box) const;
+
     void report(LaneId lane, LaneReport report);
     void report(LaneId lane, LaneFigures figures);
     // From that lane's gateway.

@@ -113,6 +113,13 @@ void Control::Plane::report(LaneId lane, LaneReport report) {
     if (urgent) post([] {});
 }
 
+void Control::Plane::ping(BoxId box, Instant stamp) {
+    loop_.post([this, box, stamp] {
+        agent_.ping(box, stamp);
+        links_.flush();
+    });
+}
+
 void Control::Plane::change(change::Any change, std::function<void(ChangeResult)> done) {
     post([this, change = std::move(change), done = std::move(done)] { desk_.submit(change, done, steady_now()); });
 }

@@ -28,6 +28,8 @@ public:
     void start(std::function<void(MapPtr)> on_map);
     void stop();
     void report(LaneId lane, LaneReport report);
+    void ping(BoxId box, Instant stamp);
+    [[nodiscard]] Instant answered_ping(BoxId box) const { return answered_pings_[box].load(); }
     void change(change::Any change, std::function<void(ChangeResult)> done);
     void status(std::function<void(std::string)> done);
     void drain(Duration limit, std::function<void()> done);
@@ -44,6 +46,7 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
+    void on_pong(BoxId from, Instant stamp) override { answered_pings_[from] = stamp; }
     void note(std::string_view line) override;
 
     void on_packet(Endpoint from, ByteView packet) override;
@@ -99,6 +102,7 @@ private:
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;
     std::atomic<Instant> in_touch_until_{};
+    std::vector<std::atomic<Instant>> answered_pings_{std::size_t{std::numeric_limits<BoxId>::max()} + 1};
 };
 
 }  // namespace tandem

@@ -305,6 +305,7 @@ private:
                               {"address", box.address},
                               {"port", box.port},
                               {"zone", text_or_null(box.zone)},
+                              {"set_aside", box.is_set_aside()},
                               {"since_ms", milliseconds(box.since.time_since_epoch())},
                               {"reachable", is_heard(id)},
                               {"primaries", mapped_.boxes[id].primaries},

@@ -61,6 +61,8 @@ private:
         return (traffic == Traffic::log ? log_links_ : bulk_links_).outbox(peer);
     }
     bool is_congested(Endpoint peer) override { return log_links_.is_congested(peer); }
+    void ping(BoxId box, Instant stamp) override { control_.ping(box, stamp); }
+    Instant answered_ping(BoxId box) override { return control_.answered_ping(box); }
     Buffer& node_outbox(NodeId node) override { return nodes_.outbox(node); }
     Buffer& gateway_outbox() override { return to_gateway_; }
     Shelf& shelf() override { return shelf_; }

@@ -113,7 +113,7 @@ struct LaneContext {
     Buffer to_self;
     Buffer scratch;
     SpareBuffers spare_buffers;
-    PeerWatch peers{self, tuning};
+    PeerWatch peers{self, ports, tuning};
     std::map<BinNumber, LentBin> lent_bins;
     std::size_t downloads = 0;  // Under way.
     Fifo<Unsynced> unsynced;

@@ -9,7 +9,9 @@ constexpr Duration idle_after = 1s;
 constexpr Duration stranger_interval = 400ms;  // Between heartbeats to a lane that is no partner.
 constexpr Duration time_to_connect = 300ms;
 constexpr Duration longest_patience = 1s;
-constexpr int lateness_fade = 128;  // By this fraction in each sweep, so that it halves in two seconds.
+constexpr Duration patience_with_a_live_box = 1s;
+constexpr Duration quiet_ping_interval = 1s;  // Keeps the link open, so that a ping that matters needs no handshake.
+constexpr int lateness_fade = 128;            // By this fraction in each sweep, so that it halves in two seconds.
 
 }  // namespace
 
@@ -40,6 +42,8 @@ void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant n
 void PeerWatch::excuse(Duration own_stall, Instant now) {
     for (Peer& peer : peers_) {
         for (Instant* time : {&peer.heard_at, &peer.echoed, &peer.asked_at}) *time = std::min(now, *time + own_stall);
+        if (peer.is_partner && ports_.answered_ping(peer.endpoint.box) < peer.unanswered_since)
+            peer.unanswered_since = std::min(now, peer.unanswered_since + own_stall);
     }
 }
 
@@ -89,6 +93,7 @@ std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
     std::vector<Endpoint> owed;
     for (const Endpoint endpoint : partners_) {
         Peer& peer = of(endpoint);
+        ping_if_due(peer, now);
         if (gap == before && now - peer.sent_at < gap) continue;
         if (gap < before) peer.echoed = std::min(now, peer.echoed + (before - gap));
         peer.heartbeat_at = now;
@@ -111,18 +116,37 @@ Instant PeerWatch::deadline(const Peer& peer, Duration patience) const {
     return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
 }
 
+Instant PeerWatch::next_ping(const Peer& peer) const {
+    return std::clamp(deadline(peer, patience_ / 4), peer.pinged_at + tuning_.heartbeat,
+                      peer.pinged_at + quiet_ping_interval);
+}
+
+void PeerWatch::ping_if_due(Peer& peer, Instant now) {
+    if (now < next_ping(peer)) return;
+    if (ports_.answered_ping(peer.endpoint.box) >= peer.unanswered_since) peer.unanswered_since = now;
+    ports_.ping(peer.endpoint.box, peer.pinged_at = now);
+}
+
+Instant PeerWatch::missed_at(const Peer& peer, Duration patience) const {
+    const Instant even_if_alive = deadline(peer, patience) + patience_with_a_live_box;
+    if (ports_.answered_ping(peer.endpoint.box) >= peer.unanswered_since) return even_if_alive;
+    return std::clamp(peer.unanswered_since + patience * 3 / 4, deadline(peer, patience), even_if_alive);
+}
+
 Instant PeerWatch::next_due(Instant now) const {
     Instant due = Instant::max();
     for (const Endpoint endpoint : partners_) {
         const Peer& peer = of(endpoint.box);
-        due = std::min(due, peer.sent_at + announced_gap_);
-        if (const Instant missed = deadline(peer, patience_); missed > now) due = std::min(due, missed);
+        due = std::min({due, peer.sent_at + announced_gap_, next_ping(peer)});
+        if (const Instant missed = missed_at(peer, patience_); missed > now) due = std::min(due, missed);
     }
     return due;
 }
 
 bool PeerWatch::misses(BoxId box, Instant now, Duration patience) const {
-    return box != self_.box && (!of(box).is_partner || now >= deadline(of(box), patience));
+    if (box == self_.box) return false;
+    const Peer& peer = of(box);
+    return !peer.is_partner || (now >= deadline(peer, patience) && now >= missed_at(peer, patience));
 }
 
 bool PeerWatch::misses_any(Instant now) const {

@@ -1,6 +1,8 @@
 // Knows which other lanes this one is in touch with, in both directions. Partners, which share a shard with it, get
-// heartbeats all the time, and one that is late is missed. Any other lane gets one now and then with its traffic, since
-// nothing else would show a cut between just those two. Time for which this lane itself stalled counts against nobody.
+// heartbeats all the time. One that is late is missed soon if its box does not answer a ping either, and otherwise only
+// after long, since taking shards from a lane that is merely busy adds to the work. Any other lane gets a heartbeat now
+// and then with its traffic, as nothing else would show a cut between just those two.
+// Time for which this lane itself stalled counts against nobody.
 #pragma once
 
 #include <vector>
@@ -8,13 +10,14 @@
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
 #include "replication/frames.hpp"
+#include "replication/ports.hpp"
 #include "replication/tuning.hpp"
 
 namespace tandem {
 
 class PeerWatch {
 public:
-    PeerWatch(Endpoint self, const Tuning& tuning) : self_(self), tuning_(tuning) {}
+    PeerWatch(Endpoint self, Ports& ports, const Tuning& tuning) : self_(self), ports_(ports), tuning_(tuning) {}
 
     void follow(const Map& map, std::vector<Endpoint> partners, Instant now);
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return partners_; }
@@ -26,7 +29,7 @@ public:
     std::optional<peer::Heartbeat> on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now);
     // Asked as a packet is begun: the heartbeat that it should carry, if any.
     std::optional<peer::Heartbeat> on_sending(Endpoint to, Instant now);
-    // The lanes that are owed a packet now, whatever it holds.
+    // The lanes that are owed a packet now, whatever it holds. It also pings the boxes of those that are late.
     std::vector<Endpoint> owed_a_packet(Instant now);
     // When one will next be owed, or a partner be missed.
     [[nodiscard]] Instant next_due(Instant now) const;
@@ -54,7 +57,9 @@ private:
         Instant their_stamp;
         Instant echoed;  // The latest of this lane's stamps that it has echoed.
         Instant asked_at;
-        Duration lateness{};  // The worst of late, fading.
+        Instant pinged_at;
+        Instant unanswered_since;  // The earliest ping that may be unanswered.
+        Duration lateness{};       // The worst of late, fading.
         std::uint64_t map_version = 0;
     };
 
@@ -62,8 +67,12 @@ private:
     [[nodiscard]] const Peer& of(BoxId box) const { return peers_[std::size_t{box} * lanes_ + self_.lane]; }
     [[nodiscard]] Duration own_gap(Instant now) const;
     [[nodiscard]] Instant deadline(const Peer& peer, Duration patience) const;
+    [[nodiscard]] Instant missed_at(const Peer& peer, Duration patience) const;
+    [[nodiscard]] Instant next_ping(const Peer& peer) const;
+    void ping_if_due(Peer& peer, Instant now);
 
     Endpoint self_;
+    Ports& ports_;
     const Tuning& tuning_;
     LaneId lanes_ = 1;
     std::uint64_t map_version_ = 0;

@@ -22,6 +22,10 @@ public:
     virtual Buffer& peer_outbox(Endpoint peer, Traffic traffic) = 0;
     // So much waits for that peer's log link that more might be lost.
     virtual bool is_congested(Endpoint peer) = 0;
+    // Asks that box's control thread for a sign of life, over a link of its own. It answers however busy its lanes are.
+    virtual void ping(BoxId box, Instant stamp) = 0;
+    // The stamp of the latest ping, of any lane, that the box has answered.
+    virtual Instant answered_ping(BoxId box) = 0;
     // Frames of to_node::Any. Reliable and in order until the node restarts.
     virtual Buffer& node_outbox(NodeId node) = 0;
     // Frames of to_gateway::Any.

@@ -22,7 +22,7 @@ struct Tuning {
     Duration longest_retry{1'600'000};      // Where the doubling of the last two stops.
     Duration confirmed_interval{100'000};   // How often a primary lets its copies trim their outboxes.
     Duration replay_interval{50'000};       // How often a backup's node is given what has been committed.
-    Duration lag_that_unseats{100'000};     // A primary whose node is this far behind yields to a backup that is ahead.
+    Duration lag_that_unseats{1'000'000};   // A primary whose node is this far behind yields to a backup that is ahead.
     Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, inputs and timers wait.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.

@@ -43,6 +43,7 @@ struct RecordingShell final : AgentShell {
     void journal(Blob bytes) override { journaled.push_back(std::move(bytes)); }
     void adopt(MapPtr map) override { adopted.push_back(map->version); }
     void on_change_done(std::uint64_t /*id*/, std::optional<std::string> /*refusal*/) override {}
+    void on_pong(BoxId /*from*/, Instant /*stamp*/) override {}
     void note(std::string_view /*line*/) override {}
 
     std::vector<std::string> frames;

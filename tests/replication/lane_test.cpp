@@ -126,6 +126,16 @@ TEST(TakeOver, OneMemberThatMissesThePrimaryCannotUnseatIt) {
     EXPECT_THAT(answers_to(shard, "a", 40), ElementsAre("record a", "saved a"));
 }
 
+TEST(TakeOver, ABusyLaneOnALiveBoxIsGivenASecond) {
+    Shard shard;
+    answers_to(shard, "a", 50);
+    shard.boxes[0].lane_is_busy = true;
+    shard.run(900);
+    EXPECT_FALSE(shard.leads(1) || shard.leads(2) || shard.leads(3));
+    shard.run(300);
+    EXPECT_THAT(answers_to(shard, "b", 40), ElementsAre("record ab", "saved ab"));
+}
+
 TEST(TakeOver, APrimaryThatIsDeafIsReplaced) {
     Shard shard;
     answers_to(shard, "a", 50);
@@ -176,7 +186,7 @@ TEST(TakeOver, APrimaryWhoseNodeDiesOrStallsHandsOver) {
         answers_to(shard, "a");
         shard.boxes[0].node_stuck = shard.boxes[0].disk_stuck = true;
         if (dies) shard.boxes[0].lane->on_node_restarted(0);
-        answers_to(shard, dies ? "" : "b", dies ? 40 : 300);
+        answers_to(shard, dies ? "" : "b", dies ? 40 : 1200);
         EXPECT_FALSE(shard.leads(0));
         EXPECT_THAT(answers_to(shard, "c", 40), testing::Contains(dies ? "saved ac" : "saved abc"));
     }

@@ -30,6 +30,8 @@ public:
 
     Buffer& peer_outbox(Endpoint peer, Traffic /*traffic*/) override { return outboxes[peer.box]; }
     bool is_congested(Endpoint /*peer*/) override { return congested; }
+    void ping(BoxId box, Instant stamp) override { pings[box] = stamp; }
+    Instant answered_ping(BoxId box) override { return pongs[box]; }
     Buffer& node_outbox(NodeId /*node*/) override { return orders_; }
     Buffer& gateway_outbox() override { return to_gateway_; }
     Shelf& shelf() override { return bins; }
@@ -77,6 +79,9 @@ public:
     Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
     std::deque<std::pair<BoxId, std::string>> inbox;
+    std::map<BoxId, Instant> pings;
+    std::map<BoxId, Instant> pongs;
+    bool lane_is_busy = false;  // It takes no turns, but its box answers pings.
     Buffer requests;
     std::vector<Petition> petitions;
     std::vector<std::string> heard;  // By this box's gateway.
@@ -196,10 +201,12 @@ public:
         for (int turn = 0; turn < milliseconds / 5; ++turn) {
             now_ += Duration{5000};
             for (BoxId id = 0; id < box_count; ++id) {
-                boxes[id].turn(now_);
+                if (!boxes[id].lane_is_busy) boxes[id].turn(now_);
+                for (const auto& [to, stamp] : std::exchange(boxes[id].pings, {})) {
+                    if (passes(id, to) && passes(to, id)) boxes[id].pongs[to] = stamp;
+                }
                 for (const auto& [to, packet] : std::exchange(boxes[id].outboxes, {})) {
-                    if (!cut_off.contains(id) && !cut_off.contains(to) && !cuts.contains({id, to}))
-                        boxes[to].inbox.emplace_back(id, packet.view());
+                    if (passes(id, to)) boxes[to].inbox.emplace_back(id, packet.view());
                 }
             }
         }
@@ -210,6 +217,10 @@ public:
     std::set<std::pair<BoxId, BoxId>> cuts;  // From, to.
 
 private:
+    [[nodiscard]] bool passes(BoxId from, BoxId to) const {
+        return !cut_off.contains(from) && !cut_off.contains(to) && !cuts.contains({from, to});
+    }
+
     Map map_;
     Instant now_{std::chrono::hours(1)};
 };

@@ -111,6 +111,10 @@ void Host::on_change_done(std::uint64_t id, std::optional<std::string> refusal) 
                   [done = std::move(changes_.extract(id).mapped()), refusal = std::move(refusal)] { done(refusal); });
 }
 
+void Host::on_pong(BoxId from, Instant stamp) {
+    for (const auto& lane : lanes_) lane->on_pong(from, stamp);
+}
+
 void Host::note(std::string_view line) {
     world().trace("b{} decided: {}", site_.box, line);
 }

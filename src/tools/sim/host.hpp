@@ -44,6 +44,7 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
+    void on_pong(BoxId from, Instant stamp) override;
     void note(std::string_view line) override;
 
     Site site_;

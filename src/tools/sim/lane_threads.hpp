@@ -85,6 +85,7 @@ public:
 
     void deliver(Packet packet, Instant at);
     void adopt(const MapPtr& map);
+    void on_pong(BoxId from, Instant stamp) { answered_pings_[from] = std::max(answered_pings_[from], stamp); }
     void take_from_gateway(std::string frames);
     void take_from_node(const NodeThread& node, std::string frames);
 
@@ -109,6 +110,10 @@ private:
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
     bool is_congested(Endpoint peer) override { return site_.network.is_congested(self_, peer); }
+    void ping(BoxId box, Instant stamp) override {
+        control_.post_soon([this, box, stamp] { agent_.ping(box, stamp); });
+    }
+    Instant answered_ping(BoxId box) override { return answered_pings_[box]; }
     Buffer& node_outbox(NodeId node) override { return node_outboxes_[node]; }
     Buffer& gateway_outbox() override { return gateway_outbox_; }
     Spill& spill() override { return spill_; }
@@ -129,6 +134,7 @@ private:
     std::vector<decltype(peer_outboxes_)::iterator> used_outboxes_;
     std::vector<Buffer> node_outboxes_;
     Buffer gateway_outbox_;
+    boost::unordered_flat_map<BoxId, Instant> answered_pings_;
     Instant last_turn_;
     Instant watch_nodes_at_;
 };
