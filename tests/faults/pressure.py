@@ -9,7 +9,7 @@ from typing import Any, Iterable
 from gateways import Gateways
 from producers import RETRY_PAUSE
 from record import Audited
-from stage import Stage, together
+from stage import HEALING_TIME, Failure, Stage, together
 
 PUMPS = 1000
 CLIENTS = 4
@@ -88,7 +88,10 @@ class Pressure:
             numbers[process] += 1
             pending.append(json.dumps({"to": process, "type": message, "body": body, "producer": producer,
                                        "seq": numbers[process]}))
+        deadline = time.monotonic() + HEALING_TIME
         while pending:
+            if time.monotonic() > deadline:
+                raise Failure(f"{len(pending)} inputs were not taken in {HEALING_TIME} s, such as {pending[0]}")
             status, lines = gateways.call("POST", "/v1/inputs", "\n".join(pending))
             if status == 200:
                 pending = [sent for sent, line in zip(pending, lines) if line["status"] not in ("saved", "duplicate")]

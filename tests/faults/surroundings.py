@@ -96,6 +96,13 @@ def live_copies(stage: Stage) -> None:
         while not copied.is_set():
             post_letters(stage, "old")
 
+    def is_going_on() -> bool:
+        """Shards may notice that their disks disagree, and stop until the operator accepts the loss."""
+        status = stage.ask("/v1/status")
+        if status["shards"]["lost"]:
+            stage.note(f"{status['shards']['lost']} shards have stopped: {stage.tandem('recover', '--yes').stdout}")
+        return bool(status["healthy"])
+
     def has_all_letters(courier: str) -> bool:
         return bool(stage.ask(f"/v1/processes/{courier}")["state"]["received"] == COURIERS * LETTERS)
 
@@ -107,8 +114,10 @@ def live_copies(stage: Stage) -> None:
         stage.keep_backup(box)
     copied.set()
     poster.join()
-    with stage.excused(), dead(stage, *stage.boxes, silently=False):
+    with dead(stage, *stage.boxes, silently=False):
         for box in stage.boxes:
             faults.harm_disk(stage, box, disks.old)
+    stage.until("the cluster to go on", is_going_on)
+    stage.settle()
     for courier in post_letters(stage, "new"):
         stage.until(f"every new letter to reach {courier}", partial(has_all_letters, courier))
