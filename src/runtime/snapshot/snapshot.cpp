@@ -167,6 +167,7 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     }
     constexpr std::uint8_t event_count_bits = 64;
     if (!in.ok() || life.module >= modules.size() || life.audit_shift >= event_count_bits) return in.fail();
+    if (std::ranges::count(shard.ran, modules[life.module]) == 0) return in.fail();
     const ProcessType* const type = programs.get(modules[life.module]).type_of(process.name);
     if (type == nullptr || process.instance) return in.fail();
     process.instance.restore({type, state});
