@@ -27,7 +27,7 @@ ShardId shard_in(const auto& order) {
 class NodeCore::Shards {
 public:
     explicit Shards(const NodeOptions& options)
-        : workspace_(options), shelf_(options.shelf), clock_(options.clock), snapshot_options_(options.snapshots) {}
+        : workspace_(options), shelf_(options.shelf), snapshot_options_(options.snapshots) {}
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
@@ -68,6 +68,7 @@ private:
         std::unique_ptr<runtime::Copy> copy;  // Null before a Load and after a Drop.
         std::uint64_t round = 0;              // In which `share_left` was last topped up.
         std::int64_t share_left = 0;
+        std::uint64_t entries = 0;
         Duration unsaved_work{};  // Spent on entries since a snapshot was last saved or said to be due.
         Buffer backlog;           // Frames of to_node::Any.
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
@@ -81,6 +82,7 @@ private:
             const auto slot = slots_.find(entry.shard);
             if (slot == slots_.end() || !slot->second.copy) return;
             slot->second.copy->prefetch_head();
+            slot->second.copy->state().processes.prefetch_changes();
             prefetcher.add(slot->second.copy->state(), entry.events);
         };
         wire::Reader reader(frames);
@@ -127,7 +129,7 @@ private:
         // A malformed entry decodes as index zero, which the copy reports as out of order.
         slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
-        slot.snapshotter->on_executed();
+        if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         slot.unsaved_work += now() - began;
         if (slot.unsaved_work < snapshot_options_.longest_replay) return;
         if (slot.unsaved_work < slot.snapshotter->longest_replay()) return;
@@ -156,7 +158,9 @@ private:
         drop(slot, out);
     }
 
-    [[nodiscard]] Instant now() const { return clock_ == nullptr ? Instant{} : clock_(); }
+    [[nodiscard]] Instant now() const {
+        return snapshot_options_.clock == nullptr ? Instant{} : snapshot_options_.clock();
+    }
 
     void write_piece(Slot& slot, Buffer& out) {
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
@@ -184,7 +188,6 @@ private:
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
     NodeShelf* shelf_;
-    Instant (*clock_)();
     SnapshotOptions snapshot_options_;
     runtime::Reports reports_;
     std::uint64_t round_ = 0;

@@ -22,13 +22,15 @@ struct SnapshotOptions {
     // Of their base. At 50, loading reads half as much again as the state, and saving writes three times what changed.
     std::uint64_t most_increments_percent = 50;
     Duration longest_replay = std::chrono::seconds(1);
+    Instant (*clock)() =
+        nullptr;  // For that. It is read twice for each entry, and only the sum counts, so it may be coarse.
 };
 
 struct NodeOptions {
     std::uint32_t shard_count = 0;
     ModuleHash first_module{};  // What every shard runs until a deploy. Zero: no code, so inputs are refused.
     ModuleSource modules;
-    Instant (*clock)() = nullptr;  // It affects only what a primary proposes, and when a snapshot is due.
+    Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
     NodeShelf* shelf = nullptr;
     SpillOptions spill;
     std::vector<std::uint64_t> distrusted;  // The ids of the chores in which earlier nodes died.

@@ -8,7 +8,7 @@
 #include <random>
 #include <tandem/tandem.hpp>
 
-#include "base/os/cpu_clock.hpp"
+#include "base/os/coarse_clock.hpp"
 #include "io/pipe/host_shelf.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "module/module.hpp"
@@ -88,8 +88,14 @@ struct Shape {
 class LoadedNode {
 public:
     explicit LoadedNode(Shape shape, NodeShelf* shelf = nullptr)
-        : core_({shard_count, ModuleHash{1}, [](ModuleHash) { return Module::linked(&module_entry<&define>); },
-                 steady_now, shelf}),
+        : core_({shard_count,
+                 ModuleHash{1},
+                 [](ModuleHash) { return Module::linked(&module_entry<&define>); },
+                 nullptr,
+                 shelf,
+                 {},
+                 {},
+                 {.clock = os::coarse_now}}),
           shards_(shape.shards) {
         for (ShardId shard = 0; shard < shape.shards; ++shard) {
             order(to_node::Load{.shard = shard});

@@ -87,9 +87,8 @@ protected:
     NodeCore node{{.shard_count = shard_count,
                    .first_module = first_version,
                    .modules = test_module,
-                   .clock = handler_clock,
                    .shelf = &shelf,
-                   .snapshots = {piece_bytes}}};
+                   .snapshots = {.piece_bytes = piece_bytes, .clock = handler_clock}}};
     Buffer out;
     Position position{Term{1}, {}};
     WallTime now;

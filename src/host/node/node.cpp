@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/os/coarse_clock.hpp"
 #include "base/os/spill_file.hpp"
 #include "host/node/guard.hpp"
 #include "host/node/seal.hpp"
@@ -59,6 +60,7 @@ int run_node(int argc, char** argv) {
     options.modules = modules_in(modules, open_sealed);
     options.spill.file = os::spill_file_in(spill);
     options.clock = steady_now;
+    options.snapshots.clock = os::coarse_now;
     InheritedShelf shelf;
     options.shelf = &shelf;
 

@@ -19,9 +19,9 @@ public:
     Snapshotter& operator=(const Snapshotter&) = delete;
     ~Snapshotter() override;
 
-    void on_executed() {
-        if (shard_.position.index - history_.end() >= entries_in_stretch) end_stretch();
-    }
+    // Call it about that often, so that another box is sent little more than it has missed.
+    static constexpr std::uint64_t entries_in_stretch = 1024;
+    void end_stretch();
 
     // Between two entries, and not while another is being taken.
     void begin(const to_node::TakeSnapshot& order);
@@ -34,9 +34,6 @@ public:
     [[nodiscard]] Duration longest_replay() const;
 
 private:
-    static constexpr std::uint64_t entries_in_stretch = 1024;
-
-    void end_stretch();
     [[nodiscard]] std::optional<Changes> increment_for(const to_node::TakeSnapshot& order,
                                                        std::size_t table_bytes) const;
     void before_process_changes(std::size_t place) override;

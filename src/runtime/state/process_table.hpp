@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "runtime/state/change_watcher.hpp"
 #include "runtime/state/place_set.hpp"
 #include "runtime/state/process.hpp"
@@ -39,6 +40,7 @@ public:
     Process& at(std::size_t place) { return to_change(all_[place]); }
 
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
+    void prefetch_changes() const { prefetch_bytes(&changes_, sizeof changes_); }
     // The places whose process has changed, come or gone since the last call.
     PlaceSet take_changes() { return std::exchange(changes_, {}); }
 
@@ -168,9 +170,9 @@ private:
     static constexpr std::size_t fewest_slots = 256;
 
     std::vector<Record> all_;
-    PlaceSet changes_;
     // Linear probing. A power of two of them, at most three quarters full.
     boost::container::small_vector<Slot, fewest_slots> slots_{fewest_slots};
+    PlaceSet changes_;
     Resting::Habits habits_;
     Buffer scratch_;
     ChangeWatcher* watcher_ = nullptr;
