@@ -69,8 +69,16 @@ inline Instant steady_now() {
 }
 
 // Processes whose keys share a part in braces are a *group*. Any other is a group of its own, under its whole name.
-std::string_view group_of(std::string_view process);
-// The shard of a process named "type/key". A group lies in one shard.
-ShardId shard_of(std::string_view process, std::uint32_t shard_count);
+inline std::string_view group_of(std::string_view process) {
+    const auto open = process.find('{');
+    const auto close = open == std::string_view::npos ? open : process.find('}', open);
+    if (close == std::string_view::npos || close == open + 1) return process;
+    return {process.data() + open + 1, close - open - 1};
+}
+ShardId shard_of_group(std::string_view group, std::uint32_t shard_count);
+// The shard of a process named "type/key".
+inline ShardId shard_of(std::string_view process, std::uint32_t shard_count) {
+    return shard_of_group(group_of(process), shard_count);
+}
 
 }  // namespace tandem

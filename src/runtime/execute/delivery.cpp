@@ -149,7 +149,7 @@ void run_or_park(Turn& turn, Process& process, const Event& event) {
     if (!run(turn, process, event)) park_on(turn, process, event, "the message cannot be decoded");
 }
 
-void receive(Turn& turn, const letter::Message& letter) {
+[[gnu::always_inline]] inline void receive(Turn& turn, const letter::Message& letter) {
     if (turn.shard.prepared != nullptr) switch_if_sender_has(turn, letter);
     Process& process = turn.shard.processes.find_or_add(letter.to);
     deliver(turn, process, {Cause::message, letter.from, letter.message});
@@ -214,7 +214,6 @@ void receive_parcel(Turn& turn, ByteView parcel) {
 }
 
 void receive_local_letter(Turn& turn) {
-    if (receive_lone_message(turn)) return;
     Buffer& letters = turn.shard.local.letters;
     wire::Reader reader(letters.view());
     read_author(reader);
@@ -223,6 +222,12 @@ void receive_local_letter(Turn& turn) {
     first.append(letters.view().substr(0, letters.size() - reader.rest().size()));
     letters.consume(first.size());
     wire::for_each_frame<letter::Any>(first.view(), [&](const auto& letter) { receive(turn, letter); });
+}
+
+void deliver_local_letters(Turn& turn) {
+    while (!turn.shard.local.letters.empty()) {
+        if (!receive_lone_message(turn)) receive_local_letter(turn);
+    }
 }
 
 void fire_earliest_timer(Turn& turn, Process& process) {

@@ -14,6 +14,8 @@ bool deliver(Turn& turn, Process& process, const Event& event);
 void receive_parcel(Turn& turn, ByteView parcel);
 // Acts on the first of the shard's local letters.
 void receive_local_letter(Turn& turn);
+// On them all, and on those that they cause.
+void deliver_local_letters(Turn& turn);
 
 // The process must have one, and must not be parked. The caller tidies it afterwards.
 void fire_earliest_timer(Turn& turn, Process& process);

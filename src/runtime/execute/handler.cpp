@@ -127,7 +127,7 @@ private:
     static auto owned(const auto& value) { return value; }
 
     template <auto Act, class... Arguments>
-    void perform(Arguments... arguments) {
+    [[gnu::always_inline]] void perform(Arguments... arguments) {
         if (holds_effects_) [[unlikely]]
             return hold<Act>(arguments...);
         (this->*Act)(arguments...);
@@ -142,13 +142,16 @@ private:
         for (const std::string& name : later_->watches) begin_watch(turn_, process_, name, fresh_id(), false);
     }
 
-    void do_send(ByteView to, ByteView message) {
-        if (later_ && later_->watches.erase(std::string(to)) != 0) [[unlikely]]
-            begin_watch(turn_, process_, to, fresh_id(), true);
-        const ShardId to_shard = turn_.shard_of(to);
-        send_letter(turn_, process_, letter::Message{to, process_.name, message}, to_shard);
-        if (process_.pressed && feeds_congestion(turn_, process_, to, to_shard)) handled_.fed_congestion = true;
+    [[gnu::always_inline]] void do_send(ByteView to, ByteView message) {
+        if (later_) [[unlikely]]
+            watch_before_sending(to);
+        send_letter(turn_, process_, letter::Message{to, process_.name, message});
+        if (process_.pressed && feeds_congestion(turn_, process_, to)) handled_.fed_congestion = true;
         observe(Effect::sent, to, message);
+    }
+
+    [[gnu::cold]] void watch_before_sending(ByteView to) {
+        if (later_->watches.erase(std::string(to)) != 0) begin_watch(turn_, process_, to, fresh_id(), true);
     }
 
     void do_emit(ByteView message) {

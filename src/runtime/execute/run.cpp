@@ -8,17 +8,13 @@
 namespace tandem::runtime {
 namespace {
 
-void deliver_local_letters(Turn& turn) {
-    while (!turn.shard.local.letters.empty()) receive_local_letter(turn);
-}
-
 // Each of these three does one piece of the process's waiting work, and returns false if it could do none.
 bool send_unsent(Turn& turn, Process& process) {
     if (!process.ties || process.ties->unsent.empty()) return false;
     Ties& ties = *process.ties;
     const std::uint64_t waiting = ties.unsent.size();
     const auto send = [&](const auto& letter) {
-        if (!send_within_run(turn, letter, turn.shard_of(letter.to))) return false;
+        if (!send_within_run(turn, letter)) return false;
         ties.debt.bytes -= static_cast<std::int64_t>(weight_of(letter));
         return true;
     };
@@ -79,7 +75,7 @@ void keep_unsent(Turn& turn, Process& author, const letter::Any& letter) {
 void finish_long_run(Turn& turn, std::string_view process) {
     if (turn.shard.in_format_2) return format_2::follow_up(turn);
     deliver_local_letters(turn);
-    if (!turn.shard.awaiting_tick.contains(process)) return;
+    if (turn.shard.awaiting_tick.empty() || !turn.shard.awaiting_tick.contains(process)) return;
     keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found); });
 }
 

@@ -23,15 +23,17 @@ inline void begin_logged_run(Turn& turn, std::size_t bytes) {
 
 // False if the run has no room for the letter.
 template <class Letter>
-bool send_within_run(Turn& turn, const Letter& letter, ShardId to) {
-    if (to == turn.shard.id && !turn.shard.in_format_2 && group_of(letter.to) == group_of(letter.from)) {
+[[gnu::always_inline]] inline bool send_within_run(Turn& turn, const Letter& letter) {
+    const std::string_view group = group_of(letter.to);
+    const bool has_braces = group.size() != letter.to.size();
+    if (same_bytes(group, has_braces ? group_of(letter.from) : letter.from) && !turn.shard.in_format_2) {
         if (turn.budget <= 0) return false;
         --turn.budget;
         wire::put_frame<letter::Any>(turn.shard.local.letters, letter);
     } else {
         if (weight_of(letter) > turn.allowance) return false;
         turn.allowance -= weight_of(letter);
-        turn.post(letter, to);
+        turn.post(letter, shard_of_group(group, turn.workspace.shard_count));
     }
     return true;
 }
@@ -40,16 +42,12 @@ bool send_within_run(Turn& turn, const Letter& letter, ShardId to) {
 
 // Sends the letter now, or keeps it for a later run. If `author` then has ties, the caller must `reconsider` it.
 template <class Letter>
-void send_letter(Turn& turn, Process& author, const Letter& letter, ShardId to) {
+[[gnu::always_inline]] inline void send_letter(Turn& turn, Process& author, const Letter& letter) {
     const bool must_queue = author.ties && !author.ties->unsent.empty();
-    if (must_queue || !send_within_run(turn, letter, to)) keep_unsent(turn, author, letter);
-}
-template <class Letter>
-void send_letter(Turn& turn, Process& author, const Letter& letter) {
-    send_letter(turn, author, letter, turn.shard_of(letter.to));
+    if (must_queue || !send_within_run(turn, letter)) keep_unsent(turn, author, letter);
 }
 
-[[gnu::cold]] void finish_long_run(Turn& turn, std::string_view process);
+void finish_long_run(Turn& turn, std::string_view process);
 
 // Delivers the letters within the group, and gives the rest of the run to the work that waits at `process`.
 inline void finish_run(Turn& turn, std::string_view process) {

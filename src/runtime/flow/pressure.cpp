@@ -142,7 +142,8 @@ void reconsider(Turn& turn, Process& process) {
     if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
 }
 
-bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to, ShardId to_shard) {
+bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to) {
+    const ShardId to_shard = turn.shard_of(to);
     if (process.ties->holds.contains(to) || !process.ties->unsent.empty()) return true;
     return turn.shard.outbox.lags(to_shard) || (to_shard == turn.shard.id && turn.shard.local.charged != 0);
 }

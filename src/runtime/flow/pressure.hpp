@@ -28,7 +28,7 @@ void drop_mail(Ties& ties);
 void reconsider(Turn& turn, Process& process);
 
 // Whether a send by this pressed process adds to the congestion.
-bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to, ShardId to_shard);
+bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to);
 // Passes the process's signal, if it has one, to a sender that feeds the congestion.
 void press_feeder(Turn& turn, Process& process, std::string_view sender);
 

@@ -22,7 +22,8 @@ struct Mismatch {
 class Digests {
 public:
     // `process` is not copied, so it must stay where it is until `keep_name` has been called for it.
-    void record(std::uint64_t digest, const std::string& process, std::uint32_t fingerprint, LogIndex index) {
+    [[gnu::always_inline]] void record(std::uint64_t digest, const std::string& process, std::uint32_t fingerprint,
+                                       LogIndex index) {
         // One-to-one in the old total, so a difference can only be undone by another one.
         total_ = (std::rotl(total_, 23) ^ digest) * 0x9E3779B97F4A7C15U;
         if (trail_.size() == longest_trail * sizeof(Event)) [[unlikely]]
