@@ -91,11 +91,18 @@ struct Confirmed {
     std::vector<Lagging> lagging;
 };
 
-// Every complete copy failed at an earlier step. Once this is committed, each copy replays from its snapshot and
-// parks the process in place of running that step. Always alone in its entry, and does nothing when it is reached.
+// The primary and a backup failed at an earlier step. Once this is committed, each copy parks the process in place of
+// running that step, and one that has come to it already is loaded again. Always alone in its entry, and does nothing
+// when it is reached.
 struct Park {
     Step step;
     std::string reason;
+};
+
+// Two backups have found that the process does not run as it does on the primary. It parks here.
+struct Divergence {
+    ByteView process;
+    ByteView reason;
 };
 
 // Whatever the primary's runtime asked to have logged, such as its digests.
@@ -103,7 +110,8 @@ struct Note {
     ByteView payload;
 };
 
-using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick>;
+using Any =
+    std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick, Divergence>;
 
 }  // namespace event
 

@@ -10,6 +10,13 @@ namespace tandem {
 // Raised by each Load and Lead, so that the host can ignore reports about what it has since replaced.
 using Generation = std::uint32_t;
 
+// How a copy has departed from the primary.
+struct Difference {
+    LogIndex index{};       // Of the digests that showed it, or of the step that failed.
+    wire::Fixed64 total{};  // Equal on copies that agree with each other.
+    std::string process;    // Empty unless the cause is known.
+};
+
 // What executing an entry wants to tell the world. Nothing here leaves the host before the gate opens.
 namespace output {
 
@@ -40,7 +47,6 @@ struct Load {
     Position position;
     Shelved snapshot;                // Empty for a shard's beginning.
     std::vector<event::Park> parks;  // Steps in the entries to come that must park in place of running.
-    LogIndex excused_through{};  // Up to here, differing from the logged digests is reported as Excused and no more.
 };
 
 struct Execute {
@@ -141,23 +147,27 @@ struct Faulted {
     ShardId shard = 0;
     Generation generation = 0;
     Step step;
+    ByteView process;
     ByteView reason;
     bool in_saving =
         false;  // The handler itself ran well, as it may have before, and left a state that cannot be saved.
 };
 
-// This copy differs from the primary's digests, or its snapshot cannot be read. It must join again.
-struct Diverged {
-    ShardId shard = 0;
-    Generation generation = 0;
-    ByteView detail;  // Names the process and the event.
-};
-
-// As Diverged, but the copy carries on. Sent at most once for each Load.
-struct Excused {
+// The copy cannot go on: its snapshot or an entry cannot be read, or a module cannot be loaded.
+struct Damaged {
     ShardId shard = 0;
     Generation generation = 0;
     ByteView detail;
+};
+
+// The copy has begun or ceased to differ from the logged digests, or still differs from those of a new primary.
+// It carries on, since it is still right about every other process.
+struct Differs {
+    ShardId shard = 0;
+    Generation generation = 0;
+    LogIndex index{};
+    std::optional<Difference> difference;
+    ByteView detail;  // Names the process and the event. Empty unless it agreed until now.
 };
 
 // For status and metrics only: sent when the figures have changed, at most about once a second unless `parked` has.
@@ -175,8 +185,8 @@ struct Census {
     std::vector<OfType> types;
 };
 
-using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Diverged,
-                         Census, Excused>;
+using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
+                         Differs>;
 
 }  // namespace from_node
 }  // namespace tandem

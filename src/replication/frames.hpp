@@ -8,6 +8,7 @@
 
 #include "protocol/entry.hpp"
 #include "protocol/gateway_frames.hpp"
+#include "protocol/node_frames.hpp"
 
 namespace tandem::peer {
 
@@ -24,7 +25,8 @@ struct Append {
     ShardId shard = 0;
     Term term{};
     LogIndex committed{};
-    std::uint64_t kept = 0;  // So many committed entries stay in memory, because some member may yet need them.
+    std::uint64_t kept = 0;       // So many committed entries stay in memory, because some member may yet need them.
+    std::uint64_t held_back = 0;  // So many are not to be replayed yet, because no copy has survived them.
     ByteView entries;
 };
 
@@ -42,9 +44,11 @@ struct Probe {
     Term term{};
     LogIndex committed{};
     std::uint64_t kept = 0;
+    std::uint64_t held_back = 0;
     Position sent;
     bool skips = false;  // `sent` is committed, and what leads to it is gone. Log on from there, and fetch a snapshot.
-    std::optional<Step> ran_well;  // The backup has failed at this step, and the primary has not.
+    std::optional<Step> ran_well;     // The backup has failed at this step, and the primary has not.
+    std::optional<LogIndex> repairs;  // The backup's Difference has this index, and it is its turn to fetch a snapshot.
     Instant stamp;
 };
 
@@ -55,7 +59,7 @@ enum class Readiness : std::uint8_t {
     ready,
 };
 
-// Backup to primary: after a probe, and unasked when its readiness changes or its node has failed.
+// Backup to primary: after a probe, and unasked when its readiness changes or its node has failed or differs.
 struct Status {
     ShardId shard = 0;
     Term term{};
@@ -66,6 +70,7 @@ struct Status {
     LogIndex executed{};
     Readiness readiness = Readiness::opening;
     std::optional<Step> fault;
+    std::optional<Difference> difference;
     std::optional<Instant> missed;  // The stamp of a probe that told of an entry which it lacks.
 };
 

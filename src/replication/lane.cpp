@@ -288,10 +288,7 @@ void Lane::handle_node(const Frame& frame) {
     if (membership == nullptr) return;
     Replica& replica = membership->replica;
     if (replica.state() != Replica::State::live || frame.generation < replica.load_generation()) return;
-    if constexpr (std::is_same_v<Frame, from_node::Excused>) {
-        lane_.alert(fmt::format("shard {} goes on from its disks, although {}", frame.shard, frame.detail));
-    }
-    if constexpr (std::is_same_v<Frame, from_node::Diverged>) {
+    if constexpr (std::is_same_v<Frame, from_node::Damaged>) {
         ++lane_.figures.divergences;
         replica.mark_damaged(frame.detail);
     } else if constexpr (std::is_same_v<Frame, from_node::Census>) {
@@ -301,6 +298,7 @@ void Lane::handle_node(const Frame& frame) {
     if constexpr (requires { membership->primary->on(frame); }) {
         if (membership->primary) membership->primary->on(frame);
     }
+    if constexpr (std::is_same_v<Frame, from_node::Faulted>) membership->sweep();  // The shard waits for the verdict.
     if (membership->primary || replica.has_snapshot_ready()) touch(frame.shard);
 }
 

@@ -144,7 +144,8 @@ Duration Membership::wait_before_claiming() const {
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
     });
     if (voter_.successor()) turns += most_members;
-    if (replica.readiness() != peer::Readiness::ready || lane_.map->boxes[self].state != BoxState::up)
+    if (replica.readiness() != peer::Readiness::ready || replica.difference() ||
+        lane_.map->boxes[self].state != BoxState::up)
         turns += most_members;
     const bool is_behind = !could_lead() || replica.log().last_position().term < plan().led;
     return turns * lane_.tuning.claim_stagger + (is_behind ? lane_.tuning.idle_probe_after : Duration{});

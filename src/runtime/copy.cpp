@@ -45,29 +45,25 @@ void Reports::flush(Buffer& out) {
 }
 
 Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out)
-    : workspace_(workspace),
-      reports_(reports),
-      generation_(load.generation),
-      parks_(load.parks),
-      excused_through_(load.excused_through) {
+    : workspace_(workspace), reports_(reports), generation_(load.generation), parks_(load.parks) {
     reports_.flush(out);
     state_.id = load.shard;
     state_.position = load.position;
     try {
         load_snapshot(state_, snapshot, workspace_);
     } catch (const std::runtime_error& error) {
-        stop_diverged(error.what(), out);
+        stop_damaged(error.what(), out);
     }
 }
 
 std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     if (stopped_) return 0;
     if (entry.position.index != state_.position.index + 1) {
-        stop_diverged("an entry came out of order", out);
+        stop_damaged("an entry came out of order", out);
         return 0;
     }
     Buffer& outputs = reports_.begin_entry(state_.id, out);
-    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_, entry.position.index <= excused_through_};
+    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_};
     workspace_.activity.shard = state_.id;
     workspace_.activity.generation = generation_;
     try {
@@ -75,16 +71,14 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     } catch (const Fault& fault) {
         TANDEM_RARE("a handler threw");
         stopped_ = true;
-        reports_.put(out, from_node::Faulted{state_.id, generation_, fault.step, fault.what()});
+        reports_.put(out, from_node::Faulted{state_.id, generation_, fault.step, fault.process, fault.what()});
     } catch (const std::runtime_error& error) {
-        stop_diverged(error.what(), out);
+        stop_damaged(error.what(), out);
     }
     if (stopped_) return turn.steps;
     reports_.executed(generation_, entry.position.index);
     std::erase_if(parks_, [&](const event::Park& park) { return park.step.index <= entry.position.index; });
-    if (!turn.excused_difference.empty() && !std::exchange(has_been_excused_, true)) {
-        reports_.put(out, from_node::Excused{state_.id, generation_, turn.excused_difference});
-    }
+    if (turn.finding) report_finding(turn, *turn.finding, out);
     if (leading_) {
         if (turn.ticked) wake_ = never;
         if (turn.new_pace) propose_pace(*turn.new_pace, out);
@@ -163,10 +157,18 @@ void Copy::ask_for_tick(Buffer& out) {
     reports_.put(out, from_node::Wake{state_.id, generation_, wanted, workspace_.encoded.view()});
 }
 
-void Copy::stop_diverged(std::string_view detail, Buffer& out) {
-    TANDEM_RARE("a copy diverged");
+void Copy::report_finding(const Turn& turn, const Finding& finding, Buffer& out) {
+    const std::optional<Mismatch>& cause = finding.cause;
+    const std::string detail = cause ? describe(turn, *cause) : "";
+    from_node::Differs report{state_.id, generation_, state_.position.index, std::nullopt, detail};
+    if (finding.differs) report.difference = {report.index, finding.total, cause && cause->exact ? cause->process : ""};
+    reports_.put(out, report);
+}
+
+void Copy::stop_damaged(std::string_view detail, Buffer& out) {
+    TANDEM_RARE("a copy cannot go on");
     stopped_ = true;
-    reports_.put(out, from_node::Diverged{state_.id, generation_, detail});
+    reports_.put(out, from_node::Damaged{state_.id, generation_, detail});
 }
 
 }  // namespace tandem::runtime

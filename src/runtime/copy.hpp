@@ -52,16 +52,15 @@ private:
     void propose_pace(const Pace& pace, Buffer& out);
     void report_census(Buffer& out);
     void ask_for_tick(Buffer& out);
-    void stop_diverged(std::string_view detail, Buffer& out);
+    void report_finding(const Turn& turn, const Finding& finding, Buffer& out);
+    void stop_damaged(std::string_view detail, Buffer& out);
 
     Workspace& workspace_;
     Reports& reports_;
     Generation generation_;
     bool leading_ = false;
-    bool stopped_ = false;  // Has faulted or diverged.
-    bool has_been_excused_ = false;
+    bool stopped_ = false;  // Has faulted, or is damaged.
     std::vector<event::Park> parks_;
-    LogIndex excused_through_{};
     WallTime wake_ = never;          // The Wake that the host holds.
     WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
     WallTime census_due_ = never;    // Never while the figures are unchanged.

@@ -14,7 +14,7 @@ namespace tandem {
 
 class Module;
 
-// Throws std::runtime_error if the module cannot be loaded. The copy that needed it then reports Diverged.
+// Throws std::runtime_error if the module cannot be loaded. The copy that needed it then reports Damaged.
 using ModuleSource = std::function<std::shared_ptr<const Module>(ModuleHash)>;
 
 struct SnapshotOptions {

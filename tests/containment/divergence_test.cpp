@@ -23,9 +23,15 @@ protected:
         return json::serialize(alerts);
     }
 
-    // Both backups differ from the primary, so both must find that out and copy it again.
+    // All three backups differ from the primary, so the process parks and each fetches the primary's state in turn.
     void await_repair() {
-        EXPECT_TRUE(eventually([&] { return figure("divergences") >= 2; }));
+        EXPECT_THAT(await_parking(culprit), HasSubstr("not deterministic"));
+        const auto repairs = [&] {
+            return std::ranges::count_if(cluster.boxes(), [&](BoxId box) {
+                return os::read_file(cluster.log(box)).find("is fetched again") != std::string::npos;
+            });
+        };
+        EXPECT_TRUE(eventually([&] { return repairs() == 3; }));
         client.call(culprit, Add{0});
         cluster.wait_healthy();
     }
@@ -62,13 +68,41 @@ TEST_F(Divergence, InAStateThatNobodyIsToldOfIsReportedToo) {
     EXPECT_EQ(total_of(culprit), kept);
 }
 
-TEST_F(Divergence, AtEveryEventDoesNotStopTheNeighbours) {
+TEST_F(Divergence, AtEveryEventParksItsProcessAndTheShardKeepsItsCopies) {
     Bystanders bystanders(cluster);
-    for (int event = 0; event < 30; ++event) client.call(culprit, Misbehave{Way::emits_an_address});
-    EXPECT_EQ(total_of(culprit), 30'000);
-    expect_no_long_pause(bystanders);
-    cluster.wait_healthy();
+    for (int event = 0; event < 30; ++event) {
+        client.call(culprit, Misbehave{Way::emits_an_address});
+        EXPECT_EQ(cluster.status().at("healthy"), true);
+        std::this_thread::sleep_for(100ms);
+    }
+    await_repair();
+    const std::int64_t total = total_of(culprit);
+    EXPECT_EQ(total / 1000 + summary_of(culprit).at_pointer("/parked/waiting").as_int64(), 30 + 1);
+    EXPECT_EQ(figure("divergences"), 3);
     EXPECT_EQ(failovers(), 0);
+
+    cluster.kill_silently(cluster.boxes_of(culprit).front());
+    EXPECT_EQ(total_of(culprit), total);
+    expect_no_long_pause(bystanders);
+}
+
+// Each round has a culprit of its own, since the last one has parked.
+TEST_F(Divergence, InHowManyTimersAreSetCostsANeighbourNoMessageThroughFailovers) {
+    const std::string sender = "flooder/{one}sender";
+    const std::string receiver = name_on(cluster, (shard(sender) + 1) % cluster.config(0).shards, "flooder/receiver");
+    client.call(sender, Flood{.to = receiver, .burst = 1, .period = 1ms, .length = 4s});
+    const auto traffic_of = [&](const std::string& name) { return cluster.state(name).at("traffic"); };
+    for (int round = 0; traffic_of(sender).at("flooding") == true; ++round) {
+        const BoxId primary = cluster.boxes_of(sender).front();
+        client.call(fmt::format("account/{{one}}{}", round), Misbehave{Way::sets_timers_by_an_address});
+        std::this_thread::sleep_for(20ms);
+        cluster.kill(primary);
+        cluster.start_all();
+        cluster.wait_healthy();
+    }
+    const json::value sent = traffic_of(sender).at("sent");
+    EXPECT_TRUE(eventually([&] { return traffic_of(receiver).at("received") == sent; }));
+    EXPECT_EQ(traffic_of(receiver).at("out_of_order"), 0);
 }
 
 TEST_F(Divergence, ACrashOnSomeCopiesOnlyEndsWithTheEventWhollyDoneOrUndone) {
@@ -111,7 +145,7 @@ TEST_P(OnlyOnReplay, CostsTheNeighboursNoMessage) {
     if (GetParam()) {
         EXPECT_THAT(await_parking(fickle), HasSubstr("OnlyOn"));
     } else {
-        EXPECT_THAT(await_alerts(), AllOf(HasSubstr("goes on from its disks"), HasSubstr(fickle)));
+        EXPECT_THAT(await_alerts(), AllOf(HasSubstr("differs from"), HasSubstr(fickle)));
     }
     client.call(neighbour, Relay{witness, {}, Add{100}});
     client.call(neighbour, Relay{witness, {}, Add{1000}});

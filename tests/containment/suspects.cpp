@@ -93,7 +93,8 @@ struct Account {
         if (way == Way::emits_uninitialised_memory) ctx.emit(Total{uninitialised()});
         if (way == Way::keeps_an_address) total = address;
         if (way == Way::aborts) std::abort();
-        for (int left = 20'000 * (address >> 16 & 1); way == Way::sets_timers_by_an_address && left > 0; --left) {
+        for (int left = static_cast<int>(address >> 16 & 0x7FFF); way == Way::sets_timers_by_an_address && left > 0;
+             --left) {
             ctx.after(std::chrono::milliseconds(1), Total{});
         }
     }

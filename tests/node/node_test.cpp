@@ -76,7 +76,7 @@ private:
                 EXPECT_EQ(faulted.generation, 3);
                 fault_ = {faulted.step, std::string(faulted.reason)};
             },
-            [](const from_node::Diverged& diverged) { ADD_FAILURE() << diverged.detail; },
+            [](const from_node::Damaged& damaged) { ADD_FAILURE() << damaged.detail; },
             [](const auto&) {},
         };
         pipe_.receive([&](ByteView frames) { return wire::for_each_frame<from_node::Any>(frames, on_report); });

@@ -40,8 +40,8 @@ protected:
         const BinPtr bin = shelf.shelve(snapshot);
         queue(to_node::Load{.snapshot = bin->contents()});
         flush();
-        const auto diverged = reports<from_node::Diverged>();
-        return diverged.empty() ? "" : std::string(diverged.front().detail);
+        const auto damaged = reports<from_node::Damaged>();
+        return damaged.empty() ? "" : std::string(damaged.front().detail);
     }
 
     static std::string rich_snapshot() {
@@ -140,9 +140,9 @@ TEST_F(Node, ACopyThatLacksAModuleOrAnEntrySaysSo) {
     queue(to_node::Load{.shard = 1});
     queue_input(1, 2, {});
     flush();
-    const auto diverged = reports<from_node::Diverged>();
-    EXPECT_EQ(diverged.at(0).detail, "no such module");
-    EXPECT_EQ(diverged.at(1).detail, "an entry came out of order");
+    const auto damaged = reports<from_node::Damaged>();
+    EXPECT_EQ(damaged.at(0).detail, "no such module");
+    EXPECT_EQ(damaged.at(1).detail, "an entry came out of order");
 }
 
 TEST_F(Node, ASnapshotWithAnyByteFlippedIsRefused) {

@@ -129,8 +129,10 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [&](const from_node::Faulted& faulted) {
             fault_ = {faulted.shard, {faulted.step, std::string(faulted.reason)}};
         },
-        [&](const from_node::Diverged& diverged) { divergences.emplace_back(diverged.detail); },
-        [&](const from_node::Excused& excused) { divergences.emplace_back(excused.detail); },
+        [&](const from_node::Damaged& damaged) { divergences.emplace_back(damaged.detail); },
+        [&](const from_node::Differs& differs) {
+            if (!differs.detail.empty()) divergences.emplace_back(differs.detail);
+        },
         [&](const from_node::Census& census) { shards[census.shard].census = census.types; },
     };
     TANDEM_CHECK(wire::for_each_frame<from_node::Any>(reports, on_report).empty());

@@ -18,7 +18,15 @@ using testing::IsEmpty;
 // Counts down over all copies. The run that takes it to zero goes wrong.
 int runs_until_mishap = 0;
 
-enum class Deed : std::uint8_t { count, throw_by_mishap, differ_by_mishap, throw_always, set_timer, flood };
+enum class Deed : std::uint8_t {
+    count,
+    throw_by_mishap,
+    differ_by_mishap,
+    throw_always,
+    differ_always,
+    set_timer,
+    flood
+};
 
 struct Do {
     Deed deed = Deed::count;
@@ -40,6 +48,7 @@ struct Doer {
             throw std::runtime_error("mishap");
         }
         events += mishap && order.deed == Deed::differ_by_mishap ? 2 : 1;
+        if (order.deed == Deed::differ_always) events += static_cast<std::uint64_t>(-runs_until_mishap);
         if (order.deed == Deed::set_timer) ctx.after(9s, Do{});
         if (order.deed == Deed::flood) ctx.send("doer/sink", Do{.load = std::string(std::size_t{1} << 20U, 'x')});
         if (order.deed == Deed::flood && events < 70) ctx.send(ctx.self(), order);
@@ -99,6 +108,27 @@ protected:
         });
         return reason;
     }
+    std::uint64_t events() {
+        Doer doer;
+        call(name, request::Read{name}, [&](const answer::Any& answer) {
+            EXPECT_TRUE(decode_value(std::get<answer::State>(answer).state, doer));
+        });
+        return doer.events;
+    }
+    // Sends another process of the shard an input every 10 ms for 2 s, and returns the longest wait for one.
+    Duration neighbours_longest_wait() {
+        std::string neighbour = "doer/n";
+        while (cluster.shard_of(neighbour) != cluster.shard_of(name)) neighbour += 'n';
+        Duration longest{};
+        for (int input = 0; input < 200; ++input) {
+            client.send(neighbour, encode_message(Do{}), [&, sent = cluster.world().now()](const answer::Any& /*any*/) {
+                longest = std::max(longest, cluster.world().now() - sent);
+            });
+            cluster.run_for(10ms);
+        }
+        EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+        return longest;
+    }
     void step_clocks(Duration step) {
         for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).clock_error += step;
     }
@@ -118,22 +148,60 @@ protected:
 };
 
 TEST_F(OneProcess, AFaultOnAnyOneCopyCostsThatCopyAndParksNothing) {
-    for (int copy = 1; copy <= 3; ++copy) {
-        const Epoch before = cluster.plan_of(name).epoch;
-        const std::uint64_t evictions = rare_paths_taken()["fault not reproduced"];
+    for (int copy = 1; copy <= 4; ++copy) {
+        const std::uint64_t before = rare_paths_taken()["fault not reproduced"];
         runs_until_mishap = copy;
         order(Deed::throw_by_mishap);
-        EXPECT_GT(rare_paths_taken()["fault not reproduced"], evictions);
-        EXPECT_GT(cluster.plan_of(name).epoch, before);
+        EXPECT_EQ(rare_paths_taken()["fault not reproduced"], before + 1);
         EXPECT_EQ(why_parked(), "");
+        EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     }
-    EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4));
+    EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4, 5));
 }
 
-TEST_F(OneProcess, ABackupThatDiffersJoinsAgainAndThenLeadsWithoutContradiction) {
+TEST_F(OneProcess, AThrowCostsTwoCopiesAReloadAndTheNeighboursOnlyAHandOver) {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    const std::uint64_t spared = rare_paths_taken()["a copy parks a process without a reload"];
+    runs_until_mishap = 0;
+    client.send(name, encode_message(Do{Deed::throw_always}));
+    EXPECT_LT(neighbours_longest_wait(), 100ms);
+    EXPECT_EQ(rare_paths_taken()["a copy parks a process without a reload"], spared + 2);
+    EXPECT_THAT(why_parked(), HasSubstr("mishap"));
+    EXPECT_EQ(events(), 1);
+    EXPECT_EQ(cluster.divergences(), 0);
+}
+
+TEST_F(OneProcess, OneThatIsNotDeterministicParksAndEveryCopyGetsThePrimarysState) {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    const Epoch epoch = cluster.plan_of(name).epoch;
+    client.send(name, encode_message(Do{Deed::differ_always}));
+    EXPECT_LT(neighbours_longest_wait(), 50ms);
+    EXPECT_THAT(why_parked(), HasSubstr("not deterministic"));
+    EXPECT_EQ(cluster.plan_of(name).epoch, epoch);
+    for (int failover = 0; failover < 2; ++failover) {
+        cluster.power_off(cluster.primary_of(name).value());
+        order(Deed::differ_always);
+        EXPECT_EQ(events(), counts.back());
+    }
+    EXPECT_THAT(counts, testing::SizeIs(2));
+    EXPECT_EQ(cluster.divergences(), 3);
+}
+
+TEST_F(OneProcess, APrimaryThatAllTheBackupsContradictTakesTheirStateAndTheProcessParks) {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    runs_until_mishap = 1;
+    order(Deed::differ_by_mishap);
+    EXPECT_THAT(counts, ElementsAre(1, 3));
+    EXPECT_THAT(why_parked(), HasSubstr("not deterministic"));
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    EXPECT_EQ(events(), 2);
+    EXPECT_THAT(cluster.alerts(), testing::Contains(HasSubstr("is fetched again")).Times(1));
+}
+
+TEST_F(OneProcess, ABackupThatAloneDiffersIsRepairedAndThenLeadsWithoutContradiction) {
     runs_until_mishap = 2;
     order(Deed::differ_by_mishap);
-    EXPECT_THAT(cluster.alerts(), ElementsAre(HasSubstr(name)));
+    EXPECT_THAT(cluster.alerts(), ElementsAre(HasSubstr(name), HasSubstr("is fetched again")));
     for (int failover = 0; failover < 2; ++failover) {
         cluster.power_off(cluster.primary_of(name).value());
         order(Deed::count);

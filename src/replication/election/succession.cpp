@@ -19,8 +19,8 @@ template <class Suits>
 std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                              Suits&& suits) {
     const auto rank = [&](const Follower& follower) {
-        return std::tuple(follower.held < replica.log().committed(), follower.box != lane.plan_of(replica.shard()).home,
-                          mix(replica.shard(), follower.box));
+        return std::tuple(follower.differs, follower.held < replica.log().committed(),
+                          follower.box != lane.plan_of(replica.shard()).home, mix(replica.shard(), follower.box));
     };
     const Follower* best = nullptr;
     for (const Follower& follower : replicator.followers()) {

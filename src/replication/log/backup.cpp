@@ -29,7 +29,7 @@ bool Backup::compare(Position position) {
 void Backup::on(const peer::Append& append) {
     if (!is_open()) return;
     for_each_entry(append.entries, [&](const Entry& entry, ByteView bytes) { take(entry, bytes); });
-    learn(append.committed, append.kept);
+    learn(append.committed, append.kept, append.held_back);
     acknowledge();
 }
 
@@ -45,9 +45,10 @@ void Backup::take(const Entry& entry, ByteView bytes) {
     matched_ = entry.position.index;
 }
 
-void Backup::learn(LogIndex committed, std::uint64_t kept) {
+void Backup::learn(LogIndex committed, std::uint64_t kept, std::uint64_t held_back) {
     if (!matched_) return;
     replica_.keep_after(committed - std::min(kept, committed - LogIndex{}));
+    replica_.allow_replay_through(committed - std::min(held_back, committed - LogIndex{}));
     const LogIndex known = std::min(committed, *matched_);
     if (known > replica_.log().committed()) replica_.commit_through(known);
 }
@@ -59,11 +60,13 @@ void Backup::on(const peer::Probe& probe) {
         has_it = has_begun_ = true;
         matched_ = probe.sent.index;
     }
-    learn(probe.committed, probe.kept);
+    learn(probe.committed, probe.kept, probe.held_back);
+    replica_.catch_up_at_once();
     if (probe.ran_well && replica_.fault() && replica_.fault()->step == *probe.ran_well) {
         TANDEM_RARE("fault not reproduced");
         replica_.mark_damaged("a handler failed here, and not on the primary");
     }
+    if (probe.repairs == differs_at()) replica_.mark_damaged("it differs from the primary's");
     report_status(has_it ? std::nullopt : std::optional(probe.stamp));
 }
 
@@ -83,7 +86,8 @@ void Backup::acknowledge() {
 
 void Backup::sweep() {
     if (replica_.log().base().index < replica_.log().committed()) replica_.catch_up();
-    if (replica_.readiness() != reported_ || replica_.fault()) report_status(std::nullopt);
+    if (replica_.readiness() != reported_ || replica_.fault() || differs_at() != reported_difference_)
+        report_status(std::nullopt);
 }
 
 void Backup::report_status(std::optional<Instant> missed) {
@@ -93,16 +97,19 @@ void Backup::report_status(std::optional<Instant> missed) {
     const bool fault_stands = fault && fault->step.index <= log.committed();
     const LogIndex candidate = std::clamp(matched_.value_or(candidate_), log.committed(), log.last());
     reported_ = replica_.readiness();
-    lane_.send(box_of(term_), peer::Status{.shard = replica_.shard(),
-                                           .term = term_,
-                                           .held = held(),
-                                           .unbroken = matched_ && replica_.is_unbroken(),
-                                           .candidate = log.position_at(candidate),
-                                           .committed = log.committed(),
-                                           .executed = std::min(replica_.executed(), log.committed()),
-                                           .readiness = reported_,
-                                           .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
-                                           .missed = missed});
+    reported_difference_ = differs_at();
+    lane_.send(box_of(term_),
+               peer::Status{.shard = replica_.shard(),
+                            .term = term_,
+                            .held = held(),
+                            .unbroken = matched_ && replica_.is_unbroken(),
+                            .candidate = log.position_at(candidate),
+                            .committed = log.committed(),
+                            .executed = std::min(replica_.executed(), log.committed()),
+                            .readiness = reported_,
+                            .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
+                            .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
+                            .missed = missed});
 }
 
 }  // namespace tandem

@@ -24,9 +24,10 @@ private:
     // True if the log has this entry of the primary's, and so all before it.
     bool compare(Position position);
     void take(const Entry& entry, ByteView bytes);
-    void learn(LogIndex committed, std::uint64_t kept);
+    void learn(LogIndex committed, std::uint64_t kept, std::uint64_t held_back);
     void report_status(std::optional<Instant> missed);
     [[nodiscard]] LogIndex held() const;
+    [[nodiscard]] LogIndex differs_at() const { return replica_.difference().value_or(Difference{}).index; }
 
     LaneContext& lane_;
     Replica& replica_;
@@ -36,6 +37,7 @@ private:
     LogIndex candidate_{~std::uint64_t{0}};  // Those beyond this are known to be.
     LogIndex acknowledged_{};
     bool was_unbroken_ = false;
+    LogIndex reported_difference_{};
     peer::Readiness reported_ = peer::Readiness::opening;
 };
 

@@ -231,6 +231,7 @@ void Primary::sweep() {
     replica_.advance_clock_to(lane_.wall);
     if (replica_.time() > lane_.wall) aim_alarm();
     judge_own_fault();
+    judge_differences();
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
     Service* serving = service();
@@ -238,6 +239,30 @@ void Primary::sweep() {
     serving->channels.probe_overdue();
     if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
     if (const auto confirmed = serving->channels.take_confirmed()) log(*confirmed);
+}
+
+void Primary::on(Endpoint from, const peer::Status& status) {
+    replicator_->on(from.box, status);
+    judge_own_fault();
+}
+
+void Primary::judge_differences() {
+    if (const std::string* const process = find_divergent(replica_, *replicator_, divergence_logged_at_)) {
+        TANDEM_RARE("a process that is not deterministic parks");
+        const std::string reason =
+            *process + " is not deterministic: its copies came to differ. The status has an alert that names the event";
+        log(event::Divergence{*process, reason});
+        seal();
+        divergence_logged_at_ = replica_.log().last();
+    }
+    if (replica_.log().committed() < divergence_logged_at_) return;  // A repair from before that might differ again.
+    const std::optional<BoxId> odd = find_odd_copy(lane_, replica_, *replicator_);
+    if (odd == lane_.self.box) {
+        TANDEM_RARE("a primary is outvoted");
+        replica_.mark_damaged("it led, and all the backups agree on another state");
+    } else if (odd) {
+        replicator_->repair(*odd);
+    }
 }
 
 void Primary::judge_own_fault() {

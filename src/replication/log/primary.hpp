@@ -30,13 +30,14 @@ public:
     void on(Endpoint from, const peer::Confirm& confirm);
     void on(Endpoint from, const peer::Resend& resend);
     void on(Endpoint from, const peer::Ack& ack) { replicator_->on(from.box, ack); }
-    void on(Endpoint from, const peer::Status& status) { replicator_->on(from.box, status); }
+    void on(Endpoint from, const peer::Status& status);
     void on_new_primary_of(ShardId shard);
     // The node and the disk.
     void on(const from_node::Leading& leading);
     void on(const from_node::Executed& executed);
     void on(const from_node::Wake& wake);
     void on(const from_node::Propose& propose);
+    void on(const from_node::Faulted& /*faulted*/) { replicator_->probe_all(); }
     void on_synced() { replicator_->advance_commit(); }
 
     // After any of the above: lets out what is committed, then closes this turn's entry and ships it.
@@ -64,6 +65,7 @@ private:
     Service* service();
     void confirm_highest(Service& service, ShardId sender);
     void judge_own_fault();
+    void judge_differences();
     void aim_alarm();
     void set_alarm(WallTime at);
     [[nodiscard]] bool overloaded(const Service& service) const;
@@ -84,6 +86,7 @@ private:
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
     std::optional<Step> park_logged_;
+    LogIndex divergence_logged_at_{};
 };
 
 }  // namespace tandem

@@ -59,7 +59,7 @@ void Replica::append(const Entry& entry, ByteView bytes) {
 void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     log_.append(entry, bytes, write);
     advance_clock_to(entry.time);
-    if (auto park = park_in(entry)) uncommitted_parks_.emplace_back(entry.position.index, std::move(*park));
+    if (auto park = park_in(entry)) uncommitted_parks_.push_back({entry.position.index, std::move(*park)});
 }
 
 void Replica::skip_to(Position base) {
@@ -73,7 +73,6 @@ void Replica::skip_to(Position base) {
 
 void Replica::adopt(const Chain& chain) {
     skip_to(chain.start);
-    excused_through_ = chain.end.index;
     install({chain.start, lane_.ports.shelf().shelve(chain.snapshot)});
     for (const ByteView bytes : chain.entries) append(wire::Reader(bytes).get<Entry>(), bytes);
 }
@@ -81,7 +80,7 @@ void Replica::adopt(const Chain& chain) {
 void Replica::cut_after(LogIndex index) {
     TANDEM_RARE("log cut");
     log_.cut_after(index);
-    std::erase_if(uncommitted_parks_, [&](const auto& park) { return park.first > index; });
+    std::erase_if(uncommitted_parks_, [&](const PendingPark& pending) { return pending.logged_at > index; });
     if (fed_ > index) {
         TANDEM_RARE("former primary discards its state");
         reload();
@@ -91,14 +90,31 @@ void Replica::cut_after(LogIndex index) {
 void Replica::commit_through(LogIndex index) {
     log_.commit_through(index);
     save_committed_increment();
-    bool new_verdict = false;
-    while (!uncommitted_parks_.empty() && uncommitted_parks_.front().first <= index) {
-        latest_verdict_ = uncommitted_parks_.front().first;
-        verdicts_.push_back(std::move(uncommitted_parks_.front().second));
+    bool must_reload = false;
+    while (!uncommitted_parks_.empty() && uncommitted_parks_.front().logged_at <= index) {
+        PendingPark& pending = uncommitted_parks_.front();
+        must_reload |= !give_to_node(pending);
+        latest_verdict_ = pending.logged_at;
+        verdicts_.push_back(std::move(pending.park));
         uncommitted_parks_.erase(uncommitted_parks_.begin());
-        new_verdict = true;
     }
-    if (new_verdict) reload();
+    if (must_reload) reload();
+    catch_up();
+}
+
+bool Replica::give_to_node(PendingPark& pending) {
+    const LogIndex index = pending.park.step.index;
+    if (state_ != State::live) return state_ != State::faulted;  // The next Load will have it.
+    if (pending.given_to == load_generation_ || index <= loaded_at_) return true;
+    if (index <= fed_) return false;
+    TANDEM_RARE("a copy parks a process without a reload");
+    pending.given_to = load_generation_;
+    lane_.order(node_, to_node::Park{shard_, pending.park});
+    return true;
+}
+
+void Replica::catch_up_at_once() {
+    replay_at_ = {};
     catch_up();
 }
 
@@ -127,6 +143,8 @@ void Replica::trim() {
 
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
+    // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.
+    if (ahead) std::ranges::for_each(uncommitted_parks_, [&](PendingPark& pending) { give_to_node(pending); });
     feed();
     catch_up();
 }
@@ -135,14 +153,14 @@ void Replica::load(Position position, const BinPtr& snapshot) {
     state_ = State::live;
     trusts_own_snapshot_ = true;
     load_generation_ = ++lane_.last_generation;
-    fed_ = executed_ = position.index;
+    loaded_at_ = fed_ = executed_ = position.index;
     awaited_.clear();
     Shelved shelved;
     if (snapshot && !snapshot->view().empty()) {
         shelved = snapshot->contents();
         lane_.lend(node_, snapshot);
     }
-    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, verdicts_, excused_through_});
+    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, verdicts_});
 }
 
 void Replica::feed() {
@@ -151,7 +169,8 @@ void Replica::feed() {
         TANDEM_RARE("a late node is loaded again");
         return reload();
     }
-    for (const LogIndex limit = ahead_ ? log_.last() : log_.committed(); fed_ < limit; fed_ = fed_ + 1) {
+    for (const LogIndex limit = ahead_ ? log_.last() : std::min(log_.committed(), replayable_); fed_ < limit;
+         fed_ = fed_ + 1) {
         lane_.order(node_, to_node::Execute{log_.between(fed_, fed_ + 1)});
     }
     if (executed_ >= fed_ || (!awaited_.empty() && awaited_.back().through == fed_)) return;
@@ -167,6 +186,7 @@ void Replica::forget_node() {
     fed_ = executed_ = {};
     awaited_.clear();
     fault_.reset();
+    difference_.reset();
     taken_.reset();
     snapshot_requested_ = false;
 }
@@ -226,6 +246,7 @@ void Replica::on(const from_node::Faulted& faulted) {
     TANDEM_RARE("handler faulted");
     state_ = State::faulted;
     fault_ = event::Park{faulted.step, std::string(faulted.reason)};
+    difference_ = Difference{faulted.step.index, {}, std::string(faulted.process)};
     if (faulted.in_saving) retries_[faulted.step] = most_retries;  // That it ran before shows nothing.
 }
 
@@ -234,6 +255,16 @@ peer::SnapshotFrom Replica::snapshot_needed_from() const {
     // One of 0.4.0 has epoch zero, and takes no increment. One from before a fork is of another history.
     const bool is_usable = epoch_of(own.term) >= std::max(lane_.plan_of(shard_).forked, Epoch{1});
     return {snapshot_needed_from_, trusts_own_snapshot_ && is_usable ? own : Position{}};
+}
+
+void Replica::on(const from_node::Differs& differs) {
+    difference_ = differs.difference;
+    trusts_own_snapshot_ = !difference_;
+    if (!difference_) agreed_at_ = differs.index;
+    if (differs.detail.empty()) return;
+    TANDEM_RARE("a copy differs");
+    ++lane_.figures.divergences;
+    lane_.alert(fmt::format("in the copy of shard {}, {}", shard_, differs.detail));
 }
 
 void Replica::install(const ShardSnapshot& snapshot) {

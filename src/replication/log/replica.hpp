@@ -50,6 +50,10 @@ public:
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
     [[nodiscard]] const std::optional<event::Park>& fault() const { return fault_; }
+    // Whether the node has departed from the logged digests, or failed. And the entry at which it last ceased to
+    // differ.
+    [[nodiscard]] const std::optional<Difference>& difference() const { return difference_; }
+    [[nodiscard]] LogIndex agreed_at() const { return agreed_at_; }
     // The last committed entry that parks a process, as far as this copy has seen.
     [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }
     // About how long ago the node was given the oldest entry that it has not run.
@@ -68,7 +72,9 @@ public:
     void cut_after(LogIndex index);
     void note_synced(WriteNumber through) { log_.note_synced(through); }
     void commit_through(LogIndex index);
+    void allow_replay_through(LogIndex index) { replayable_ = std::max(replayable_, index); }
     void catch_up();
+    void catch_up_at_once();
     // Committed entries after this one stay in memory, as far as `kept_bytes` allows.
     void keep_after(LogIndex index) { kept_after_ = index; }
     [[nodiscard]] LogIndex kept_after() const { return std::clamp(kept_after_, log_.base().index, log_.committed()); }
@@ -81,6 +87,7 @@ public:
     void on_read(std::uint64_t ticket, const Holdings& holdings);
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);
+    void on(const from_node::Differs& differs);
     void on(const from_node::Snapshot& snapshot);
     void on(const from_node::SnapshotDue& /*due*/) { request_snapshot(true); }
 
@@ -104,6 +111,14 @@ private:
         Instant since;
     };
 
+    struct PendingPark {
+        LogIndex logged_at{};
+        event::Park park;
+        Generation given_to = 0;  // The load that has it already.
+    };
+
+    // False if it is too late, and the node must be loaded again.
+    bool give_to_node(PendingPark& pending);
     void open(const Holdings& holdings);
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
@@ -132,13 +147,15 @@ private:
     Log log_;
     ShardClock clock_;
     WriteNumber last_write_ = 0;
+    LogIndex loaded_at_{};
+    LogIndex replayable_{};
     LogIndex fed_{};
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
     std::map<Step, unsigned> retries_;
     Fifo<Awaited> awaited_;
     Instant replay_at_;
-    std::vector<std::pair<LogIndex, event::Park>> uncommitted_parks_;
+    std::vector<PendingPark> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
     std::optional<Position> copy_wanted_;  // What it may extend.
     std::optional<Position> installing_;
@@ -150,10 +167,10 @@ private:
     LogIndex snapshot_needed_from_{};
     LogIndex kept_after_{};
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
-    // No copy that ran the entries up to here is left, so there is nobody to copy from if they now run otherwise.
-    LogIndex excused_through_{};
     LogIndex latest_verdict_{};
     std::optional<event::Park> fault_;
+    std::optional<Difference> difference_;
+    LogIndex agreed_at_{};
 };
 
 }  // namespace tandem

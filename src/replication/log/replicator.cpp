@@ -52,8 +52,8 @@ void Replicator::ship(Follower& follower) {
     if (lane_.ports.is_congested({follower.box, lane_.self.lane}))
         return TANDEM_RARE("entries wait for a congested link");
     if (follower.window_start == follower.sent) follower.waiting_since = lane_.now;
-    lane_.send(follower.box,
-               peer::Append{replica_.shard(), term_, log.committed(), kept(), log.between(follower.sent, through)});
+    lane_.send(follower.box, peer::Append{replica_.shard(), term_, log.committed(), kept(), hold_back(follower),
+                                          log.between(follower.sent, through)});
     follower.sent = through;
     follower.appended_since_sweep = true;
 }
@@ -88,6 +88,10 @@ void Replicator::on(BoxId from, const peer::Status& status) {
     follower->knows_committed = status.committed;
     follower->executed = status.executed;
     follower->fault = status.fault;
+    follower->differs = status.difference.has_value();
+    if (status.difference) follower->difference = *status.difference;
+    choose_vanguard();
+    lane_.has_election |= replica_.state() == Replica::State::reading;  // This backup may now be fit to take over.
     if (status.missed && *status.missed >= follower->resent_at) rewind(*follower, status);
     ship(*follower);
 }
@@ -133,10 +137,46 @@ void Replicator::advance_commit() {
         lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - stuck_since_);
     stuck_since_ = committed < log.last() ? lane_.now : Instant::max();
     lane_.new_petition |= !term_has_committed();
+    const LogIndex verdict = replica_.latest_verdict();
+    const bool has_fault_committed = replica_.fault() && replica_.fault()->step.index > log.committed();
     replica_.commit_through(committed);
+    if (has_fault_committed || replica_.latest_verdict() != verdict) probe_all();
 }
 
-void Replicator::probe(Follower& follower, bool skips) {
+// Not the shard's home, which is the best box to take over.
+void Replicator::choose_vanguard() {
+    vanguard_.reset();
+    for (const Follower& follower : followers_) {
+        if (lane_.peers.misses(follower.box, lane_.now)) continue;
+        if (follower.fault && follower.knows_committed >= replica_.latest_verdict()) return vanguard_.reset();
+        if (follower.is_live() && (!vanguard_ || vanguard_ == lane_.plan_of(replica_.shard()).home))
+            vanguard_ = follower.box;
+    }
+}
+
+// Entries of earlier terms are not held back, or after a blackout most copies would replay at the pace of the probes.
+LogIndex Replicator::replayable_by(const Follower& follower) const {
+    const LogIndex committed = replica_.log().committed();
+    if (follower.box == vanguard_) return committed;
+    LogIndex survived = std::max(replica_.executed(), first_of_term_);
+    for (const Follower& other : followers_) survived = std::max(survived, other.executed);
+    return std::min(survived, committed);
+}
+
+std::uint64_t Replicator::hold_back(Follower& follower) const {
+    follower.may_replay = replayable_by(follower);
+    return replica_.log().committed() - follower.may_replay;
+}
+
+void Replicator::probe_all() {
+    for (Follower& follower : followers_) probe(follower);
+}
+
+void Replicator::repair(BoxId box) {
+    probe(*std::ranges::find(followers_, box, &Follower::box), false, true);
+}
+
+void Replicator::probe(Follower& follower, bool skips, bool repairs) {
     const Log& log = replica_.log();
     const bool ran_well = follower.fault &&
                           follower.knows_committed >= std::max(replica_.latest_verdict(), first_of_term_) &&
@@ -148,9 +188,11 @@ void Replicator::probe(Follower& follower, bool skips) {
                                          .term = term_,
                                          .committed = log.committed(),
                                          .kept = kept(),
+                                         .held_back = hold_back(follower),
                                          .sent = log.position_at(sent),
                                          .skips = skips,
                                          .ran_well = ran_well ? follower.fault : std::nullopt,
+                                         .repairs = repairs ? std::optional(follower.difference.index) : std::nullopt,
                                          .stamp = lane_.now});
 }
 
@@ -159,17 +201,21 @@ void Replicator::sweep() {
     const Log& log = replica_.log();
     std::size_t behind = 0;
     std::size_t ready = 0;
+    const bool one_differs = std::ranges::any_of(followers_, &Follower::differs);
+    choose_vanguard();
     for (Follower& follower : followers_) {
         const bool is_missed = lane_.peers.misses(follower.box, lane_.now);
         const bool quiet = !std::exchange(follower.appended_since_sweep, false);
         const bool owes = follower.held < log.last() && lane_.now - follower.waiting_since >= tuning.probe_after;
         const bool is_late = owes && follower.held < log.committed();
-        if (is_missed || is_late || follower.readiness != peer::Readiness::ready) follower.steady_since = lane_.now;
+        if (is_missed || is_late || follower.differs || follower.readiness != peer::Readiness::ready)
+            follower.steady_since = lane_.now;
         behind += !is_missed && follower.readiness == peer::Readiness::behind ? 1 : 0;
         ready += !is_missed && follower.readiness == peer::Readiness::ready ? 1 : 0;
 
-        const bool has_news = quiet && follower.knows_committed < log.committed();
-        const bool in_doubt = replica_.fault() || follower.fault || replica_.lag() > tuning.lag_that_unseats / 2;
+        const bool has_news =
+            quiet && (follower.knows_committed < log.committed() || follower.may_replay < replayable_by(follower));
+        const bool in_doubt = replica_.fault() || one_differs || replica_.lag() > tuning.lag_that_unseats / 2;
         const bool wanted = !is_missed && (owes || has_news || in_doubt);
         if (lane_.now - follower.probed_at >= (wanted ? tuning.probe_after : tuning.idle_probe_after)) probe(follower);
     }

@@ -29,6 +29,11 @@ public:
         LogIndex knows_committed{};
         LogIndex executed{};
         std::optional<Step> fault;
+        bool differs = false;
+        Difference difference;  // The latest, even if it is over.
+        LogIndex may_replay{};  // As it was last told.
+
+        [[nodiscard]] bool is_live() const { return readiness >= peer::Readiness::behind; }
     };
 
     // The map's epoch must be the term's, and the next entry appended its Begin. `votes` say where logs end.
@@ -48,12 +53,18 @@ public:
     void on(BoxId from, const peer::Status& status);
     void advance_commit();
     void sweep();
+    void probe_all();
+    // Tells a backup that differs to fetch a snapshot.
+    void repair(BoxId box);
 
 private:
     Follower* heed(BoxId from, Term term, LogIndex held, bool unbroken);
     void ship(Follower& follower);
     void rewind(Follower& follower, const peer::Status& status);
-    void probe(Follower& follower, bool skips = false);
+    void probe(Follower& follower, bool skips = false, bool repairs = false);
+    void choose_vanguard();
+    [[nodiscard]] LogIndex replayable_by(const Follower& follower) const;
+    std::uint64_t hold_back(Follower& follower) const;
     [[nodiscard]] std::uint64_t kept() const { return replica_.log().committed() - replica_.kept_after(); }
 
     LaneContext& lane_;
@@ -63,6 +74,9 @@ private:
     LogIndex saved_{};
     Instant stuck_since_ = Instant::max();  // An entry has waited for its commit from then on.
     bool every_backup_is_behind_ = false;
+    // The one backup that replays what no copy has survived yet. So a handler that fails spoils two copies, which is
+    // enough for a verdict, and the others go on with no reload.
+    std::optional<BoxId> vanguard_;
     boost::container::static_vector<Follower, most_members - 1> followers_;
 };
 

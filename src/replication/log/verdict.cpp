@@ -1,5 +1,7 @@
 #include "replication/log/verdict.hpp"
 
+#include <ranges>
+
 namespace tandem {
 
 Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
@@ -13,7 +15,43 @@ Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Repli
         if (follower.executed >= step.index || follower.fault > step) return Verdict::own_copy_is_at_fault;
         ++(follower.fault == step ? agreeing : awaited);
     }
-    return awaited == 0 || agreeing + 1 >= copies_per_shard ? Verdict::park : Verdict::undecided;
+    return awaited == 0 || agreeing != 0 ? Verdict::park : Verdict::undecided;
+}
+
+const std::string* find_divergent(const Replica& replica, const Replicator& replicator, LogIndex since) {
+    if (replica.difference()) return nullptr;
+    since = std::max({since, replica.agreed_at(), replica.latest_verdict(), replicator.first_of_term()});
+    const auto accuses = [&](const Replicator::Follower& follower) {
+        const Difference& difference = follower.difference;
+        return !difference.process.empty() && difference.index > since && difference.index <= replica.executed();
+    };
+    for (const Replicator::Follower& one : replicator.followers()) {
+        for (const Replicator::Follower& other : replicator.followers()) {
+            if (one.box == other.box || !accuses(one) || !accuses(other)) continue;
+            const bool together = one.difference.index == other.difference.index || (one.differs && other.differs);
+            if (together && one.difference.process == other.difference.process) return &one.difference.process;
+        }
+    }
+    return nullptr;
+}
+
+std::optional<BoxId> find_odd_copy(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
+    const auto is_in_touch = [&](const Replicator::Follower& follower) {
+        return !lane.peers.misses(follower.box, lane.now);
+    };
+    auto present = replicator.followers() | std::views::filter(is_in_touch);
+    const auto odd = std::ranges::find_if(present, &Replicator::Follower::differs);
+    // A primary that differs from its predecessor's digests first logs its own, which may set the others right.
+    if (odd == present.end() || replica.state() != Replica::State::live || replica.difference()) return std::nullopt;
+    const Difference& difference = odd->difference;
+    bool is_outvoted = difference.index > replicator.first_of_term() && std::ranges::distance(present) >= 2;
+    for (const Replicator::Follower& follower : present) {
+        if (!follower.is_live() || follower.executed < std::max(difference.index, replica.agreed_at()))
+            return std::nullopt;
+        is_outvoted &= follower.differs && follower.difference.index == difference.index &&
+                       follower.difference.total == difference.total;
+    }
+    return is_outvoted ? lane.self.box : odd->box;
 }
 
 }  // namespace tandem

@@ -16,18 +16,6 @@
 namespace tandem::runtime {
 namespace {
 
-std::string describe(const Turn& turn, const Mismatch& mismatch) {
-    if (mismatch.process.empty()) return "the primary ran events that this copy did not";
-    const std::string what =
-        mismatch.fingerprint == 0
-            ? fmt::format("the state of {}", mismatch.process)
-            : fmt::format("what {} did on {}", mismatch.process,
-                          name_of_message(turn.shard, turn.workspace.programs, mismatch.fingerprint));
-    return fmt::format("{}{} in entry {} differs from the primary's", what,
-                       mismatch.exact ? "" : ", or an event shortly before it,",
-                       static_cast<std::uint64_t>(mismatch.index));
-}
-
 class EventRunner {
 public:
     explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
@@ -43,6 +31,7 @@ public:
     void operator()(const event::Begin& begin) {
         shard_.random = static_cast<std::uint64_t>(begin.seed);
         shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
+        shard_.digests.expect_new_primary();
         if (shard_.in_format_2) format_2::leave(turn_);
     }
 
@@ -70,15 +59,19 @@ public:
 
     void operator()(const event::Park& /*park*/) {}
 
+    void operator()(const event::Divergence& divergence) {
+        Process* const process = shard_.processes.find(divergence.process);
+        if (process == nullptr || !process->is_alive()) return;
+        if (process->is_parked() && process->ties->parked->why != Parked::Why::quota) return;
+        park(turn_, *process, Parked::Why::state, std::string(divergence.reason));
+    }
+
     void operator()(const event::Note& note) {
         wire::Reader reader(note.payload);
         const auto kind = reader.get<NoteKind>();
         if (kind == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
         if (kind != NoteKind::digests) return shard_.keys.set_closed(kind == NoteKind::keys_closed);
-        if (const std::optional<Mismatch> mismatch = shard_.digests.check(reader.rest())) {
-            if (!turn_.is_excused) throw std::runtime_error(describe(turn_, *mismatch));
-            turn_.excused_difference = describe(turn_, *mismatch);
-        }
+        if (std::optional<Finding> finding = shard_.digests.check(reader.rest())) turn_.finding = std::move(finding);
         audit_sample(turn_);
     }
 
@@ -157,6 +150,18 @@ ByteView take_next_events(const ShardState& shard, ByteView& events) {
 }
 
 }  // namespace
+
+std::string describe(const Turn& turn, const Mismatch& mismatch) {
+    if (mismatch.process.empty()) return "the primary has run other events than this copy";
+    const std::string what =
+        mismatch.fingerprint == 0
+            ? fmt::format("the state of {}", mismatch.process)
+            : fmt::format("what {} did on {}", mismatch.process,
+                          name_of_message(turn.shard, turn.workspace.programs, mismatch.fingerprint));
+    return fmt::format("{}{} in entry {} differs from the primary's", what,
+                       mismatch.exact ? "" : ", or an event shortly before it,",
+                       static_cast<std::uint64_t>(mismatch.index));
+}
 
 void execute(Turn& turn, const Entry& entry) {
     ShardState& shard = turn.shard;

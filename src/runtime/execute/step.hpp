@@ -10,8 +10,10 @@ namespace tandem::runtime {
 // User code failed. The shard's state is now useless, since the step ran in part.
 class Fault : public std::runtime_error {
 public:
-    Fault(Step at, const std::string& reason) : std::runtime_error(reason), step(at) {}
+    Fault(Step at, std::string_view whose, const std::string& reason)
+        : std::runtime_error(reason), step(at), process(whose) {}
     Step step;
+    std::string process;
 };
 
 // Takes the entry's next step, and for as long as it lives tells the node's signal handlers whose code is running.
@@ -31,7 +33,7 @@ public:
     [[nodiscard]] std::string explain(std::string_view how) const {
         return std::string(activity_.process).append(" on ").append(activity_.doing).append(": ").append(how);
     }
-    [[noreturn]] void fail(std::string_view how) const { throw Fault(activity_.step, explain(how)); }
+    [[noreturn]] void fail(std::string_view how) const { throw Fault(activity_.step, activity_.process, explain(how)); }
 
 private:
     Activity& activity_;

@@ -16,7 +16,6 @@ struct Turn {
     Workspace& workspace;
     Buffer* outputs = nullptr;  // Null unless leading.
     std::span<const event::Park> parks;
-    bool is_excused = false;    // Differing from the logged digests does not stop it.
     std::uint32_t steps = 0;    // Taken so far in this entry.
     std::uint32_t ordinal = 0;  // Of the next step.
     std::uint32_t logged_runs = 0;
@@ -27,7 +26,7 @@ struct Turn {
     bool ticked = false;
     bool killed = false;
     std::optional<Pace> new_pace;  // For the primary to propose.
-    std::string excused_difference;
+    std::optional<Finding> finding;
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
 
@@ -41,7 +40,7 @@ struct Turn {
         for (const event::Park& park : parks) {
             if (park.step != Step{shard.position.index, ordinal}) continue;
             take_step();
-            shard.digests.count_park();
+            if (shard.in_format_2) shard.digests.count_park();
             return &park;
         }
         return nullptr;

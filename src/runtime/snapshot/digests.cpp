@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-#include "base/rare.hpp"
-
 namespace tandem::runtime {
 namespace {
 
+// Since format 3, the total before the first of its events follows.
 struct Note {
     std::uint64_t parks = 0;
     std::uint64_t first = 0;  // How many events came before these.
@@ -29,28 +28,41 @@ void Digests::propose(Buffer& note) {
     std::string digests(count_ - first, '\0');
     for (std::uint64_t event = first; char& digest : digests) digest = event_at(event++).digest();
     wire::put(note, Note{parks_, first, wire::Fixed64{total_}, digests});
+    wire::put(note, total_of(first));
+    owes_note_ = false;
 }
 
-std::optional<Mismatch> Digests::check(ByteView note) {
-    const std::optional<Note> theirs = wire::decode<Note>(note);
-    if (!theirs || theirs->parks != parks_) {
-        TANDEM_RARE("digests from before a park");
-        return std::nullopt;
-    }
-    const std::uint64_t end = theirs->first + theirs->digests.size();
-    if (end <= forgotten()) return std::nullopt;
-    if (end <= count_ && wire::Fixed64{event_at(end - 1).total} == theirs->total) {
-        forget(end - forgotten());
-        return std::nullopt;
-    }
-    if (trail_.empty()) return Mismatch{};
+wire::Fixed64 Digests::total_of(std::uint64_t events) const {
+    return wire::Fixed64{events == forgotten() ? forgotten_total_ : event_at(events - 1).total};
+}
+
+std::optional<Finding> Digests::check(ByteView note) {
+    wire::Reader reader(note);
+    const auto theirs = reader.get<Note>();
+    const std::uint64_t end = theirs.first + theirs.digests.size();
+    if (!reader.ok() || theirs.parks != parks_ || end < forgotten() || end < theirs.first) return std::nullopt;
+
     const std::uint64_t shared_end = std::min(end, count_);
-    for (std::uint64_t event = std::max(theirs->first, forgotten()); event < shared_end; ++event) {
-        if (event_at(event).digest() != theirs->digests[event - theirs->first]) {
-            return mismatch_at(event, true);
-        }
+    Finding finding{.total = total_of(shared_end)};
+    finding.differs = end > count_ || finding.total != theirs.total;
+    if (finding.differs && !differs_) {
+        const bool starts_alike = theirs.first >= forgotten() && theirs.first <= count_ &&
+                                  (reader.done() || reader.get<wire::Fixed64>() == total_of(theirs.first));
+        finding.cause = locate(theirs.first, theirs.digests, starts_alike);
     }
-    return mismatch_at(shared_end - 1, false);
+    forget(shared_end - forgotten());
+    const bool is_repeated = std::exchange(has_new_primary_, false) && finding.differs;
+    if (std::exchange(differs_, finding.differs) == finding.differs && !is_repeated) return std::nullopt;
+    return finding;
+}
+
+// After an earlier difference the events may be out of step, and the first unlike byte is then an innocent's.
+Mismatch Digests::locate(std::uint64_t first, ByteView digests, bool starts_alike) const {
+    const std::uint64_t shared_end = std::min(first + digests.size(), count_);
+    for (std::uint64_t event = std::max(first, forgotten()); event < shared_end; ++event) {
+        if (event_at(event).digest() != digests[event - first]) return mismatch_at(event, starts_alike);
+    }
+    return shared_end == forgotten() ? Mismatch{} : mismatch_at(shared_end - 1, false);
 }
 
 Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
@@ -64,6 +76,7 @@ Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
 
 void Digests::forget(std::size_t events) {
     constexpr std::size_t burst = 1024;
+    forgotten_total_ = static_cast<std::uint64_t>(total_of(forgotten() + events));
     trail_.consume(events * sizeof(Event));
     while (!kept_names_.empty() && kept_names_.front().events_before <= forgotten()) kept_names_.pop_front();
     if (events > burst && trail_.empty()) {  // The shard has gone quiet, so give the memory back.
@@ -79,7 +92,7 @@ void Digests::save(Buffer& out) const {
 }
 
 void Digests::load(wire::Reader& in) {
-    total_ = static_cast<std::uint64_t>(in.get<wire::Fixed64>());
+    forgotten_total_ = total_ = static_cast<std::uint64_t>(in.get<wire::Fixed64>());
     in.read(count_);
     in.read(parks_);
 }

@@ -19,6 +19,13 @@ struct Mismatch {
     LogIndex index{};
 };
 
+// What a logged note has shown that is news.
+struct Finding {
+    bool differs = false;
+    wire::Fixed64 total{};          // This copy's, at the note's last event.
+    std::optional<Mismatch> cause;  // If the copy agreed until now.
+};
+
 class Digests {
 public:
     // `process` is not copied, so it must stay where it is until `keep_name` has been called for it.
@@ -36,17 +43,21 @@ public:
     }
     // For a process that has ended, whose record may go before its events have been checked.
     void keep_name(const std::string& process);
-    // A park rewrites history from its step on, so notes that were made without it no longer apply.
+    // In format 2, notes that were made before a park rewrote history do not apply.
     void count_park() { ++parks_; }
 
-    [[nodiscard]] bool has_unproposed() const { return proposed_ < count_ && !trail_.empty(); }
+    [[nodiscard]] bool has_unproposed() const { return (proposed_ < count_ && !trail_.empty()) || owes_note_; }
     // Appends a note's payload, for the events since the last one.
     void propose(Buffer& note);
     // For a new primary: its predecessor may not have logged the last digests.
-    void propose_again() { proposed_ = 0; }
+    void propose_again() {
+        proposed_ = 0;
+        owes_note_ = differs_;  // So that the others learn what they are now compared with.
+    }
+    void expect_new_primary() { has_new_primary_ = true; }
 
     // Compares with a logged note, as far as this copy remembers the events, and then forgets them.
-    std::optional<Mismatch> check(ByteView note);
+    std::optional<Finding> check(ByteView note);
 
     // Where the next event will be recorded, for prefetching.
     [[nodiscard]] const void* end() const { return trail_.view().end(); }
@@ -74,6 +85,8 @@ private:
 
     [[nodiscard]] std::uint64_t forgotten() const { return count_ - trail_.size() / sizeof(Event); }
     [[nodiscard]] Event event_at(std::uint64_t event) const;
+    [[nodiscard]] wire::Fixed64 total_of(std::uint64_t events) const;
+    [[nodiscard]] Mismatch locate(std::uint64_t first, ByteView digests, bool starts_alike) const;
     [[nodiscard]] Mismatch mismatch_at(std::uint64_t event, bool exact) const;
     void forget(std::size_t events);
 
@@ -82,8 +95,12 @@ private:
     LogIndex latest_index_{};
     Buffer trail_;  // An Event for each of the latest, which have not been checked yet.
     std::uint64_t proposed_ = 0;
+    bool owes_note_ = false;
     Fifo<KeptName> kept_names_;
     std::uint64_t parks_ = 0;
+    std::uint64_t forgotten_total_ = 0;
+    bool differs_ = false;  // From the latest note.
+    bool has_new_primary_ = false;
 };
 
 }  // namespace tandem::runtime

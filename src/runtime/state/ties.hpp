@@ -30,7 +30,7 @@ using Mail = BasicEvent<std::string>;
 struct Parked {
     enum class Why : std::uint8_t {
         event,  // The first of the mail failed.
-        state,  // The state is too large, or a deploy could not convert it.
+        state,  // The state is too large or differs between copies, or a deploy could not convert it.
         quota,  // Back pressure. It ends by itself.
     };
     Why why = Why::event;

@@ -65,6 +65,10 @@ void replay_chain(const Chain& chain, const NodeOptions& node, const ReplayOptio
     for (const Entry& entry : entries) {
         runtime::Turn turn{shard, workspace, nullptr, parks};
         runtime::execute(turn, entry);
+        const std::optional<runtime::Mismatch> cause = turn.finding ? turn.finding->cause : std::nullopt;
+        if (cause && (!cause->exact || group_of(cause->process) == group_of(options.process))) {
+            throw std::runtime_error(runtime::describe(turn, *cause));
+        }
     }
     narrator.end();
 }
