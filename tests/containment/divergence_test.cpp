@@ -27,8 +27,9 @@ protected:
     void await_repair() {
         EXPECT_THAT(await_parking(culprit), HasSubstr("not deterministic"));
         const auto repairs = [&] {
-            return std::ranges::count_if(cluster.boxes(), [&](BoxId box) {
-                return os::read_file(cluster.log(box)).find("is fetched again") != std::string::npos;
+            const json::value alerts = cluster.status().at("alerts");
+            return std::ranges::count_if(alerts.as_array(), [](const json::value& alert) {
+                return alert.at("text").as_string().find("is fetched again") != json::string::npos;
             });
         };
         EXPECT_TRUE(eventually([&] { return repairs() == 3; }));
@@ -111,9 +112,11 @@ TEST_F(Divergence, ACrashOnSomeCopiesOnlyEndsWithTheEventWhollyDoneOrUndone) {
     for (int key = 0; key < 12; ++key) {
         const std::string name = fmt::format("account/{}", key);
         client.call(name, Misbehave{Way::crashes_on_some_copies});
-        const bool is_parked = summary_of(name).at("parked").is_object();
-        EXPECT_EQ(total_of(name), is_parked ? 0 : 1000);
-        done += is_parked ? 0 : 1;
+        const json::value parked = summary_of(name).at("parked");
+        const bool is_undone =
+            parked.is_object() && parked.at("reason").as_string().find("crashed") != json::string::npos;
+        EXPECT_EQ(total_of(name), is_undone ? 0 : 1000);
+        done += is_undone ? 0 : 1;
         expect_no_long_pause(bystanders);
     }
     cluster.wait_healthy();
@@ -131,7 +134,7 @@ TEST_P(OnlyOnReplay, CostsTheNeighboursNoMessage) {
     const std::string neighbour = name_on(cluster, apart, "account/neighbour");
     client.call(fickle, Add{0});
     OnlyOn these_nodes{.crashes = GetParam()};
-    for (const BoxId box : cluster.boxes_of(fickle)) {
+    for (const BoxId box : cluster.boxes()) {
         for (const pid_t node : nodes_of(box)) these_nodes.stacks.push_back(stack_of(node));
     }
     client.call(fickle, these_nodes);
