@@ -52,3 +52,20 @@ tried; it would take over a core. The price is that a node's restart replays mor
 
 On separate machines, lanes stalled while snapshots were being saved. We suspect that `io_submit` waits for ext4's journal
 when it writes to space that is allocated but unwritten, so such writes now go to the thread.
+
+## Is compression worth its 0.8 core?
+
+Every member compresses the same entries. We took 27 MB of entries from a journal of the grid (0.4.0, 100,000 processes) and compressed them again, on a busy machine.
+
+| LZ4's acceleration, on writes of 192 KiB | Size, of the plain | MB/s |
+|---|---|---|
+| **1** | 0.54 | 434 |
+| 4 | 0.61 | 628 |
+| 8 | 0.67 | 750 |
+| 32 | 0.84 | 1,211 |
+| 1, on pieces of 4 KiB | 0.58 | 457 |
+
+**Kept as it is.** Acceleration 8 would save about 0.3 core and write 22% more, and the snapshots with it. Without compression, four members would write about 1.45 GB/s at full size
+(reasoned), and the disk failed us above at less. Compressing only when the disk is busy would save nothing in the one case where the processor is short, since there both are.
+
+The last row shows the real saving. An entry of 4 KiB compresses nearly as well as a whole write, so its primary could compress it once, for the links and all four journals.

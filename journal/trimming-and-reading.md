@@ -58,3 +58,23 @@ A 32-core EPYC virtual machine, one virtio disk, ext4 without a journal, other b
 | Processor time of all 25, with making the entries | 1.3 to 1.5 cores |
 | Longest sync | 29 ms |
 | Reading 12 shards, the disk otherwise idle | 295, 296, 287 ms |
+
+## Reading once, with fewer and larger shards
+
+The journal's size now follows [what snapshots really cost](increments.md#when-to-write-a-new-base). A restarted box also reads every shard, and asks for all at once,
+so sorting on demand no longer spares anything. One store with 40 snapshots of 20 MiB and 549 MiB of journal, made of the grid's own bytes, was reopened and asked
+for every shard, twice each on a busy machine. Each row adds to the one before.
+
+| Change | All read, s | From the disk, MiB | Peak, MiB |
+|---|---|---|---|
+| 0.4.0 | 3.7, 3.5 | 2,125 | 1,806, 1,839 |
+| Batches of 64 MiB of snapshots | 3.5, 3.7 | 2,125 | 451, 451 |
+| Sort during the survey | 3.2, 2.9 | 1,594 | 354, 379 |
+| Leave the sorted copy in the page cache | 3.1, 2.2 | 1,331 | 362, 357 |
+| **Batches of 16 MiB** | 1.9, 1.9 | 1,331 | 234, 247 |
+
+The kernel writes a sorted copy back if it is still needed half a minute later; what that costs the journal was not measured. Snapshots have since been read
+straight into the bin that the node loads from, which spares the lane a copy.
+
+Each file is now read once, so what is left is their size. At full size, four copies of 4.7 GiB alone take about 11 s from a disk that gives 1.8 GB/s, and the journals
+can be larger still. To resume sooner, a shard would have to serve before its backups have read their snapshots (reasoned).

@@ -25,8 +25,8 @@ constexpr std::chrono::seconds longest_drain{60};
 constexpr timespec trimmer_interval{2, 0};
 constexpr rlim_t usual_descriptors = 16384;
 
-// A lane's shelf is a vast sparse file, of which a node maps 256 GiB at a time. Under a limit the kernel would kill the
-// host without a word, or no snapshot could ever be taken.
+// A lane's shelf is a vast sparse file, and its bins are mapped whole. Under a limit the kernel would kill the host
+// without a word, or a large snapshot could never be saved.
 void require_no_limit(int resource, std::string_view what) {
     rlimit limit{};
     ::getrlimit(resource, &limit);

@@ -53,7 +53,7 @@ protected:
         fs::remove_all(options.folder);
         reopen();
         const std::string first_mark = os::read_file(folder().high_water(1));
-        const fs::path segment = write_three_blocks();
+        fs::path segment = write_three_blocks();
         fs::remove(folder().high_water(0));
         os::replace_file(folder().high_water(1), first_mark);
         return segment;
