@@ -38,7 +38,8 @@ differs between a copy that grew it and one that loaded it, so copies would have
 ## The trap
 
 A park rewrites history: the step that ran, or began to, is replayed as not having run. A note made before that can arrive
-after it, and would condemn every copy at once. So a note carries its author's count of parks, and is ignored if that differs.
+after it, and would condemn every copy at once. So a note carried its author's count of parks, and was ignored if that differed. Since 0.5.0 a difference no longer stops a copy, and
+[the count is gone](one-process-pays.md#a-copy-that-differs).
 
 ## Evidence
 

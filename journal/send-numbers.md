@@ -44,10 +44,12 @@ hold, so an old journal yields its old numbers and draws. The new numbers start 
 
 ## Where it ends
 
+This section is of 0.4.0. [isolation.md](isolation.md) has since closed these, by the last design below.
+
 - The faulty process's own messages, and what they caused within its shard, follow the replay. A parked event's sends had
   left, and leave again if it is resumed.
 - A neighbour's message can be lost or repeated if the faulty process reaches a bound that they share, in one run and not in
-  the other. `tests/runtime/shared_bounds_test.cpp` shows a loss and a repeat for each:
+  the other. Stepped stories showed a loss and a repeat for each:
 
 | Bound | What the difference does |
 |---|---|
@@ -84,3 +86,9 @@ For an endless loop that is two more seconds, and with the failover a bystander 
 The same test with an extra send in place of the crash never ended. After the power cut the copy that was rebuilt from the
 disks failed the logged digests, was dismissed, and was rebuilt again, for ever. With no copy left that ran those entries,
 there is nobody to join. So a difference within the recovered log now raises an alert, and the shard goes on.
+
+## A log that has gone back in time
+
+Five data folders were restored from copies made a second apart, and 286 of 2,000 new messages vanished: a sender had gone further back than its
+receiver, and used numbers again. Only `tandem recover` made the numbers jump. Now every `Begin` raises them to its epoch times 2^40, which needs no
+knowledge of the loss, since a restart always begins an epoch. A number's varint takes six or seven bytes, once for each parcel.
