@@ -28,8 +28,8 @@ that is not covered goes the first way.
 A crash is undone in the same way if it is *clean*: the module's own code divided by zero, followed a null pointer, trapped or failed an assertion. No library is then half-way through a change.
 The object is leaked, up to 256 MiB for each node. Any other crash may have broken the heap, and ends the node.
 
-Caution was first left out of snapshots, on the reasoning that it never changes a result, and guessed from the parked processes on loading. Five of eight batches of simulator seeds failed: a copy
-that was loaded after a resume threw where its primary had not, and was taken to be sick.
+Caution was first left out of snapshots, on the reasoning that it never changes a result, and guessed from the parked processes on loading. Five of eight batches of simulator seeds failed, because a copy
+threw where its primary had not and was taken to be sick. Saving it cured them.
 
 ## A copy that differs
 
