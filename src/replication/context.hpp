@@ -11,6 +11,7 @@
 #include "cluster/map/map.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
+#include "replication/channels/relays.hpp"
 #include "replication/frames.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
@@ -59,6 +60,9 @@ struct LaneContext {
 
     template <class Frame>
     void send(Endpoint to, const Frame& frame, Traffic traffic = Traffic::log) {
+        if constexpr (peer::may_be_relayed<Frame>) {
+            if (relays.are_in_use() && to.box != self.box) return relays.send(to, frame);
+        }
         wire::put_frame<peer::Any>(to == self ? to_self : outbox(to, traffic), frame);
     }
     // To the lane on `box` that has the same shards as this one.
@@ -114,6 +118,7 @@ struct LaneContext {
     Buffer scratch;
     SpareBuffers spare_buffers;
     PeerWatch peers{self, ports, tuning};
+    Relays relays{*this};
     std::map<BinNumber, LentBin> lent_bins;
     std::size_t downloads = 0;  // Under way.
     Fifo<Unsynced> unsynced;

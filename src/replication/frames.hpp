@@ -183,7 +183,22 @@ struct Fetched {
     wire::Fixed64 ticket{};
 };
 
+// Carries one frame of the kinds that any lane may send to any other.
+struct Relayed {
+    Endpoint from;
+    Endpoint to;
+    std::uint32_t run = 0;     // Drawn at random when `from` starts.
+    std::uint64_t number = 0;  // It rises with each frame of that run.
+    std::uint8_t relays = 0;   // How many it has passed.
+    ByteView frame;
+};
+
+template <class Frame>
+constexpr bool may_be_relayed =
+    boost::mp11::mp_contains<std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads>,
+                             Frame>::value;
+
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
-                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched>;
+                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed>;
 
 }  // namespace tandem::peer

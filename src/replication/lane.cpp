@@ -43,6 +43,7 @@ void Lane::sweep() {
     if (!lane_.map) return;
     uploads_.sweep();
     lane_.peers.sweep(*lane_.map);
+    lane_.relays.sweep();
     for (Membership* membership : memberships_) {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());
@@ -136,6 +137,7 @@ void Lane::on_map(MapPtr map) {
     const MapPtr before = std::exchange(lane_.map, std::move(map));
     lane_.routes.follow(*lane_.map);
     place_shards(before.get());
+    lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
     lane_.has_election = true;
     for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) dispatch(from, frames.view());
 }
@@ -251,6 +253,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             to_primary(frame.from, from, frame);
         } else if constexpr (is_one_of<Frame, Answer, Busy>) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
+        } else if constexpr (std::is_same_v<Frame, Relayed>) {
+            if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
         } else if constexpr (std::is_same_v<Frame, Leads>) {

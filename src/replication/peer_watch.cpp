@@ -6,7 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration idle_after = 1s;
-constexpr Duration stranger_interval = 400ms;  // Between heartbeats to a lane that is no partner.
+constexpr int beats_for_a_relay = 3;           // There are many of those, and a late one stops no commit.
+constexpr Duration stranger_interval = 400ms;  // Between heartbeats to a lane that is not watched.
 constexpr Duration time_to_connect = 300ms;
 constexpr Duration longest_patience = 1s;
 constexpr Duration patience_with_a_live_box = 1s;
@@ -25,18 +26,28 @@ void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant n
     lanes_ = map.lanes;
     map_version_ = map.version;
     peers_.resize(std::max(peers_.size(), map.boxes.size() * lanes_));
-    for (const Endpoint endpoint : partners) {
+    watch(partners_, std::move(partners), &Peer::is_partner, now);
+    // A primary waits to hear that its members have this map.
+    for (const Endpoint endpoint : partners_) of(endpoint).sent_at = of(endpoint).heartbeat_at = {};
+}
+
+void PeerWatch::watch_relays(std::vector<Endpoint> relays, Instant now) {
+    watch(relays_, std::move(relays), &Peer::is_relay, now);
+}
+
+void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, bool Peer::*is_listed, Instant now) {
+    for (const Endpoint endpoint : fresh) {
         Peer& peer = of(endpoint);
-        if (!peer.is_partner) {
-            peer.heard_at = peer.echoed = now;
-            peer.gap = time_to_connect;
-            peer.owes = false;
-        }
-        peer.sent_at = peer.heartbeat_at = {};  // A primary waits to hear that its members have this map.
+        if (peer.*is_listed || peer.is_partner) continue;
+        peer.heard_at = peer.echoed = now;
+        peer.sent_at = peer.heartbeat_at = {};
+        peer.gap = time_to_connect;
+        peer.owes = false;
     }
-    for (const Endpoint endpoint : partners_) of(endpoint).is_partner = false;
-    partners_ = std::move(partners);
-    for (const Endpoint endpoint : partners_) of(endpoint).is_partner = true;
+    for (const Endpoint endpoint : std::exchange(list, std::move(fresh))) of(endpoint).*is_listed = false;
+    for (const Endpoint endpoint : list) of(endpoint).*is_listed = true;
+    watched_ = partners_;
+    std::ranges::copy_if(relays_, std::back_inserter(watched_), [&](Endpoint relay) { return !of(relay).is_partner; });
 }
 
 void PeerWatch::excuse(Duration own_stall, Instant now) {
@@ -61,7 +72,7 @@ std::optional<peer::Heartbeat> PeerWatch::on(Endpoint from, const peer::Heartbea
     // An echo from the future is meant for an earlier run of this machine.
     if (heartbeat.echo <= now && heartbeat.echo > peer.echoed) {
         // An echo waits for a heartbeat at each end. What it takes beyond that is the link's delay.
-        const Duration delay = (now - heartbeat.echo - 2 * peer.gap - 2 * announced_gap_) / 2;
+        const Duration delay = (now - heartbeat.echo - 2 * peer.gap - 2 * gap_to(peer)) / 2;
         peer.lateness = std::clamp(delay, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
         peer.echoed = heartbeat.echo;
     }
@@ -70,7 +81,7 @@ std::optional<peer::Heartbeat> PeerWatch::on(Endpoint from, const peer::Heartbea
     // While it was idle it echoed seldom, and that is not to count against it now that it has work.
     if (heartbeat.gap < peer.gap) peer.echoed = std::min(now, peer.echoed + (peer.gap - heartbeat.gap));
     peer.gap = heartbeat.gap;
-    if (peer.is_partner) return std::nullopt;
+    if (peer.is_watched()) return std::nullopt;
     return peer::Heartbeat{now, peer.their_stamp, {}, map_version_};
 }
 
@@ -78,23 +89,28 @@ Duration PeerWatch::own_gap(Instant now) const {
     return now - worked_at_ < idle_after ? tuning_.heartbeat : tuning_.idle_heartbeat;
 }
 
+Duration PeerWatch::gap_to(const Peer& peer) const {
+    if (peer.is_partner) return announced_gap_;
+    return peer.is_relay ? std::max(announced_gap_, beats_for_a_relay * tuning_.heartbeat) : stranger_interval;
+}
+
 std::optional<peer::Heartbeat> PeerWatch::on_sending(Endpoint to, Instant now) {
     Peer& peer = of(to);
     peer.sent_at = now;
     if (now < peer.heartbeat_at) return std::nullopt;
-    peer.heartbeat_at = now + (peer.is_partner ? tuning_.heartbeat : stranger_interval);
-    if (!peer.is_partner && !std::exchange(peer.owes, true)) peer.asked_at = now;
-    return peer::Heartbeat{now, peer.their_stamp, peer.is_partner ? announced_gap_ : stranger_interval, map_version_};
+    peer.heartbeat_at = now + (peer.is_watched() ? tuning_.heartbeat : stranger_interval);
+    if (!peer.is_watched() && !std::exchange(peer.owes, true)) peer.asked_at = now;
+    return peer::Heartbeat{now, peer.their_stamp, gap_to(peer), map_version_};
 }
 
 std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
     const Duration gap = own_gap(now);
     const Duration before = std::exchange(announced_gap_, gap);
     std::vector<Endpoint> owed;
-    for (const Endpoint endpoint : partners_) {
+    for (const Endpoint endpoint : watched_) {
         Peer& peer = of(endpoint);
-        ping_if_due(peer, now);
-        if (gap == before && now - peer.sent_at < gap) continue;
+        if (peer.is_partner) ping_if_due(peer, now);
+        if (gap == before && now - peer.sent_at < gap_to(peer)) continue;
         if (gap < before) peer.echoed = std::min(now, peer.echoed + (before - gap));
         peer.heartbeat_at = now;
         owed.push_back(endpoint);
@@ -112,7 +128,7 @@ std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
 }
 
 Instant PeerWatch::deadline(const Peer& peer, Duration patience) const {
-    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + announced_gap_;
+    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + gap_to(peer);
     return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
 }
 
@@ -135,9 +151,11 @@ Instant PeerWatch::missed_at(const Peer& peer, Duration patience) const {
 
 Instant PeerWatch::next_due(Instant now) const {
     Instant due = Instant::max();
-    for (const Endpoint endpoint : partners_) {
+    for (const Endpoint endpoint : watched_) {
         const Peer& peer = of(endpoint.box);
-        due = std::min({due, peer.sent_at + announced_gap_, next_ping(peer)});
+        due = std::min(due, peer.sent_at + gap_to(peer));
+        if (!peer.is_partner) continue;
+        due = std::min(due, next_ping(peer));
         if (const Instant missed = missed_at(peer, patience_); missed > now) due = std::min(due, missed);
     }
     return due;
@@ -147,6 +165,10 @@ bool PeerWatch::misses(BoxId box, Instant now, Duration patience) const {
     if (box == self_.box) return false;
     const Peer& peer = of(box);
     return !peer.is_partner || (now >= deadline(peer, patience) && now >= missed_at(peer, patience));
+}
+
+bool PeerWatch::is_late(BoxId box, Instant now, Duration patience) const {
+    return now >= deadline(of(box), patience);
 }
 
 bool PeerWatch::misses_any(Instant now) const {
@@ -170,8 +192,8 @@ void PeerWatch::sweep(const Map& map) {
 
 void PeerWatch::add_to(LaneReport& report, Instant now) const {
     for (const Peer& peer : peers_) {
-        if (!peer.is_partner && !peer.owes) continue;
-        const Duration length = now - (peer.is_partner ? deadline(peer, {}) : peer.asked_at);
+        if (!peer.is_watched() && !peer.owes) continue;
+        const Duration length = now - (peer.is_watched() ? deadline(peer, {}) : peer.asked_at);
         if (length > LaneReport::worth_reporting) note_stall(report.stalls, peer.endpoint.box, length);
     }
 }

@@ -1,8 +1,8 @@
 // Knows which other lanes this one is in touch with, in both directions. Partners, which share a shard with it, get
 // heartbeats all the time. One that is late is missed soon if its box does not answer a ping either, and otherwise only
-// after long, since taking shards from a lane that is merely busy adds to the work. Any other lane gets a heartbeat now
-// and then with its traffic, as nothing else would show a cut between just those two.
-// Time for which this lane itself stalled counts against nobody.
+// after long, since taking shards from a lane that is merely busy adds to the work. Relays get heartbeats too, less
+// often. Any other lane gets one now and then with its traffic, as nothing else would show a cut between just those
+// two. Time for which this lane itself stalled counts against nobody.
 #pragma once
 
 #include <vector>
@@ -21,6 +21,7 @@ public:
 
     void follow(const Map& map, std::vector<Endpoint> partners, Instant now);
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return partners_; }
+    void watch_relays(std::vector<Endpoint> relays, Instant now);
 
     void on_work(Instant now) { worked_at_ = now; }
     void excuse(Duration own_stall, Instant now);
@@ -38,6 +39,8 @@ public:
     [[nodiscard]] bool misses(BoxId box, Instant now, Duration patience) const;
     [[nodiscard]] bool misses(BoxId box, Instant now) const { return misses(box, now, patience_); }
     [[nodiscard]] bool misses_any(Instant now) const;
+    // Of a partner or a relay, whether or not its box answers pings.
+    [[nodiscard]] bool is_late(BoxId box, Instant now, Duration patience) const;
     [[nodiscard]] Duration patience() const { return patience_; }
     [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }
 
@@ -49,7 +52,8 @@ private:
     struct Peer {
         Endpoint endpoint;
         bool is_partner = false;
-        bool owes = false;  // An echo of `asked_at`, or of a later stamp. Not kept for partners.
+        bool is_relay = false;
+        bool owes = false;  // An echo of `asked_at`, or of a later stamp. Not kept for those that are watched.
         Instant sent_at;
         Instant heartbeat_at;  // When the next packet is to carry one.
         Instant heard_at;
@@ -61,11 +65,15 @@ private:
         Instant unanswered_since;  // The earliest ping that may be unanswered.
         Duration lateness{};       // The worst of late, fading.
         std::uint64_t map_version = 0;
+
+        [[nodiscard]] bool is_watched() const { return is_partner || is_relay; }
     };
 
     Peer& of(Endpoint endpoint);
     [[nodiscard]] const Peer& of(BoxId box) const { return peers_[std::size_t{box} * lanes_ + self_.lane]; }
+    void watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, bool Peer::*is_listed, Instant now);
     [[nodiscard]] Duration own_gap(Instant now) const;
+    [[nodiscard]] Duration gap_to(const Peer& peer) const;
     [[nodiscard]] Instant deadline(const Peer& peer, Duration patience) const;
     [[nodiscard]] Instant missed_at(const Peer& peer, Duration patience) const;
     [[nodiscard]] Instant next_ping(const Peer& peer) const;
@@ -78,6 +86,8 @@ private:
     std::uint64_t map_version_ = 0;
     std::vector<Peer> peers_;
     std::vector<Endpoint> partners_;
+    std::vector<Endpoint> relays_;
+    std::vector<Endpoint> watched_;  // Both of those.
     std::vector<Endpoint> overdue_;  // Other lanes that owe an echo.
     Instant worked_at_;
     Duration announced_gap_ = tuning_.idle_heartbeat;

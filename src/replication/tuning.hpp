@@ -35,6 +35,7 @@ struct Tuning {
     std::size_t chunk_bytes = 128U << 10U;     // Of a copy.
     std::size_t copy_bytes_per_ms = 400'000;   // What a lane's copies aim at together, however long the round trip.
     std::size_t copies_at_once = 4;            // Paces repair: snapshots that one lane fetches at a time.
+    std::size_t most_direct_boxes = 48;        // A larger cluster relays its messages through a grid.
 };
 
 }  // namespace tandem

@@ -56,6 +56,21 @@ void begin_delays(Cluster& cluster) {
     }
 }
 
+std::vector<std::uint64_t> packets_so_far(Cluster& cluster) {
+    std::vector<std::uint64_t> packets;
+    for (BoxId box = 0; box < cluster.box_count(); ++box) packets.push_back(cluster.network().packets(box));
+    return packets;
+}
+
+void print_packets(Cluster& cluster, const std::vector<std::uint64_t>& before, Duration length) {
+    std::vector<std::uint64_t> packets = packets_so_far(cluster);
+    std::ranges::transform(packets, before, packets.begin(), std::minus{});
+    const auto busiest = std::ranges::max_element(packets) - packets.begin();
+    std::ranges::sort(packets);
+    fmt::print("packets a second, in and out: {} on the median box, {} on the busiest, b{}\n",
+               packets[packets.size() / 2] / (length / 1s), packets.back() / (length / 1s), busiest);
+}
+
 bool measure(Shape shape, std::uint64_t seed, bool with_death) {
     Options options = options_for(shape, seed);
     options.shards = std::min<std::uint32_t>(options.shards, 2 * options.boxes);
@@ -68,9 +83,11 @@ bool measure(Shape shape, std::uint64_t seed, bool with_death) {
     workload.history().excuse({}, cluster.world().now());
 
     const Map before = cluster.map();
+    const std::vector<std::uint64_t> packets_before = packets_so_far(cluster);
     const Duration length = with_death ? 1s : quiet_run;
     if (with_death) cluster.power_off(static_cast<BoxId>(cluster.world().random().below(options.boxes)));
     cluster.run_for(length);
+    print_packets(cluster, packets_before, length);
     const Duration longest = workload.finish();
     const History& history = workload.history();
     fmt::print(

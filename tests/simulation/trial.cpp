@@ -97,14 +97,16 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     }
     const bool is_contest = shape == Shape::small && seed % 3 == 0;
     if (is_contest) std::tie(options.boxes, options.shards) = std::pair(random.one_of<BoxId>({4, 5, 7}), 1);
+    Load load = load_for(shape, random);
+    load.is_heavy = options.lane_tuning.window_bytes == tight_window && load.gap < 100ms;
+    // Relays lengthen each round trip, and tight windows would then carry less than a heavy load offers.
+    if (shape == Shape::small && seed % 5 < 2 && !load.is_heavy) options.lane_tuning.most_direct_boxes = 0;
     Cluster cluster(options);
     World& world = cluster.world();
     world.trace("seed {}: {} boxes of {} lanes, {} shards", seed, options.boxes, options.lanes, options.shards);
     world.trace("up to {} s for a packet, {} s for a sync; windows of {} bytes; inputs slow at {} bytes",
                 seconds(options.network_delay), seconds(options.sync_delay), options.lane_tuning.window_bytes,
                 options.lane_tuning.tail_that_slows);
-    Load load = load_for(shape, random);
-    load.is_heavy = options.lane_tuning.window_bytes == tight_window && load.gap < 100ms;
     Workload workload(cluster, load);
     Nemesis nemesis(cluster, workload);
     workload.start();

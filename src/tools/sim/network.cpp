@@ -19,6 +19,9 @@ std::uint64_t link_of(const Packet& packet) {
 }  // namespace
 
 void Network::send(Packet packet) {
+    ++packets_[packet.from.box];
+    ++packets_[packet.to.box];
+    if (packet.service == Service::log) senders_to_[packet.to.box].insert(packet.from.box);
     if (packet.service == Service::control) control_bytes_[packet.from.box] += packet.bytes.size();
     if (packet.service != Service::control) lane_bytes_to_[packet.to.box] += packet.bytes.size();
     const auto cut = cuts_.find({packet.from.box, packet.to.box});

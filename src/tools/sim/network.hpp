@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "tools/sim/options.hpp"
@@ -59,6 +60,11 @@ public:
 
     // Payload only, by sender.
     [[nodiscard]] std::uint64_t control_bytes(BoxId box) { return control_bytes_[box]; }
+    // Sent and received, of every service.
+    [[nodiscard]] std::uint64_t packets(BoxId box) { return packets_[box]; }
+    // How many boxes have sent to its lanes, other than to copy state.
+    [[nodiscard]] std::size_t senders_to(BoxId box) { return senders_to_[box].size(); }
+    void forget_senders() { senders_to_.clear(); }
     // All that lanes have sent to the box.
     [[nodiscard]] std::uint64_t lane_bytes_to(BoxId box) { return lane_bytes_to_[box]; }
 
@@ -74,6 +80,8 @@ private:
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
     boost::unordered_flat_map<BoxId, std::uint64_t> lane_bytes_to_;
+    boost::unordered_flat_map<BoxId, std::uint64_t> packets_;
+    boost::unordered_flat_map<BoxId, boost::unordered_flat_set<BoxId>> senders_to_;
     boost::unordered_flat_map<BoxId, Instant> held_until_;
 };
 
