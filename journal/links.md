@@ -53,4 +53,8 @@ time in handshakes (reasoned). A peer that is only slow to read causes no resend
 
 With the options of 6.15 refused, and cuts of 0.15 to 15 s made by nftables, packets passed both ways again after 5 to 64 ms, in 19 readings.
 
+The first version set a socket's options once it had connected, and `lossy_link` then waited 5.28 s. The first round trip sets TCP's pause, so they
+now go on before. The scenario then waited 3.79 s, and 1.41 s with the options of 6.15 refused. That is one run each, so the cause is not proven. In the
+failed run a link that lost half of its packets crawled for five seconds before either end was blamed.
+
 **Not measured:** the handshakes of 400 boxes, which share one thread in each box.

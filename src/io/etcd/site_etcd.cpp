@@ -67,7 +67,6 @@ Client::Dialled SiteEtcd::dial(BoxId endpoint) try {
     if (!address) return {};
     const asio::ip::address any = address->is_v4() ? asio::ip::address(asio::ip::address_v4()) : asio::ip::address_v6();
     os::Fd socket = net::begin_to_connect(any, {*address, url.port});
-    net::tune(socket.get());
     return {.socket = std::move(socket), .tls = url.has_tls ? &tls_ : nullptr, .host = url.host};
 } catch (const net::CallFailed&) {
     return {};

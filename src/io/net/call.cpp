@@ -30,8 +30,6 @@ void require_no_error(int error) {
                      error == ECONNREFUSED ? LinkFault::refused : LinkFault::unreachable);
 }
 
-}  // namespace
-
 void tune(int socket) {
     // A lane reads once a beat, so the kernel may never see cause to grow its 128 KiB buffer. Raising the low-water
     // mark for a moment grows it, where SO_RCVBUF would be capped at 208 KiB and end the kernel's own tuning.
@@ -48,9 +46,12 @@ void tune(int socket) {
     ::fcntl(socket, F_SETFD, FD_CLOEXEC);
 }
 
+}  // namespace
+
 os::Fd begin_to_connect(const asio::ip::address& from, const tcp::endpoint& to) {
     os::Fd socket(::socket(to.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (!socket) require_no_error(errno);
+    tune(socket.get());  // Now, since the first round trip sets the pause before a resend.
     // Otherwise each link would take a port of its own, and many boxes on one machine would run out.
     set_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     const tcp::endpoint source(from, 0);
@@ -97,13 +98,13 @@ asio::awaitable<os::Fd> Call::connect(asio::ip::address from, tcp::endpoint to) 
 }
 
 void Call::answer(tcp::socket socket) {
+    tune(socket.native_handle());
     adopt(os::Fd(socket.release()), Connection::Side::answering);
     expire_after(handshake_timeout);
 }
 
 void Call::adopt(os::Fd socket, Connection::Side side) {
     connection_ = std::make_unique<Connection>(std::move(socket), tls_, side);
-    tune(connection_->fd());
     watched_.assign(connection_->fd());
 }
 

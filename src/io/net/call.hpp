@@ -30,8 +30,6 @@ private:
 
 // A non-blocking socket. Throws CallFailed.
 os::Fd begin_to_connect(const asio::ip::address& from, const asio::ip::tcp::endpoint& to);
-// Sets the options of a connection between machines.
-void tune(int socket);
 
 // Its coroutines throw CallFailed or boost::system::system_error.
 class Call : public std::enable_shared_from_this<Call> {
