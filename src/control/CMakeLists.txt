@@ -1,1 +1,1 @@
-tandem_library(control tandem_etcd tandem_module tandem_net)
+tandem_library(control tandem_etcd tandem_module tandem_net tandem_storage)

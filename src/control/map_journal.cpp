@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "base/os/error.hpp"
 #include "base/wire.hpp"
+#include "io/storage/pages.hpp"
 
 namespace tandem {
 namespace {
@@ -34,9 +35,9 @@ os::File open_in(const std::filesystem::path& data, const char* name) {
 }
 
 std::optional<Record> read_record(const std::filesystem::path& file) {
-    if (!std::filesystem::exists(file)) return std::nullopt;
-    const std::string bytes = os::read_file(file);
-    const auto sealed = wire::Reader(bytes).get<Sealed>();
+    storage::Pages bytes;
+    if (const auto opened = storage::open_stored(file)) bytes.load(*opened, 0, opened->size());
+    const auto sealed = wire::Reader(bytes.view()).get<Sealed>();
     if (sealed.checksum != wire::Fixed64{hash64(sealed.record, sealed.format)}) return std::nullopt;
     if (sealed.format != format_version) {
         throw std::runtime_error(fmt::format("{} has format {}, but this version of Tandem reads format {}",

@@ -28,6 +28,7 @@ NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
 LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem::path& data, net::Listener& listener,
                        Control& control)
     : id_(id),
+      box_name_(config.boxes[config.self].name),
       control_(control),
       folder_(storage::lane_folder(data, id)),
       spill_({.file = os::spill_file_in(folder_)}),
@@ -72,7 +73,7 @@ void LaneThread::run(const std::stop_token& stop) {
         }
     } catch (const std::exception& error) {
         // After a failed write nothing that this box says can be trusted, so it says nothing more.
-        spdlog::critical("the host stops: {}", error.what());
+        spdlog::critical("the host of box {} stops: {}", box_name_, error.what());
         std::_Exit(EXIT_FAILURE);
     }
 }

@@ -72,6 +72,7 @@ private:
     void on_link_fault(Endpoint peer, net::LinkFault fault) override;
 
     LaneId id_;
+    const std::string box_name_;
     Control& control_;
     std::random_device entropy_;
     HostShelf shelf_;

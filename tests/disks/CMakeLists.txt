@@ -1,5 +1,5 @@
 tandem_add_module(hoarder hoarder.cpp)
 
-tandem_test(disks tandem_storage tandem_test_cluster)
+tandem_test(disks tandem_control tandem_test_cluster bad_sector)
 add_dependencies(disks_test hoarder)
 target_compile_definitions(disks_test PRIVATE HOARDER_MODULE="$<TARGET_FILE:hoarder>")

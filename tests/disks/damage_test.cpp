@@ -1,6 +1,8 @@
 // What clients and operators see of damaged files, in a running cluster.
 #include "base/page.hpp"
+#include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
+#include "storage/bad_sector.hpp"
 #include "storage/store_fixture.hpp"
 #include "support/eventually.hpp"
 #include "support/test_cluster.hpp"
@@ -50,6 +52,18 @@ TEST(Damage, AJournalThatIsDamagedOnEveryBoxIsSavedFromMemory) {
     cluster.start_all();
     cluster.wait_healthy();
     EXPECT_EQ(cluster.state("hoarder/a").at("total"), 7);
+}
+
+TEST(Damage, AnUnreadableSectorOfTheNewestMapLeavesTheMapBefore) {
+    const support::TempFolder data;
+    const BoxConfig config{.cluster_id = 7};
+    MapJournal(data.path(), config).write("first");
+    MapJournal(data.path(), config).write("second");
+    spoil(data / "map.1", 5);
+    EXPECT_EQ(MapJournal(data.path(), config).found(), "second");
+    spoil(data / "map.1", 0);
+    EXPECT_EQ(MapJournal(data.path(), config).found(), "first");
+    mend_sector();
 }
 
 TEST(Damage, AHostRefusesADataFolderInMemory) {

@@ -1,34 +1,7 @@
 // A disk that has lost the end of a log says so, and one that has not never does.
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <atomic>
-
 #include "base/page.hpp"
+#include "storage/bad_sector.hpp"
 #include "storage/store_fixture.hpp"
-
-namespace {
-
-// One page of one file gives this error to every read that includes it.
-struct BadSector {
-    std::atomic<ino_t> file = 0;
-    std::atomic<off_t> offset = 0;
-    std::atomic<int> error = 0;
-} bad_sector;
-
-}  // namespace
-
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved ones.
-extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
-    struct stat status {};
-    const bool includes_it = offset <= bad_sector.offset && bad_sector.offset < offset + static_cast<off_t>(size);
-    if (includes_it && ::fstat(file, &status) == 0 && status.st_ino == bad_sector.file) {
-        errno = bad_sector.error;
-        return -1;
-    }
-    return ::syscall(SYS_pread64, file, bytes, size, offset);
-}
 
 namespace tandem::storage {
 namespace {
@@ -37,15 +10,7 @@ namespace fs = std::filesystem;
 
 class HighWaterTest : public StoreFixture {
 protected:
-    ~HighWaterTest() override { bad_sector.file = 0; }
-
-    static void spoil(const fs::path& path, std::size_t page, int error = EIO) {
-        struct stat status {};
-        ASSERT_EQ(::stat(path.c_str(), &status), 0);
-        bad_sector.offset = static_cast<off_t>(page * page_bytes);
-        bad_sector.error = error;
-        bad_sector.file = status.st_ino;
-    }
+    ~HighWaterTest() override { mend_sector(); }
 
     // As `write_three_blocks`, but the power fails before the mark has caught up with any of them.
     fs::path write_three_unmarked_blocks() {
@@ -153,7 +118,7 @@ TEST_F(HighWaterTest, AnErrorThatIsNotDamageNamesTheFileAndGivesNothingUp) {
     spoil(write_three_blocks(), 3, ENOMEM);
     reopen();
     EXPECT_THAT([&] { read(1); }, testing::ThrowsMessage<std::system_error>(testing::HasSubstr("journal-0000000001")));
-    bad_sector.file = 0;
+    mend_sector();
     reopen();
     expect_complete(1);
 }

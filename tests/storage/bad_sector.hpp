@@ -1,0 +1,13 @@
+// Makes one page of one file give an error to every read of this program that includes it.
+#pragma once
+
+#include <cerrno>
+#include <filesystem>
+
+namespace tandem::storage {
+
+// In place of any earlier one.
+void spoil(const std::filesystem::path& path, std::size_t page, int error = EIO);
+void mend_sector();
+
+}  // namespace tandem::storage
