@@ -32,6 +32,10 @@ time. Before, all of a snapshot's work was one pause.
 | A million of 100 bytes, whole | 147 MB | 132 | 1.9 |
 | One of 64 MiB, a string | 67 MB | 25 | 10.3 |
 
+In a real cluster of three boxes with one shard of 500 MiB, the longest wait for a record was 813 ms in 0.4.0 and 171 ms now. That is one run each, on a machine with more
+work than cores, and other changes lie between the two (`tandem bench --boxes 3 --nodes 1 --shards 1 --processes 32000 --large 0 --skew 1.6 --rate 30000
+--journal-bytes 16000000 --seconds 25 --no-pin --consoles 20`).
+
 One process is still saved in one call, and a change to one byte of it writes all of it.
 
 **The hot path.** With two events in an entry, the first version was slower in all of three runs, by 5 to 23%. It read the fine clock twice and touched
