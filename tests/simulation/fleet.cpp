@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "simulation/trial.hpp"
 #include "simulation/workload.hpp"
 
 namespace tandem::sim {
@@ -10,7 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration time_to_adapt = 2s;
-constexpr Duration quiet_run = 15s;
+constexpr Duration quiet_run = 6s;
+constexpr Duration after_death = 1s;
 
 // A few machines have most of the delays, and over half have none.
 double delays_per_second(Random& random) {
@@ -71,40 +73,52 @@ void print_packets(Cluster& cluster, const std::vector<std::uint64_t>& before, D
                packets[packets.size() / 2] / (length / 1s), packets.back() / (length / 1s), busiest);
 }
 
-bool measure(Shape shape, std::uint64_t seed, bool with_death) {
-    Options options = options_for(shape, seed);
-    options.shards = std::min<std::uint32_t>(options.shards, 2 * options.boxes);
+// One part of the run, and what the map counted in it.
+struct Phase {
+    const char* name = nullptr;
+    Instant start;
+    Instant end;
+    std::uint32_t takeovers = 0;
+    std::uint32_t failovers = 0;
+};
+
+Phase run_phase(Cluster& cluster, const char* name, Duration length) {
+    const Map before = cluster.map();
+    const Instant start = cluster.world().now();
+    cluster.run_for(length);
+    return {name, start, start + length, cluster.map().takeovers - before.takeovers,
+            cluster.map().failovers - before.failovers};
+}
+
+}  // namespace
+
+bool measure_under_fleet_delays(BoxId boxes, std::uint64_t seed) {
+    Options options = options_for(Shape::four_hundred, seed);
+    options.boxes = boxes;
+    options.shards = 2 * boxes;
     Cluster cluster(options);
     Workload workload(cluster, {.cells = 2 * options.shards, .clients = 40, .gap = Duration(1s) / options.shards});
     cluster.run_until([&] { return cluster.at_rest(); });
     begin_delays(cluster);
     workload.start();
     cluster.run_for(time_to_adapt);
-    workload.history().excuse({}, cluster.world().now());
 
-    const Map before = cluster.map();
     const std::vector<std::uint64_t> packets_before = packets_so_far(cluster);
-    const Duration length = with_death ? 1s : quiet_run;
-    if (with_death) cluster.power_off(static_cast<BoxId>(cluster.world().random().below(options.boxes)));
-    cluster.run_for(length);
-    print_packets(cluster, packets_before, length);
-    const Duration longest = workload.finish();
-    const History& history = workload.history();
-    fmt::print(
-        "seed {}, {} for {} s: waits of {} ms at p99, {} at p99.9, {} at most; {} take-overs, {} boxes taken down, "
-        "{} replaced\n",
-        seed, with_death ? "a death" : "no fault", length / 1s, history.wait_at(0.99) / 1ms,
-        history.wait_at(0.999) / 1ms, longest / 1ms, cluster.map().takeovers - before.takeovers,
-        cluster.map().failovers - before.failovers, cluster.map_store().replaced().size());
+    const Phase quiet = run_phase(cluster, "no fault", quiet_run);
+    print_packets(cluster, packets_before, quiet_run);
+    cluster.run_for(300ms);  // Waits that began before the death are not to end after it.
+    cluster.power_off(static_cast<BoxId>(cluster.world().random().below(boxes)));
+    const Phase death = run_phase(cluster, "a death", after_death);
+    workload.finish();
+    for (const Phase& phase : {quiet, death}) {
+        const std::vector<Duration> waits = workload.history().waits_begun(phase.start, phase.end);
+        const auto at = [&](std::size_t thousandths) { return waits.at((waits.size() - 1) * thousandths / 1000) / 1ms; };
+        fmt::print("{}, {} s: waits of {} ms at p99, {} at p99.9, {} at most; {} take-overs; {} boxes taken down\n",
+                   phase.name, (phase.end - phase.start) / 1s, at(990), at(999), at(1000), phase.takeovers, phase.failovers);
+    }
+    fmt::print("{} boxes replaced, {} bytes copied\n", cluster.map_store().replaced().size(), cluster.bytes_copied());
     for (const std::string& problem : cluster.problems()) fmt::print("seed {} failed: {}\n", seed, problem);
     return cluster.problems().empty();
-}
-
-}  // namespace
-
-bool measure_under_fleet_delays(Shape shape, std::uint64_t seed) {
-    const bool is_sound = measure(shape, seed, false);
-    return measure(shape, seed, true) && is_sound;
 }
 
 }  // namespace tandem::sim

@@ -2,12 +2,12 @@
 // journal/fleet-delays.md says how the model was fitted.
 #pragma once
 
-#include "simulation/trial.hpp"
+#include "base/ids.hpp"
 
 namespace tandem::sim {
 
-// Runs the shape under those delays, first with no fault and then with a silent death. Prints what clients waited.
+// Runs so many boxes under those delays, first with no fault and then with a silent death. Prints what clients waited.
 // False if a promise was broken.
-bool measure_under_fleet_delays(Shape shape, std::uint64_t seed);
+bool measure_under_fleet_delays(BoxId boxes, std::uint64_t seed);
 
 }  // namespace tandem::sim

@@ -80,12 +80,13 @@ Duration History::check() {
     return check_waits();
 }
 
-Duration History::wait_at(double share) const {
+std::vector<Duration> History::waits_begun(Instant start, Instant end) const {
     std::vector<Duration> lengths;
-    lengths.reserve(waits_.size());
-    for (const Wait& wait : waits_) lengths.push_back(wait.end - wait.start);
+    for (const Wait& wait : waits_) {
+        if (wait.start >= start && wait.start < end) lengths.push_back(wait.end - wait.start);
+    }
     std::ranges::sort(lengths);
-    return lengths.at(static_cast<std::size_t>(share * static_cast<double>(lengths.size() - 1)));
+    return lengths;
 }
 
 void History::check_inputs(const std::string& name, const OfCell& cell) {

@@ -32,8 +32,8 @@ public:
     [[nodiscard]] bool complete() const;
     // Returns the longest wait.
     Duration check();
-    // After `check`: the wait that this share of them all, excused or not, does not exceed.
-    [[nodiscard]] Duration wait_at(double share) const;
+    // After `check`: the waits that began in this time, excused or not, shortest first.
+    [[nodiscard]] std::vector<Duration> waits_begun(Instant start, Instant end) const;
 
 private:
     struct Seen {

@@ -102,7 +102,7 @@ int main(int argc, char** argv) {
     Settings settings;
     std::optional<std::uint64_t> replay;
     bool frames = false;
-    bool fleet_delays = false;
+    tandem::BoxId fleet = 0;
     std::string bug;
     const std::map<std::string, Shape> shapes{
         {"small", Shape::small}, {"1000-nodes", Shape::thousand_nodes}, {"400-boxes", Shape::four_hundred}};
@@ -117,7 +117,7 @@ int main(int argc, char** argv) {
     app.add_flag("--rare", settings.rare, "List the rare paths reached and not reached");
     app.add_option("--plant", bug, "Switch on this bug, which the seeds must then find")
         ->check(CLI::IsMember(names_marked("TANDEM_PLANTED")));
-    app.add_flag("--fleet-delays", fleet_delays, "Measure the first seed's waits under the delays of real machines");
+    app.add_option("--fleet-delays", fleet, "Measure the first seed's waits on so many boxes, with real machines' delays")->check(CLI::Range(5, 1000));
     CLI::Option* replaying = app.add_option("--replay", replay, "Run this one seed, with a trace");
     app.add_flag("--frames", frames, "Trace every frame too")->needs(replaying);
     CLI11_PARSE(app, argc, argv);
@@ -125,7 +125,7 @@ int main(int argc, char** argv) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
     for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, name_the_seed);
     tandem::planted_bug = bug;
-    if (fleet_delays) return measure_under_fleet_delays(settings.shape, settings.first_seed) ? 0 : 1;
+    if (fleet > 0) return measure_under_fleet_delays(fleet, settings.first_seed) ? 0 : 1;
     if (!replay) return Campaign(settings).run() ? 0 : 1;
     running_seed = *replay;
     return run_trial(*replay, settings.shape, frames ? Trace::frames : Trace::events).problems.empty() ? 0 : 1;

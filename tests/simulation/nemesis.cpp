@@ -323,6 +323,11 @@ void Nemesis::lose_zone() {
 
 // Faults too short for the map to act on, one on the heels of another, so that claims, commits and restarts overlap.
 void Nemesis::harry_members() {
+    if (const BoxId box = pick_member(); random_.chance(0.4)) {
+        world_.trace("b{}'s frames are lost, or repeated long after", box);
+        cluster_.network().set_weather(box, {.scramble = 0.2});
+        undo_after(1500ms, [=, this] { cluster_.network().set_weather(box, {}); });
+    }
     Duration delay{};
     for (int strikes = 0; strikes < 30; ++strikes) {
         delay += random_.between({}, 120ms);
