@@ -14,15 +14,16 @@ struct ClusterTuning {
     using Ms = std::chrono::milliseconds;
 
     Duration heartbeat = Ms(40);
-    Duration silence = Ms(180);           // Until an observer accuses a box. Longer on a link that has been noisy.
-    Duration out_of_touch = Ms(1000);     // Until a box that nobody has heard of counts as absent.
-    Duration report = Ms(250);            // Between a box's reports, unless it has news.
-    Duration stall = Ms(500);             // Until a disk, a lane or a link that does not move counts against its box.
-    Duration longest_stall = Ms(15'000);  // The same while more than two boxes, but not most, have that trouble.
-    Duration swap_gap = Ms(20);           // Between swaps, other than a failover's.
-    Duration swap_retry = Ms(40);         // Until an unanswered swap is tried again.
-    Duration stand_in = Ms(400);          // Until the next in line does work that the coordinator leaves undone.
-    Duration probation = Ms(250);         // For how long a box that failed once must look well.
+    Duration silence = Ms(180);            // Until an observer accuses a box. Longer on a link that has been noisy.
+    Duration silence_if_noisy = Ms(1000);  // Until a box is dropped while many come and go, if shards have spares.
+    Duration out_of_touch = Ms(1000);      // Until a box that nobody has heard of counts as absent.
+    Duration report = Ms(250);             // Between a box's reports, unless it has news.
+    Duration stall = Ms(500);              // Until a disk, a lane or a link that does not move counts against its box.
+    Duration longest_stall = Ms(15'000);   // The same while more than two boxes, but not most, have that trouble.
+    Duration swap_gap = Ms(20);            // Between swaps, other than a failover's.
+    Duration swap_retry = Ms(40);          // Until an unanswered swap is tried again.
+    Duration stand_in = Ms(400);           // Until the next in line does work that the coordinator leaves undone.
+    Duration probation = Ms(250);          // For how long a box that failed once must look well.
     Duration longest_probation = Ms(30'000);
     Duration forgiveness = Ms(120'000);  // A box that stays up for this long loses its strikes.
     Duration grace = Ms(10'000);         // For how long a shard goes without its spare, in case the box returns.

@@ -103,7 +103,7 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
         plan_boxes(draft, conditions, config_.tuning, time);
         plan_shards(draft, conditions, rank == 0, now, time);
     }
-    plan_changes(draft, rank == 0, now);
+    plan_changes(draft, rank == 0, now, time);
     // An unanswered swap may have been made. Unless another settles that, it would spring on the next real failover.
     if (attempt_ && !draft.changed() && roster_.in_touch(now)) {
         TANDEM_RARE("coordinator: settles a swap that is no longer wanted");
@@ -145,7 +145,7 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
     if (may_move && draft.map().failovers == draft.base().failovers) planner.move_some();
 }
 
-void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
+void Coordinator::plan_changes(Draft& draft, bool leads, Instant now, WallTime time) {
     std::size_t made = 0;
     for (auto entry = requests_.begin(); entry != requests_.end() && made < changes_per_swap;) {
         const auto& [id, request] = *entry;
@@ -167,6 +167,9 @@ void Coordinator::plan_changes(Draft& draft, bool leads, Instant now) {
             if (leads) post_.send(request.from, agent_frame::RefuseChange{id, request.map_version, *refusal});
             entry = requests_.erase(entry);
             continue;
+        }
+        for (const BoxId box : box_ids(draft.map().boxes.size())) {
+            if (trial.boxes[box].state != draft.map().boxes[box].state) trial.boxes[box].since = time;
         }
         if (trial.changes_made.size() >= changes_remembered) trial.changes_made.erase(trial.changes_made.begin());
         trial.changes_made.push_back(id);

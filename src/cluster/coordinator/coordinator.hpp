@@ -43,7 +43,7 @@ private:
 
     void plan(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time);
     void plan_shards(Draft& draft, const std::vector<Condition>& conditions, bool leads, Instant now, WallTime time);
-    void plan_changes(Draft& draft, bool leads, Instant now);
+    void plan_changes(Draft& draft, bool leads, Instant now, WallTime time);
     [[nodiscard]] std::optional<std::string> objection_to(const change::Any& change, const Map& map, Instant now) const;
     [[nodiscard]] Instant earliest_swap(const Draft& draft, std::size_t rank, Instant now);
     void call_roll(Instant now);

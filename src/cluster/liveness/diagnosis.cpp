@@ -17,6 +17,12 @@ Duration own_stall(const agent_frame::Report& report) {
     return std::max(report.disk_stall, report.lane_stall);
 }
 
+// More boxes have lately been taken down, and come back, than are ever taken to be faulty.
+bool is_noisy(const Map& map) {
+    const auto came_back = [](const Box& box) { return box.serves() && box.strikes > 0; };
+    return std::cmp_greater(std::ranges::count_if(map.boxes, came_back), faulty_at_once);
+}
+
 bool takes_a_copy(const Map& map, BoxId box) {
     return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
         const Member* member = plan.find(box);
@@ -76,10 +82,13 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         const Witness& witness = witnesses_[box];
         if (now - witness.received <= reports_missed * tuning_.report) conditions[box].report = &witness.report;
     }
+    const Duration delay = map.spares > 0 && is_noisy(map) ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
     for (const BoxId box : roster_.boxes()) {
-        if (!is_silent(box, map, conditions, now)) continue;
-        conditions[box].fault = BoxFault::silent;
-        witnesses_[box].was_silent = now;
+        Witness& witness = witnesses_[box];
+        witness.silent_since = is_silent(box, map, conditions, now) ? std::min(witness.silent_since, now) : far_ahead;
+        if (witness.silent_since == far_ahead) continue;
+        witness.was_silent = now;
+        if (witness.is_down || now - witness.silent_since >= delay) conditions[box].fault = BoxFault::silent;
     }
     judge_stalls(map, conditions, now);
     for (const BoxId box : roster_.boxes()) {

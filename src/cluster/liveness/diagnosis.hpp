@@ -44,6 +44,7 @@ private:
         Instant received = long_ago;
         Instant well_since = far_ahead;
         Instant at_fault = long_ago;
+        Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
         Instant set_aside = long_ago;
         Instant returned = long_ago;

@@ -16,7 +16,7 @@ public:
     BoxPlanner(Draft& draft, const ClusterTuning& tuning, WallTime time)
         : draft_(draft), tuning_(tuning), time_(time) {}
 
-    void plan(BoxId id, const Condition& condition) {
+    void note_faults(BoxId id, const Condition& condition) {
         if (box(id).state == BoxState::removed) return;
         const agent_frame::Report* report = condition.report;
         if (report != nullptr && report->incarnation != box(id).incarnation &&
@@ -24,7 +24,10 @@ public:
             record_restart(id, report->incarnation);
         }
         if (box(id).serves() && condition.fault != BoxFault::none) take_down(id, condition.fault, condition.evidence);
-        const bool ready = condition.well && report->incarnation == box(id).incarnation;
+    }
+
+    void note_recovery(BoxId id, const Condition& condition) {
+        const bool ready = condition.well && condition.report->incarnation == box(id).incarnation;
         if (box(id).state == BoxState::down && ready && (condition.well_for >= probation(id) || is_needed(id))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
         }
@@ -75,11 +78,15 @@ private:
         return std::cmp_less(std::ranges::count_if(draft_.map().boxes, &Box::serves), count);
     }
 
-    // Whether shards stand still for want of it.
+    // Whether shards stand still for want of it, or would have to be copied. A copy is better than a slow box.
     [[nodiscard]] bool is_needed(BoxId id) const {
-        const bool needed =
-            fewer_serve_than(copies_per_shard) ||
-            std::ranges::any_of(draft_.base().shards, [&](const ShardPlan& plan) { return plan.find(id) != nullptr; });
+        const auto lacks_it = [&](const ShardPlan& plan) {
+            if (plan.find(id) != nullptr) return true;
+            if (box(id).is_set_aside() || !plan.names(id)) return false;
+            const auto serves = [&](Member member) { return box(member.box).serves(); };
+            return std::cmp_less(std::ranges::count_if(plan.members(), serves), copies_per_shard);
+        };
+        const bool needed = fewer_serve_than(copies_per_shard) || std::ranges::any_of(draft_.base().shards, lacks_it);
         if (!needed || draft_.base().boxes[id].serves()) return false;
         TANDEM_RARE("map: a box is needed before its probation ends");
         return true;
@@ -98,7 +105,8 @@ private:
 
 void plan_boxes(Draft& draft, const std::vector<Condition>& conditions, const ClusterTuning& tuning, WallTime time) {
     BoxPlanner planner(draft, tuning, time);
-    for (const BoxId box : box_ids(conditions.size())) planner.plan(box, conditions[box]);
+    for (const BoxId box : box_ids(conditions.size())) planner.note_faults(box, conditions[box]);
+    for (const BoxId box : box_ids(conditions.size())) planner.note_recovery(box, conditions[box]);
 }
 
 }  // namespace tandem
