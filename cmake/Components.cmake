@@ -31,10 +31,11 @@ set(TANDEM_CLUSTER_TEST LABELS cluster PROCESSORS 8 TIMEOUT 900)
 # How many of the simulator's seeds, from 0 on, every change must pass.
 set(TANDEM_FIXED_SEEDS 1000)
 
-# tandem_test(NAME DEPENDENCY... [ALONE FILTER]): the GoogleTest program NAME_test, from this folder's *_test.cpp files.
-# The cases that match FILTER churn through memory or the disk, which would stall other clusters, so they run alone.
+# tandem_test(NAME DEPENDENCY... [ALONE FILTER] [UNITS FILTER]): the GoogleTest program NAME_test, from this folder's
+# *_test.cpp files. The ALONE cases churn through memory or the disk, which would stall other clusters, so they run
+# alone. The UNITS start no cluster although others of the program do, so they take one processor each.
 function(tandem_test name)
-    cmake_parse_arguments(PARSE_ARGV 1 test "" ALONE "")
+    cmake_parse_arguments(PARSE_ARGV 1 test "" "ALONE;UNITS" "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
     add_executable(${name}_test ${sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
@@ -45,7 +46,10 @@ function(tandem_test name)
         set(properties ${TANDEM_CLUSTER_TEST})
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-${test_ALONE}" PROPERTIES ${properties})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-${test_ALONE}:${test_UNITS}" PROPERTIES ${properties})
+    if(test_UNITS)
+        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_UNITS} PROPERTIES TIMEOUT 900)
+    endif()
     if(test_ALONE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_ALONE} PROPERTIES ${properties} RUN_SERIAL ON)
     endif()
