@@ -1,6 +1,6 @@
 add_library(tandem_trials STATIC cell.cpp fleet.cpp history.cpp markers.cpp nemesis.cpp trial.cpp workload.cpp)
 target_include_directories(tandem_trials PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-set_property(SOURCE markers.cpp PROPERTY COMPILE_DEFINITIONS TANDEM_SOURCES="${PROJECT_SOURCE_DIR}/src")
+set_property(SOURCE markers.cpp PROPERTY COMPILE_DEFINITIONS TANDEM_SOURCES="${PROJECT_SOURCE_DIR}")
 target_link_libraries(tandem_trials PUBLIC tandem_sim)
 
 add_executable(tandem-simulate main.cpp)
@@ -9,3 +9,14 @@ target_link_libraries(tandem-simulate PRIVATE tandem_planted tandem_trials)
 tandem_test(simulation tandem_trials)
 target_sources(simulation_test PRIVATE story.cpp)
 set_property(SOURCE seeds_test.cpp PROPERTY COMPILE_DEFINITIONS FIXED_SEEDS=${TANDEM_FIXED_SEEDS})
+
+# So that no story passes on its own seed alone. The large ones, and those that draw many seeds themselves, are left out.
+foreach(seed 1 2)
+    foreach(part RANGE 3)
+        add_test(NAME simulation.StoriesOnSeed${seed}.Part${part}
+                 COMMAND simulation_test --gtest_random_seed=${seed}
+                         --gtest_filter=-Fixed/*:Simulator.*:Shapes.*:AHundred/*:OneProcess.*:*WhoeverDies)
+        set_tests_properties(simulation.StoriesOnSeed${seed}.Part${part} PROPERTIES TIMEOUT 900
+                             ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}")
+    endforeach()
+endforeach()

@@ -104,6 +104,20 @@ TEST(ConfirmedChange, AddsABoxToFourOfWhichOneIsDeadAndOneIsStuck) {
     EXPECT_THAT(story.cluster.problems(), IsEmpty());
 }
 
+TEST(ConfirmedChange, OfTwoThatConflictOneIsMadeAndOneRefused) {
+    const ExpectRarePath rare_path("coordinator: a change waits for the map of one that it conflicts with");
+    Story story;
+    std::vector<std::optional<std::string>> refusals;
+    story.cluster.map_store().set_down(true);
+    for (const BoxId box : {3, 4}) {
+        story.cluster.host(box)->request(add_token, [&](const auto& refusal) { refusals.push_back(refusal); });
+    }
+    story.cluster.run_for(100ms);
+    story.cluster.map_store().set_down(false);
+    story.cluster.run_for(3s);
+    EXPECT_THAT(refusals, testing::UnorderedElementsAre(std::nullopt, Optional(HasSubstr("already a token"))));
+}
+
 TEST(ConfirmedChange, IsOnlyUnknownWhileThreeDisksAreStuck) {
     Story story(with_boxes(5));
     for (const BoxId box : {2, 3, 4}) story.cluster.set_disk_stuck(box, true);

@@ -59,6 +59,7 @@ std::set<ModuleHash> running_modules(Story& story) {
 }
 
 TEST(Deploy, WhoseGatewayDiesAtAnyMomentSwitchesEveryShardOrNone) {
+    const ExpectRarePath rare_path("a deploy is finished by another gateway");
     std::set<std::string> outcomes;
     for (std::uint64_t seed = 0;; ++seed) {
         Story story(with_boxes(5, seed));

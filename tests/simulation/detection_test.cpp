@@ -32,6 +32,21 @@ TEST(Detection, TheCoordinatorAndItsDeputyDyingTogetherCostNoSecondTimeout) {
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(0, 1));
 }
 
+TEST(Detection, OnceSeveralBoxesHaveComeBackOneMustBeAwayForASecond) {
+    Story story(with_boxes(12), busy);
+    story.workload.start();
+    for (BoxId box = 4; box < 12; ++box) {
+        story.cluster.pause(box, 600ms);
+        story.cluster.run_for(1500ms);
+    }
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4, 5, 6));
+    story.cluster.power_off(11);
+    story.cluster.run_for(1200ms);
+    EXPECT_FALSE(story.cluster.map().boxes[11].serves());
+    EXPECT_EQ(story.cluster.bytes_copied(), 0);
+    EXPECT_LT(story.finish(), 150ms);
+}
+
 TEST(Detection, AResetCountsAtOnce) {
     Story story(with_boxes(12));
     story.cluster.crash(11);

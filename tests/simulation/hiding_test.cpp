@@ -187,6 +187,7 @@ TEST_P(EitherWay, TwoDeathsJustAfterACutHasHealedAreSurvived) {
 }
 
 TEST_P(EitherWay, TwoDeathsDuringOrJustAfterADrainAreSurvived) {
+    const ExpectRarePath rare_path("map: a drained box is called back");
     for (const Duration delay : {0ms, 150ms, 3000ms}) {
         SCOPED_TRACE(seconds(delay));
         for_each_pair(5, 4, [&](BoxId one, BoxId other) {

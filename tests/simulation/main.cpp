@@ -40,7 +40,7 @@ extern "C" void name_the_seed(int signal) {
 
 void print_rare_paths(const std::map<std::string, std::uint64_t>& taken) {
     for (const auto& [name, count] : taken) fmt::print("{:12}  {}\n", count, name);
-    for (const std::string& name : names_marked("TANDEM_RARE")) {
+    for (const std::string& name : names_marked("TANDEM_RARE(")) {
         if (!taken.contains(name)) fmt::print("{:>12}  {}\n", "not reached", name);
     }
 }
@@ -116,8 +116,10 @@ int main(int argc, char** argv) {
         ->transform(CLI::CheckedTransformer(shapes).description(""));
     app.add_flag("--rare", settings.rare, "List the rare paths reached and not reached");
     app.add_option("--plant", bug, "Switch on this bug, which the seeds must then find")
-        ->check(CLI::IsMember(names_marked("TANDEM_PLANTED")));
-    app.add_option("--fleet-delays", fleet, "Measure the first seed's waits on so many boxes, with real machines' delays")->check(CLI::Range(5, 1000));
+        ->check(CLI::IsMember(names_marked("TANDEM_PLANTED(")));
+    app.add_option("--fleet-delays", fleet,
+                   "Measure the first seed's waits on so many boxes, with real machines' delays")
+        ->check(CLI::Range(5, 1000));
     CLI::Option* replaying = app.add_option("--replay", replay, "Run this one seed, with a trace");
     app.add_flag("--frames", frames, "Trace every frame too")->needs(replaying);
     CLI11_PARSE(app, argc, argv);

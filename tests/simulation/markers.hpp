@@ -1,4 +1,4 @@
-// Finds the places that the product's sources mark for the simulator.
+// Finds the places that the sources mark for the simulator.
 #pragma once
 
 #include <set>
@@ -6,7 +6,7 @@
 
 namespace tandem::sim {
 
-// Every NAME for which the sources say `macro("NAME")`.
-std::set<std::string> names_marked(std::string_view macro);
+// Every NAME for which a file under `folder` of the repository says `opening"NAME"`.
+std::set<std::string> names_marked(std::string_view opening, std::string_view folder = "src");
 
 }  // namespace tandem::sim

@@ -98,6 +98,42 @@ TEST(Rules, APausedOrKilledNodeParksNothing) {
     EXPECT_THAT(story.cluster.alerts(), ElementsAre());
 }
 
+// Members keep only so much of the log in memory for a node that lags.
+TEST(Rules, ABackupsNodeThatFallsBehindTheLogIsLoadedFromItsOwnDisk) {
+    const ExpectRarePath rare_path("a late node is loaded again");
+    Options options = with_boxes(5);
+    options.shards = 1;
+    options.lane_tuning.kept_bytes = 0;
+    options.lane_tuning.tail_that_slows = 2000;
+    options.lane_tuning.tail_that_stops = 4000;
+    options.lane_tuning.lag_that_stops = 300ms;
+    Story story(options, {.gap = 10ms});
+    story.workload.start();
+    story.cluster.host(story.member(1))->slow_nodes_down(1500ms);
+    story.cluster.run_for(4s);
+    story.cluster.end_faults();
+    story.cluster.run_for(2s);
+    EXPECT_LT(story.finish(), 100ms);
+    EXPECT_THAT(story.cluster.alerts(), ElementsAre());
+}
+
+TEST(Rules, AJoinerWhoseCopyIsOlderThanItsLogInMemoryCatchesUpFromItsJournal) {
+    const ExpectRarePath rare_path("joiner catches up from its journal");
+    Options options = with_spares(0, with_boxes(5));
+    options.shards = 1;
+    options.lane_tuning.kept_bytes = 0;
+    options.lane_tuning.tail_that_slows = 2000;
+    options.lane_tuning.tail_that_stops = 4000;
+    Story story(options, {.gap = 10ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    for (BoxId box = 0; box < 5; ++box) story.cluster.network().set_weather(box, {.garble = 1});
+    story.cluster.crash(story.member(1));
+    story.cluster.run_for(1s);
+    story.cluster.network().heal_all();
+    story.settle();
+}
+
 TEST(Rules, NoSnapshotHoldsEntriesThatAreLaterCut) {
     Options options = with_boxes(5);
     options.entries_per_snapshot = 1;
@@ -185,6 +221,7 @@ TEST(Blackout, AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo) {
     Story story;
     send_and_wait(story);
     story.expect_loss();
+    const ExpectRarePath rare_path("recovery found a hole");
     black_out(story);
     for (const Member& member : story.cluster.plan_of(story.cell).members())
         story.cluster.machine(member.box).disk = {};

@@ -1,7 +1,6 @@
 // Faults that users of similar systems have met. Story::finish checks order, exactly-once and the pause in each.
 #include <numeric>
 
-#include "base/rare.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "simulation/story.hpp"
 
@@ -132,11 +131,10 @@ TEST(Scenario, ADamagedSnapshotIsRefusedAndSentAgain) {
     story.workload.start();
     story.cluster.run_for(2s);
     for (BoxId box = 0; box < 5; ++box) story.cluster.network().set_weather(box, {.garble = 0.4});
-    const std::uint64_t refused_before = rare_paths_taken()["transfer failed its checksum"];
+    const ExpectRarePath rare_path("transfer failed its checksum");
     story.cluster.power_off(story.member(0));
     story.cluster.run_for(1s);
     story.settle();
-    EXPECT_GT(rare_paths_taken()["transfer failed its checksum"], refused_before);
     story.finish();
 }
 
@@ -149,6 +147,17 @@ TEST(Scenario, ADeploySurvivesAFailoverHalfway) {
     story.cluster.power_off(story.member(0));
     story.cluster.run_for(2s);
     EXPECT_LT(story.finish(), 1s);
+}
+
+TEST(Scenario, AMessageFromNewCodeSwitchesAShardWhoseOrderIsLate) {
+    const ExpectRarePath rare_path("switched by a message");
+    Story story(with_boxes(7), busy);
+    for (BoxId box = 0; box < 3; ++box) story.workload.client(box).reconnect(box);
+    story.workload.start();
+    story.cluster.network().set_weather(1, {.delay = 20ms});
+    story.cluster.run_for(300ms);
+    story.workload.deploy();
+    story.cluster.run_for(1s);
 }
 
 TEST(Scenario, DrainingAndRestartingEveryBoxCausesNoFailover) {
@@ -291,7 +300,7 @@ TEST(Scenario, OnlySickBoxesAreTakenDown) {
 TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
     Story story(boxes(12), {.cells = 1, .steps = 0});
     Cluster& cluster = story.cluster;
-    const std::uint64_t refused_before = rare_paths_taken()["request refused as busy"];
+    const ExpectRarePath rare_path("request refused as busy");
     std::string name = "cell/flooded";
     while (cluster.plan_of(name).find(story.member(0)) != nullptr) name += '+';
     const ShardPlan flooded = cluster.plan_of(name);
@@ -303,7 +312,6 @@ TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
     }
     story.workload.start();
     cluster.run_for(3s);
-    EXPECT_GT(rare_paths_taken()["request refused as busy"], refused_before);
     EXPECT_LT(saved, 20'000);
 
     cluster.end_faults();
@@ -315,12 +323,11 @@ TEST(Scenario, APacedProcessOnASlowNodeKeepsUp) {
     Options options = with_boxes(5);
     options.handler_clock = hasty_clock;
     Story story(options, {.cells = 1, .gap = 30ms, .steps = 4});
-    const std::uint64_t paced_before = rare_paths_taken()["a slow process is paced"];
+    const ExpectRarePath rare_path("a slow process is paced");
     for (NodeId node = 0; node < 2; ++node) story.cluster.host(story.member(0))->lane(0).node(node).slow_down(110ms);
     story.workload.start();
     story.cluster.run_for(10s);
     story.finish();
-    EXPECT_GT(rare_paths_taken()["a slow process is paced"], paced_before);
 }
 
 TEST(Scenario, AReaderThatStopsResumesAtTheNextRecordOrIsToldWhatItMissed) {

@@ -1,6 +1,8 @@
 // The fixed seeds that every change must pass. tandem-simulate runs new ones, and replays these.
 #include <gmock/gmock.h>
 
+#include "base/rare.hpp"
+#include "simulation/markers.hpp"
 #include "simulation/trial.hpp"
 
 namespace tandem::sim {
@@ -19,6 +21,24 @@ TEST_P(Seeds, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, FIXED_SEEDS, seeds_per_batch));
+
+// The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.
+TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
+    std::set<std::string> left = names_marked("TANDEM_RARE(");
+    const auto strike_off = [&](const std::set<std::string>& names) {
+        for (const std::string& name : names) left.erase(name);
+    };
+    strike_off(names_marked("TANDEM_RARE(", "src/io"));  // The simulator stands in for that layer.
+    strike_off(names_marked("ExpectRarePath rare_path(", "tests/simulation"));
+    // These need processes that misbehave as no cell does.
+    strike_off({"a copy diverged", "fault not reproduced", "a watch on a process that has just ended",
+                "parked at a quota", "pressure passed upstream", "parked by a deploy"});
+    for (std::uint64_t seed = 0; seed < 5 * FIXED_SEEDS && !left.empty(); ++seed) {
+        run_trial(seed);
+        for (const auto& [name, count] : rare_paths_taken()) left.erase(name);
+    }
+    EXPECT_THAT(left, IsEmpty());
+}
 
 TEST(Simulator, RepeatsARunExactlyFromItsSeed) {
     for (std::uint64_t seed = 0; seed < 10; ++seed) {

@@ -45,15 +45,18 @@ bool MapStore::can_lead(BoxId box) const {
                             seats_.size());
 }
 
+std::size_t MapStore::live_seats() const {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(seats_, [&](const Seat& seat) { return hosts_[seat.box] == seat.host; }));
+}
+
 bool MapStore::has_quorum() const {
-    const auto alive = std::ranges::count_if(seats_, [&](const Seat& seat) { return hosts_[seat.box] == seat.host; });
-    return std::cmp_greater(2 * alive, seats_.size());
+    return 2 * live_seats() > seats_.size();
 }
 
 bool MapStore::has_every_seat() const {
     const auto running = static_cast<std::size_t>(std::ranges::count_if(hosts_, std::identity{}));
-    return leader_ && seats_.size() >= std::min(seat_count, running) &&
-           std::ranges::all_of(seats_, [&](const Seat& seat) { return hosts_[seat.box] == seat.host; });
+    return leader_ && live_seats() >= std::min(seat_count, running);
 }
 
 void MapStore::try_swap(BoxId from, Host& host, std::uint64_t expected, Blob bytes) {
@@ -105,15 +108,24 @@ void MapStore::replace_seats() {
     for (Seat& seat : seats_) {
         if (reaches(leader_.value_or(0), seat)) seat.seen = world_.now();
     }
-    std::erase_if(seats_, [&](const Seat& seat) { return world_.now() - seat.seen > seat_patience; });
+    const auto is_absent = [&](const Seat& seat) { return world_.now() - seat.seen > seat_patience; };
+    std::erase_if(seats_, [&](const Seat& seat) { return is_absent(seat) && hosts_[seat.box] != seat.host; });
+    // A seat that is only cut off or paused stays until it has a successor.
+    const auto absent = std::ranges::find_if(seats_, is_absent);
+    const auto boxes = box_ids(hosts_.size());
+    if (absent != seats_.end() && std::ranges::any_of(boxes, [&](BoxId box) { return can_be_seated(box); }))
+        seats_.erase(absent);
     seat_running_boxes();
+}
+
+bool MapStore::can_be_seated(BoxId box) const {
+    return hosts_[box] != nullptr && std::ranges::count(seats_, box, &Seat::box) == 0 &&
+           reaches(leader_.value_or(box), {box, hosts_[box], {}});
 }
 
 void MapStore::seat_running_boxes() {
     for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()) && seats_.size() < seat_count; ++box) {
-        const Seat seat{box, hosts_[box], world_.now()};
-        const bool free = seat.host != nullptr && std::ranges::count(seats_, box, &Seat::box) == 0;
-        if (free && reaches(leader_.value_or(box), seat)) seats_.push_back(seat);
+        if (can_be_seated(box)) seats_.push_back({box, hosts_[box], world_.now()});
     }
 }
 

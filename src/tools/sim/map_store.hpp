@@ -43,6 +43,8 @@ private:
     void seat_running_boxes();
     void store(MapPtr map, Blob bytes);
     [[nodiscard]] bool reaches(BoxId from, const Seat& seat) const;
+    [[nodiscard]] std::size_t live_seats() const;
+    [[nodiscard]] bool can_be_seated(BoxId box) const;
     [[nodiscard]] bool can_lead(BoxId box) const;
 
     World& world_;
