@@ -28,9 +28,6 @@ endfunction()
 # clients. A smaller machine runs one at a time. The label lets `make test` keep the other tests away from them.
 set(TANDEM_CLUSTER_TEST LABELS cluster PROCESSORS 8 TIMEOUT 900)
 
-# How many of the simulator's seeds, from 0 on, every change must pass.
-set(TANDEM_FIXED_SEEDS 1000)
-
 # tandem_test(NAME DEPENDENCY... [ALONE FILTER] [UNITS FILTER]): the GoogleTest program NAME_test, from this folder's
 # *_test.cpp files. The ALONE cases churn through memory or the disk, which would stall other clusters, so they run
 # alone. The UNITS start no cluster although others of the program do, so they take one processor each.

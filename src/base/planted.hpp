@@ -7,7 +7,7 @@
 
 namespace tandem {
 
-inline std::string_view planted_bug;
+inline thread_local std::string_view planted_bug;
 
 }  // namespace tandem
 

@@ -16,9 +16,9 @@ endforeach()
 list(TRANSFORM bugs REPLACE ".*\"" "")
 list(REMOVE_DUPLICATES bugs)
 
-# Each must fail one of the seeds that pass without it.
+# Each test ends at the first seed that finds its bug.
 foreach(bug IN LISTS bugs)
     add_test(NAME planted.${bug}
-             COMMAND tandem-simulate --plant ${bug} --from 0 --seeds ${TANDEM_FIXED_SEEDS} --failures 1 --threads 1 --seconds 900)
+             COMMAND tandem-simulate --plant ${bug} --from 0 --failures 1 --threads 1 --seconds 600)
     set_tests_properties(planted.${bug} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ (failed|crashed)" TIMEOUT 900)
 endforeach()

@@ -8,7 +8,6 @@ target_link_libraries(tandem-simulate PRIVATE tandem_planted tandem_trials)
 
 tandem_test(simulation tandem_trials)
 target_sources(simulation_test PRIVATE story.cpp)
-set_property(SOURCE seeds_test.cpp PROPERTY COMPILE_DEFINITIONS FIXED_SEEDS=${TANDEM_FIXED_SEEDS})
 
 # So that no story passes on its own seed alone. The large ones, and those that draw many seeds themselves, are left out.
 foreach(seed 1 2)

@@ -156,7 +156,9 @@ TEST_P(EitherWay, EachFaultOfOneBoxIsHidden) {
         story.cluster.run_for(1s);
         inflict(story.cluster);
         story.cluster.run_for(3s);
-        EXPECT_LT(story.finish(), has_spare() ? 250ms : 1s) << name;
+        // A lane whose box still answers may only be busy, so its members wait for the map to drop it.
+        const Duration with_spare = name == "stuck lane" ? 600ms : 250ms;
+        EXPECT_LT(story.finish(), has_spare() ? with_spare : 1s) << name;
         EXPECT_THAT(story.boxes_ever_down(), ElementsAre(0)) << name;
     }
 }

@@ -25,6 +25,7 @@ struct Settings {
     std::uint64_t most_failures = 20;
     Shape shape = Shape::small;
     bool rare = false;
+    std::string bug;
 };
 
 thread_local std::uint64_t running_seed = 0;
@@ -67,10 +68,19 @@ private:
             const std::uint64_t number = begun_++;
             if (number >= settings_.seeds) break;
             running_seed = settings_.first_seed + number;
-            count(running_seed, run_trial(running_seed, settings_.shape));
+            count(running_seed, run_seed());
         }
         const std::scoped_lock lock(mutex_);
         for (const auto& [name, times] : rare_paths_taken()) rare_paths_[name] += times;
+    }
+
+    // A planted bug has not been found by a seed that fails without it too.
+    [[nodiscard]] Outcome run_seed() const {
+        planted_bug = settings_.bug;
+        Outcome outcome = run_trial(running_seed, settings_.shape);
+        if (std::exchange(planted_bug, {}).empty() || outcome.problems.empty()) return outcome;
+        if (!run_trial(running_seed, settings_.shape).problems.empty()) outcome.problems.clear();
+        return outcome;
     }
 
     void count(std::uint64_t seed, const Outcome& outcome) {
@@ -103,7 +113,6 @@ int main(int argc, char** argv) {
     std::optional<std::uint64_t> replay;
     bool frames = false;
     tandem::BoxId fleet = 0;
-    std::string bug;
     const std::map<std::string, Shape> shapes{
         {"small", Shape::small}, {"1000-nodes", Shape::thousand_nodes}, {"400-boxes", Shape::four_hundred}};
     CLI::App app("Runs whole clusters under seeded faults, and checks every promise.");
@@ -115,7 +124,7 @@ int main(int argc, char** argv) {
     app.add_option("--shape", settings.shape, "small, 1000-nodes or 400-boxes")
         ->transform(CLI::CheckedTransformer(shapes).description(""));
     app.add_flag("--rare", settings.rare, "List the rare paths reached and not reached");
-    app.add_option("--plant", bug, "Switch on this bug, which the seeds must then find")
+    app.add_option("--plant", settings.bug, "Switch on this bug, which the seeds must then find")
         ->check(CLI::IsMember(names_marked("TANDEM_PLANTED(")));
     app.add_option("--fleet-delays", fleet,
                    "Measure the first seed's waits on so many boxes, with real machines' delays")
@@ -126,7 +135,7 @@ int main(int argc, char** argv) {
 
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
     for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, name_the_seed);
-    tandem::planted_bug = bug;
+    tandem::planted_bug = settings.bug;
     if (fleet > 0) return measure_under_fleet_delays(fleet, settings.first_seed) ? 0 : 1;
     if (!replay) return Campaign(settings).run() ? 0 : 1;
     running_seed = *replay;

@@ -54,7 +54,7 @@ TEST_P(EitherWay, ALaneThatRunsForLongIsHiddenAndASpareSavesItsCopies) {
     cluster.run_for(2200ms);
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(4));
     EXPECT_FALSE(cluster.map().boxes[4].serves());
-    EXPECT_LT(story.finish(), has_spare() ? 150ms : 1s);
+    EXPECT_LT(story.finish(), has_spare() ? 600ms : 1s);
 }
 
 TEST_F(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {

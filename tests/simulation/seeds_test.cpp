@@ -10,6 +10,7 @@ namespace {
 
 using testing::IsEmpty;
 
+constexpr std::uint64_t fixed_seeds = 1000;
 constexpr std::uint64_t seeds_per_batch = 50;
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -20,7 +21,7 @@ TEST_P(Seeds, KeepEveryPromise) {
     }
 }
 
-INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, FIXED_SEEDS, seeds_per_batch));
+INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, fixed_seeds, seeds_per_batch));
 
 // The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.
 TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
@@ -33,7 +34,7 @@ TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
     // These need processes that misbehave as no cell does.
     strike_off({"a copy diverged", "fault not reproduced", "a watch on a process that has just ended",
                 "parked at a quota", "pressure passed upstream", "parked by a deploy"});
-    for (std::uint64_t seed = 0; seed < 5 * FIXED_SEEDS && !left.empty(); ++seed) {
+    for (std::uint64_t seed = 0; seed < 5 * fixed_seeds && !left.empty(); ++seed) {
         run_trial(seed);
         for (const auto& [name, count] : rare_paths_taken()) left.erase(name);
     }
