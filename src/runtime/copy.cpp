@@ -77,7 +77,9 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     }
     if (stopped_) return turn.steps;
     reports_.executed(generation_, entry.position.index);
-    std::erase_if(parks_, [&](const event::Park& park) { return park.step.index <= entry.position.index; });
+    if (!parks_.empty()) [[unlikely]] {
+        std::erase_if(parks_, [&](const event::Park& park) { return park.step.index <= entry.position.index; });
+    }
     if (turn.finding) report_finding(turn, *turn.finding, out);
     if (leading_) {
         if (turn.ticked) wake_ = never;

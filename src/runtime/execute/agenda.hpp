@@ -7,7 +7,7 @@
 namespace tandem::runtime {
 
 // An empty agenda fires the due timers of all processes.
-void run_agenda(Turn& turn, ByteView agenda);
+void run_agenda(Turn& turn, ByteView encoded);
 
 // Frees the names of those that await a Tick no longer, which only a primary's Planner comes across.
 void forget_finished_backlogs(ShardState& shard);
@@ -25,7 +25,7 @@ public:
         return shard.timers.insertions() - insertions_ >= limits::timer_runs_per_tick;
     }
     // Appends the agenda for a Tick at that time.
-    void plan(ShardState& shard, WallTime at, Buffer& agenda);
+    void plan(ShardState& shard, WallTime at, Buffer& out);
 
 private:
     static WallTime next_backlog(ShardState& shard);

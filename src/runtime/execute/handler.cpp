@@ -296,7 +296,8 @@ void try_saving_if_distrusted(const Process& process) {
     type.chores->activity.is_trying_to_save = false;
 }
 
-abi::Status call_handler(Workspace& workspace, Process& process, abi::Context& context, ByteView message) {
+[[gnu::always_inline]] inline abi::Status call_handler(Workspace& workspace, Process& process, abi::Context& context,
+                                                       ByteView message) {
     BufferOutput error(workspace.error);
     return process.instance.type().code.handle(process.instance.object(), &context, to_abi(message), &error);
 }
@@ -345,11 +346,16 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
     if (process.instance.object() == nullptr) [[unlikely]] {
         if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
     }
-    const std::optional<abi::Status> status = is_saved ? call_recoverably(workspace, process, context, event.message)
-                                                       : call_handler(workspace, process, context, event.message);
-    if (!status || status == abi::Status::threw) [[unlikely]] {
-        return undo_or_fail(workspace, process, step, is_saved, !status);
+    abi::Status status = abi::Status::ok;
+    if (is_saved) [[unlikely]] {
+        const std::optional<abi::Status> recovered = call_recoverably(workspace, process, context, event.message);
+        if (!recovered) return undo_or_fail(workspace, process, step, is_saved, true);
+        status = *recovered;
+    } else {
+        status = call_handler(workspace, process, context, event.message);
     }
+    if (status == abi::Status::threw) [[unlikely]]
+        return undo_or_fail(workspace, process, step, is_saved, false);
     call.finish();
     if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
     handled.malformed = status != abi::Status::ok;

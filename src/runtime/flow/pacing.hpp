@@ -23,7 +23,7 @@ public:
     explicit Stopwatch(Clock clock) : clock_(clock) {}
 
     // Whether the process's next event is to be timed.
-    [[nodiscard]] bool is_due(const Process& process, WallTime now) const {
+    [[nodiscard, gnu::always_inline]] bool is_due(const Process& process, WallTime now) const {
         const bool is_sample = process.events % sample_interval == 0 && process.rate.per_second(now) >= sample_interval;
         return (is_sample || is_suspect(process)) && clock_ != nullptr;
     }

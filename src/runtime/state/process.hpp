@@ -27,7 +27,7 @@ struct Output {
 // Counts events in whole seconds of the logged clock.
 class Rate {
 public:
-    void count(WallTime now) {
+    [[gnu::always_inline]] void count(WallTime now) {
         if (const std::uint32_t second = second_of(now); second != counts_.second) {
             counts_ = {second, 0, second == counts_.second + 1 ? counts_.latest : 0};
         }
