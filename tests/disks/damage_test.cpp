@@ -2,6 +2,7 @@
 #include "base/page.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
+#include "io/storage/scan.hpp"
 #include "storage/bad_sector.hpp"
 #include "storage/store_fixture.hpp"
 #include "support/eventually.hpp"
@@ -19,16 +20,23 @@ Folder lane_of(const TestCluster& cluster, BoxId box) {
     return {lane_folder(cluster.data(box), 0), cluster.config(box).cluster_id};
 }
 
+// What is left is an unbroken log, which ends in the same term.
+void cut_off_last_write(const Folder& lane) {
+    std::set<Serial> segments = lane.list().segments;
+    const auto end_of_newest = [&] { return scan_segment(lane, {*segments.rbegin()}, {}).condition.end; };
+    while (end_of_newest() == 0) segments.erase(*segments.rbegin());
+    fs::resize_file(lane.segment(*segments.rbegin()), end_of_newest() - page_bytes);
+}
+
 TEST(Damage, AShardStopsIfItsOnlyDiskHasLostTheEndOfItsJournal) {
-    TestCluster cluster({.module = HOARDER_MODULE, .shards = 1});
+    TestCluster cluster({.module = HOARDER_MODULE, .boxes = 3, .shards = 1});
     for (int input = 0; input < 3; ++input) cluster.send("hoarder/a", "Add", R"({"amount":1})");
     const BoxId last_holder = cluster.boxes_of("hoarder/a").front();
     cluster.stop_all();
     for (const BoxId box : cluster.boxes()) {
-        if (box != last_holder && !read_holdings(cluster.data(box), 0).entries.empty()) cluster.wipe(box);
+        if (box != last_holder) cluster.wipe(box);
     }
-    const Folder lane = lane_of(cluster, last_holder);
-    fs::resize_file(lane.segment(*lane.list().segments.begin()), page_bytes);
+    cut_off_last_write(lane_of(cluster, last_holder));
     cluster.start_all();
 
     EXPECT_TRUE(eventually(
