@@ -89,7 +89,7 @@ def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
         load.recorder.add(Trouble(time.monotonic(), str(failure)))
     load.finish()
     thirds = usage.thirds(began)
-    stage.note(f"over each third of the run the boxes used {describe(thirds)}")
+    stage.note(f"over each third of the run the boxes used {describe(thirds) or 'an unknown amount'}")
     stage.note(f"the driver itself was held up for at most {usage.longest_delay():.2f} s")
     stage.expect(time.monotonic() - began < LONG_RUN or is_flat(thirds), "memory or disk use kept growing")
     for box in stage.started():

@@ -82,15 +82,15 @@ class Usage:
         threading.Thread(target=self._sample, args=(boxes, path), daemon=True).start()
 
     def thirds(self, since: float) -> list[Sample]:
-        """The medians of each third of the time since then."""
+        """The medians of each third of the time since then, or none if that was too short."""
         samples = [sample for sample in self._samples if sample.at >= since]
         size = len(samples) // 3
         return [Sample(*(round(median(column), 1) for column in zip(*samples[third * size:(third + 1) * size])))
-                for third in range(3)]
+                for third in range(3) if size]
 
     def longest_delay(self) -> float:
         """How late this thread has been: a starved driver makes the cluster look slow."""
-        return max(later.at - earlier.at for earlier, later in pairwise(self._samples)) - PERIOD
+        return max((later.at - earlier.at - PERIOD for earlier, later in pairwise(self._samples)), default=0)
 
     def _sample(self, boxes: list[Box], path: Path) -> None:
         with path.open("w", buffering=1) as file:
