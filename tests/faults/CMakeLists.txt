@@ -17,8 +17,8 @@ add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE
 
 # The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
-                 bad_boots)
+                 bad_boots three_boxes lagging_member live_copies throws)
     add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
-    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} COST 60)
+    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS 4 COST 60)
 endforeach()

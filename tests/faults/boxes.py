@@ -11,13 +11,13 @@ from typing import Iterator, NamedTuple
 import network
 
 PORT = 7400
-JOURNAL_BYTES = 4 << 20  # Small, so that snapshots and trimming happen throughout a short run.
 
 
 class Shape(NamedTuple):
     boxes: int = 5
     spares: int = 1
     zones: int = 0  # Box N is in zone N modulo this.
+    journal_mb: int = 4  # Small, so that snapshots and trimming happen throughout a short run.
 
 
 def kind_of(process: Path) -> str:
@@ -144,5 +144,5 @@ def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int) -> list[B
                    check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())
-        config.write_text(f"journal_bytes = {JOURNAL_BYTES}\n{others}")
+        config.write_text(f"journal_bytes = {shape.journal_mb << 20}\n{others}")
     return [Box(box, build, folder) for box in range(shape.boxes)]

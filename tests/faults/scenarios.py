@@ -409,7 +409,8 @@ def rebuild(stage: Stage) -> None:
 SHAPES: dict[Scenario, Shape] = {
     shapes.three_boxes: Shape(boxes=3), shapes.four_boxes: Shape(boxes=4), shapes.no_spares: Shape(spares=0),
     shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES),
-    workloads.large_state: Shape(spares=0)}
+    workloads.large_state: Shape(spares=0),
+    workloads.long_computation: Shape(journal_mb=128)}  # Frequent snapshots would leave nothing to replay.
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
@@ -419,4 +420,4 @@ SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     surroundings.heal_then_two, surroundings.drain_then_two, surroundings.forgetful_firewall, surroundings.bad_boots,
     surroundings.live_copies, workloads.exits, workloads.overload, workloads.overloaded_rejoin, workloads.bursts,
     workloads.long_idle, workloads.no_wait_for_a_copy, workloads.return_with_disk,
-    workloads.long_computation, workloads.throws, workloads.heavy_handlers]}
+    workloads.throws, workloads.heavy_handlers]}
