@@ -31,7 +31,7 @@ public:
           roster_(config.self, config.known_boxes, config.tuning.out_of_touch),
           detector_(config.tuning),
           maps_(config, post_, shell),
-          reporter_(config, post_),
+          reporter_(config, roster_, post_),
           requester_(config, maps_, post_, shell),
           coordinator_(config, roster_, post_, shell, now),
           started_(now),

@@ -8,9 +8,12 @@ namespace {
 std::uint64_t ride_out_a_death(Shape shape) {
     Story story(options_for(shape, 1), {.cells = 200, .clients = 10, .gap = 5ms});
     story.cluster.run_for(200ms);
-    const std::uint64_t before = story.cluster.network().control_bytes(20);
+    Network& network = story.cluster.network();
+    const std::array before{network.control_bytes(20), network.packets(20), network.packets(0)};
     story.cluster.run_for(1s);
-    const std::uint64_t bytes = story.cluster.network().control_bytes(20) - before;
+    const std::uint64_t bytes = network.control_bytes(20) - before[0];
+    const std::uint64_t packets = network.packets(20) - before[1];
+    EXPECT_LT(network.packets(0) - before[2], packets * 5 / 4) << "the coordinator has too many packets";
 
     story.workload.start();
     story.cluster.power_off(0);

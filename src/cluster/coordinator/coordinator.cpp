@@ -211,7 +211,7 @@ void Coordinator::call_roll(Instant now) {
     due_ = std::min(due_, now + config_.tuning.heartbeat);
     if (now - roll_called_ < config_.tuning.heartbeat) return;
     roll_called_ = now;
-    for (const BoxId box : roster_.boxes()) post_.send(box, agent_frame::RollCall{});
+    for (const BoxId box : diagnosis_.roll(now)) post_.send(box, agent_frame::RollCall{});
 }
 
 void Coordinator::propose(Draft& draft, Instant now) {

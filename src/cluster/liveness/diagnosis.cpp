@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/box_ids.hpp"
+#include "cluster/liveness/reporter.hpp"
+#include "cluster/liveness/ring.hpp"
 
 namespace tandem {
 namespace {
@@ -10,6 +12,7 @@ namespace {
 constexpr std::size_t fewest_accusers = 2;
 constexpr std::size_t enough_accusers = faulty_at_once + 1;
 constexpr int reports_missed = 3;
+constexpr std::size_t longest_roll = 49;
 constexpr int outlier_factor = 3;
 constexpr std::chrono::seconds stalls_remembered{2};
 
@@ -42,11 +45,15 @@ Diagnosis::Witness& Diagnosis::witness_of(BoxId box) {
     return witnesses_[box];
 }
 
+bool Diagnosis::has_reported_lately(const Witness& witness, Instant now) const {
+    return now - witness.received <= reports_missed * quiet_report_gap(tuning_, roster_);
+}
+
 bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     Witness& witness = witness_of(from);
     const agent_frame::Report& last = witness.report;
     if (report.incarnation == last.incarnation && report.sequence <= last.sequence) return false;
-    if (report.incarnation != last.incarnation || now - witness.received > reports_missed * tuning_.report) {
+    if (report.incarnation != last.incarnation || !has_reported_lately(witness, now)) {
         witness.well_since = far_ahead;
     }
     const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
@@ -68,11 +75,21 @@ void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
     }
 }
 
+// Boxes that a partition has only just hidden are still heard of. Later, this box is out of touch if those are most.
+std::vector<BoxId> Diagnosis::roll(Instant now) const {
+    if (roster_.counted().size() <= longest_roll) return roster_.counted();
+    std::vector<BoxId> boxes = ring_of(roster_.counted(), longest_roll);
+    std::ranges::stable_partition(boxes, [&](BoxId box) { return roster_.hears_of(box, now); });
+    boxes.resize(longest_roll);
+    return boxes;
+}
+
 bool Diagnosis::hears_majority(Instant now) const {
-    const auto count = std::ranges::count_if(roster_.counted(), [&](BoxId box) {
+    const std::vector<BoxId> boxes = roll(now);
+    const auto count = std::ranges::count_if(boxes, [&](BoxId box) {
         return box < witnesses_.size() && now - witnesses_[box].received < tuning_.silence / 2;
     });
-    return roster_.is_majority(static_cast<std::size_t>(count));
+    return 2 * count > std::ssize(boxes);
 }
 
 std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
@@ -80,7 +97,7 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
     std::vector<Condition> conditions(map.boxes.size());
     for (const BoxId box : roster_.boxes()) {
         const Witness& witness = witnesses_[box];
-        if (now - witness.received <= reports_missed * tuning_.report) conditions[box].report = &witness.report;
+        if (has_reported_lately(witness, now)) conditions[box].report = &witness.report;
     }
     const Duration delay = map.spares > 0 && is_noisy(map) ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
     for (const BoxId box : roster_.boxes()) {

@@ -35,7 +35,9 @@ public:
 
     // By BoxId.
     std::vector<Condition> judge(const Map& map, Instant now);
-    // Whether a majority has reported so lately that it cannot be beyond a partition that silenced the accused.
+    // The boxes to ask for a report before any is taken down: all, or in a large cluster a sample of those heard of.
+    [[nodiscard]] std::vector<BoxId> roll(Instant now) const;
+    // Whether most of the roll has reported so lately that it cannot be beyond a partition that silenced the accused.
     [[nodiscard]] bool hears_majority(Instant now) const;
 
 private:
@@ -52,6 +54,7 @@ private:
     };
 
     Witness& witness_of(BoxId box);
+    [[nodiscard]] bool has_reported_lately(const Witness& witness, Instant now) const;
     [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions,
                                  Instant now) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const Map& map, const std::vector<Condition>& conditions,

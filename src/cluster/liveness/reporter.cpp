@@ -3,12 +3,19 @@
 namespace tandem {
 namespace {
 
+constexpr Duration time_for_each_report = std::chrono::milliseconds(2);
+constexpr int most_stretch = 8;
+
 bool shows_trouble(const agent_frame::Report& report, Duration limit) {
     return !report.stalls.empty() || !report.petitions.empty() ||
            std::max(report.disk_stall, report.lane_stall) > limit;
 }
 
 }  // namespace
+
+Duration quiet_report_gap(const ClusterTuning& tuning, const Roster& roster) {
+    return std::clamp(time_for_each_report * std::ssize(roster.boxes()), tuning.report, most_stretch * tuning.report);
+}
 
 void Reporter::on_lane_report(LaneId lane, LaneReport report, Instant now) {
     Lane& known = lanes_[lane];
@@ -22,12 +29,14 @@ void Reporter::excuse(Duration own_stall, Instant now) {
 
 Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
     const ClusterTuning& tuning = config_.tuning;
-    const bool news = seen.accused != last_.accused || seen.in_touch != last_.in_touch ||
+    const bool news = seen.accused != last_.accused || seen.in_touch != last_.in_touch || seen.ready != last_.ready ||
                       seen.recorded != last_.recorded || coordinators != coordinators_;
     if (news) return {};
     if (new_petitions_) return tuning.swap_gap / 4;
     const Duration limit = tuning.stall / 4;
-    return shows_trouble(seen, limit) || shows_trouble(last_, limit) ? tuning.heartbeat : tuning.report;
+    const Duration quiet = quiet_report_gap(tuning, roster_);
+    if (!shows_trouble(seen, limit) && !shows_trouble(last_, limit)) return quiet;
+    return tuning.heartbeat * quiet.count() / tuning.report.count();
 }
 
 void Reporter::add_lanes(agent_frame::Report& report, Instant now) const {

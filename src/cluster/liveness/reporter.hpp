@@ -1,16 +1,22 @@
-// Tells the coordinators what this box sees: at once when there is news, and otherwise a few times a second.
+// Tells the coordinators what this box sees: at once when there is news, and otherwise a few times a second, or less
+// often in a large cluster.
 #pragma once
 
 #include <map>
 #include <vector>
 
+#include "cluster/liveness/roster.hpp"
 #include "cluster/post.hpp"
 
 namespace tandem {
 
+// Between the reports of a box that has no news. It grows with the cluster, so that a coordinator's work does not.
+Duration quiet_report_gap(const ClusterTuning& tuning, const Roster& roster);
+
 class Reporter {
 public:
-    Reporter(const AgentConfig& config, Post& post) : config_(config), post_(post) {}
+    Reporter(const AgentConfig& config, const Roster& roster, Post& post)
+        : config_(config), roster_(roster), post_(post) {}
 
     void on_lane_report(LaneId lane, LaneReport report, Instant now);
     void on_roll_call(BoxId from) { callers_.push_back(from); }
@@ -36,6 +42,7 @@ private:
     void add_lanes(agent_frame::Report& report, Instant now) const;
 
     AgentConfig config_;
+    const Roster& roster_;
     Post& post_;
     std::map<LaneId, Lane> lanes_;
     bool new_petitions_ = false;
