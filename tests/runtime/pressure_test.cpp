@@ -147,8 +147,12 @@ TEST_F(Pressure, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
     EXPECT_EQ(rig.state(beside_a).total, 1);
     EXPECT_NE(std::get<answer::Saved>(rig.run(a, {{reply}})).reply, "");
     restart_from_snapshots();
-    rig.pass(100ms);
+    rig.jump(15ms);
+    EXPECT_EQ(rig.state(a).total, 50 + 10) << "only a Tick shows that the node can afford every period";
+    rig.pass(1ms);
     EXPECT_EQ(rig.state(a).total, 50 + 20);
+    rig.pass(100ms);
+    EXPECT_EQ(rig.state(a).total, 50 + 20 + 30) << "with rare Ticks, it gets a slice for every two periods";
     rig.pass(2s);
     EXPECT_EQ(rig.state(a).total, 150);
 

@@ -23,12 +23,9 @@ bool send_unsent(Turn& turn, Process& process) {
     return ties.unsent.size() != waiting;
 }
 
-bool handle_mail(Turn& turn, Process& process) {
+bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     if (turn.budget <= 0 || !process.ties || process.ties->mail.empty() || process.is_parked()) return false;
-    if (process.ties->has_used_slice()) {
-        if (turn.shard.now < process.ties->slice_ends) return false;
-        process.ties->begin_slice(turn.shard.now);
-    }
+    if (process.ties->has_used_slice() && !process.ties->try_next_slice(turn.shard.now, in_tick)) return false;
     --turn.budget;
     handle_first_mail(turn, process);
     return true;
@@ -52,9 +49,9 @@ void keep_at(Turn& turn, std::string_view name, const auto& work) {
     }
 }
 
-bool work_off_backlog(Turn& turn, Process& process) {
+bool work_off_backlog(Turn& turn, Process& process, bool in_tick) {
     const bool sent = send_unsent(turn, process);
-    return handle_mail(turn, process) || sent;
+    return handle_mail(turn, process, in_tick) || sent;
 }
 
 }  // namespace
@@ -76,7 +73,7 @@ void finish_long_run(Turn& turn, std::string_view process) {
     if (turn.shard.in_format_2) return format_2::follow_up(turn);
     deliver_local_letters(turn);
     if (turn.shard.awaiting_tick.empty() || !turn.shard.awaiting_tick.contains(process)) return;
-    keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found); });
+    keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found, false); });
 }
 
 void run_timers(Turn& turn, std::string_view process) {
@@ -95,7 +92,7 @@ void run_backlog(Turn& turn, std::string_view process, std::int64_t steps, std::
     const std::size_t first_letter = author != nullptr && author->ties ? author->ties->first_unsent_weight() : 0;
     begin_run(turn, turn.logged_runs++, steps, std::max(bytes, first_letter));
     keep_at(turn, process, [&](Process& found) {
-        const bool worked = work_off_backlog(turn, found);
+        const bool worked = work_off_backlog(turn, found, true);
         return fire_timer(turn, found) || worked;
     });
 }

@@ -77,6 +77,17 @@ struct Ties {
         slice_used = 0;
         slice_ends = now + limits::slice_period;
     }
+    // A Tick shows that the node has caught up, so it may begin a slice in every period. Without one a process gets a
+    // slice for every two, or a node that has fallen behind could stay so. Those are made up for if Ticks are rare.
+    bool try_next_slice(WallTime now, bool in_tick) {
+        if (now >= slice_ends + limits::slice_period) {
+            slice_used = 0;
+            slice_ends = std::max(slice_ends, now - limits::slice_arrears) + 2 * limits::slice_period;
+        } else if (in_tick && now >= slice_ends) {
+            begin_slice(now);
+        }
+        return !has_used_slice();
+    }
     [[nodiscard]] bool has_used_slice() const { return slice != 0 && slice_used >= slice; }
     [[nodiscard]] bool has_backlog() const { return !unsent.empty() || (!mail.empty() && !parked); }
     [[nodiscard]] std::size_t first_unsent_weight() const {
