@@ -167,7 +167,7 @@ measured 44 MiB over its last three. After delivery the boxes held 1.6 to 2.5 GB
 
 ## Planted bugs
 
-`tests/planted/run` runs the same seeds against each, until 20 have failed or 2,000 have run. All twelve were caught at the first try,
+They are now [switches](restating-the-stories.md#planted-bugs). Until 0.4.0 a script patched each in and ran the same seeds, until 20 had failed or 2,000 had run. All twelve were caught at the first try,
 at be6a056, and again at `033d21c` and `dd83edb`. The counts are from 63072c0:
 
 | Bug | Failed seeds | First sign |

@@ -31,9 +31,9 @@ TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
     };
     strike_off(names_marked("TANDEM_RARE(", "src/io"));  // The simulator stands in for that layer.
     strike_off(names_marked("ExpectRarePath rare_path(", "tests/simulation"));
-    // These need processes that misbehave as no cell does.
-    strike_off({"a copy diverged", "fault not reproduced", "a watch on a process that has just ended",
-                "parked at a quota", "pressure passed upstream", "parked by a deploy"});
+    strike_off(names_marked("rare_paths_taken()[", "tests/simulation"));
+    // Cells neither watch nor flood, and no simulated fault hands a node a snapshot or an entry that it cannot read.
+    strike_off({"a watch on a process that has just ended", "pressure passed upstream", "a copy cannot go on"});
     for (std::uint64_t seed = 0; seed < 5 * fixed_seeds && !left.empty(); ++seed) {
         run_trial(seed);
         for (const auto& [name, count] : rare_paths_taken()) left.erase(name);

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/rare.hpp"
+#include "simulation/expect_rare_path.hpp"
 #include "simulation/trial.hpp"
 #include "simulation/workload.hpp"
 
@@ -81,19 +81,6 @@ struct EitherWay : testing::TestWithParam<int> {
         return with_spares(GetParam(), with_boxes(count, seed));
     }
     static bool has_spare() { return GetParam() > 0; }
-};
-
-// Expects a path that is marked with TANDEM_RARE to be taken before this goes out of scope.
-class ExpectRarePath {
-public:
-    explicit ExpectRarePath(std::string name) : name_(std::move(name)), before_(rare_paths_taken()[name_]) {}
-    ExpectRarePath(const ExpectRarePath&) = delete;
-    ExpectRarePath& operator=(const ExpectRarePath&) = delete;
-    ~ExpectRarePath() { EXPECT_GT(rare_paths_taken()[name_], before_) << name_; }
-
-private:
-    std::string name_;
-    std::uint64_t before_;
 };
 
 // A wait that shows that nothing was noticed: a few syncs and hops.

@@ -3,8 +3,8 @@
 
 #include <tandem/tandem.hpp>
 
-#include "base/rare.hpp"
 #include "module/module.hpp"
+#include "simulation/expect_rare_path.hpp"
 #include "tools/sim/cluster.hpp"
 
 namespace tandem::sim {
@@ -172,6 +172,7 @@ TEST_F(OneProcess, AThrowCostsTwoCopiesAReloadAndTheNeighboursOnlyAHandOver) {
 }
 
 TEST_F(OneProcess, OneThatIsNotDeterministicParksAndEveryCopyGetsThePrimarysState) {
+    const ExpectRarePath rare_path("a process that is not deterministic parks");
     ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     const Epoch epoch = cluster.plan_of(name).epoch;
     client.send(name, encode_message(Do{Deed::differ_always}));
@@ -188,6 +189,7 @@ TEST_F(OneProcess, OneThatIsNotDeterministicParksAndEveryCopyGetsThePrimarysStat
 }
 
 TEST_F(OneProcess, APrimaryThatAllTheBackupsContradictTakesTheirStateAndTheProcessParks) {
+    const ExpectRarePath rare_path("a primary is outvoted");
     ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     runs_until_mishap = 1;
     order(Deed::differ_by_mishap);
@@ -199,6 +201,7 @@ TEST_F(OneProcess, APrimaryThatAllTheBackupsContradictTakesTheirStateAndTheProce
 }
 
 TEST_F(OneProcess, ABackupThatAloneDiffersIsRepairedAndThenLeadsWithoutContradiction) {
+    const ExpectRarePath rare_path("a copy differs");
     runs_until_mishap = 2;
     order(Deed::differ_by_mishap);
     EXPECT_THAT(cluster.alerts(), ElementsAre(HasSubstr(name), HasSubstr("is fetched again")));
@@ -211,6 +214,7 @@ TEST_F(OneProcess, ABackupThatAloneDiffersIsRepairedAndThenLeadsWithoutContradic
 }
 
 TEST_F(OneProcess, ParkedByADeployItStaysSoThroughAFailoverAndGoesOnAfterARollback) {
+    const ExpectRarePath rare_path("parked by a deploy");
     call(name, request::Prepare{novice_module, 1});
     order(Deed::count);
     call(name, request::Switch{novice_module, 1});
@@ -225,6 +229,7 @@ TEST_F(OneProcess, ParkedByADeployItStaysSoThroughAFailoverAndGoesOnAfterARollba
 }
 
 TEST_F(OneProcess, FloodingAParkedProcessParksTheSenderUntilTheMailIsWorkedOff) {
+    const ExpectRarePath rare_path("parked at a quota");
     const std::string sink = "doer/sink";
     client.send(sink, encode_message(Do{Deed::throw_always}));
     order(Deed::flood);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
 #include "base/rare.hpp"
 
 namespace tandem {
@@ -272,6 +273,7 @@ void Replica::install(const ShardSnapshot& snapshot) {
     const LogIndex index = snapshot.position.index;
     if (index > log_.committed() && !log_.contains(snapshot.position)) skip_to(snapshot.position);
     if (index > log_.committed()) commit_through(index);
+    if (TANDEM_PLANTED("snapshot-clears-the-log")) log_.start_after(snapshot.position);
     installing_ = snapshot.position;
     save(snapshot);
     if (snapshot.position.index < log_.base().index || snapshot.extends != Position{}) {
