@@ -30,7 +30,7 @@ struct ClusterTuning {
     Duration slow_repair = Ms(1500);     // A shard that has waited this long for a third copy gets a second joiner.
     Duration move_gap = Ms(100);         // Between rounds of moves.
     std::size_t moves_per_box = 2;       // How many moves may copy to one box, or from one, at a time.
-    std::size_t scatter_width = 12;      // With how many others a box shares shards, at most.
+    std::size_t scatter_width = 6;       // With how many others a box shares shards, at most.
 };
 
 }  // namespace tandem

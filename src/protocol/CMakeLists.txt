@@ -1,1 +1,1 @@
-tandem_library(protocol tandem_base)
+tandem_library(protocol tandem_base lz4)

@@ -1,9 +1,48 @@
 #include "protocol/entry.hpp"
 
+#include <lz4.h>
+
 namespace tandem {
+namespace {
+
+constexpr char packed_mark = 0x7F;  // No event has this tag. The plain length and an LZ4 block follow.
+constexpr std::size_t fewest_packed_bytes = 512;
+constexpr std::size_t best_ratio = 256;  // Of LZ4.
+
+bool is_park(ByteView events) {
+    return events.starts_with(static_cast<char>(wire::tag_of<event::Any, event::Park>));
+}
+
+}  // namespace
+
+ByteView pack_events(ByteView events, Buffer& scratch) {
+    // The lanes themselves read a Park.
+    if (events.size() < fewest_packed_bytes || events.size() > LZ4_MAX_INPUT_SIZE || is_park(events)) return events;
+    scratch.clear_after_burst();
+    wire::put(scratch, packed_mark, events.size());
+    const std::size_t room = events.size() - events.size() / 8;
+    const int size = LZ4_compress_default(events.data(), scratch.reserve(room), static_cast<int>(events.size()),
+                                          static_cast<int>(room));
+    scratch.grow(static_cast<std::size_t>(size));
+    return size == 0 ? events : scratch.view();
+}
+
+std::optional<ByteView> unpack_events(ByteView events, Buffer& scratch) {
+    if (!events.starts_with(packed_mark)) return events;
+    wire::Reader reader(events.substr(1));
+    const std::uint64_t length = reader.varint();
+    const ByteView block = reader.rest();
+    if (length > std::min<std::size_t>(best_ratio * block.size(), LZ4_MAX_INPUT_SIZE)) return std::nullopt;
+    scratch.clear_after_burst();
+    const int size = LZ4_decompress_safe(block.data(), scratch.reserve(length), static_cast<int>(block.size()),
+                                         static_cast<int>(length));
+    if (std::cmp_not_equal(size, length)) return std::nullopt;
+    scratch.grow(length);
+    return scratch.view();
+}
 
 std::optional<event::Park> park_in(const Entry& entry) {
-    if (!entry.events.starts_with(static_cast<char>(wire::tag_of<event::Any, event::Park>))) return std::nullopt;
+    if (!is_park(entry.events)) return std::nullopt;
     return wire::decode<event::Park>(entry.events.substr(1));
 }
 

@@ -116,6 +116,7 @@ struct LaneContext {
 
     Buffer to_self;
     Buffer scratch;
+    Buffer packed_events;
     SpareBuffers spare_buffers;
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};

@@ -21,7 +21,7 @@ struct Tuning {
     Duration fetch_retry_after{200'000};    // Likewise a box that owes a chunk.
     Duration longest_retry{1'600'000};      // Where the doubling of the last two stops.
     Duration confirmed_interval{100'000};   // How often a primary lets its copies trim their outboxes.
-    Duration replay_interval{50'000};       // How often a backup's node is given what has been committed.
+    Duration replay_interval{280'000};      // The longest that a backup's node waits to be given what is committed.
     Duration lag_that_unseats{1'000'000};   // A primary whose node is this far behind yields to a backup that is ahead.
     Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, inputs and timers wait.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.

@@ -26,7 +26,8 @@ void Journal::withdraw(ShardId shard) {
 std::size_t Journal::flush() {
     if (in_flight_.size() != 0 || (gathered() == 0 && !write_promised_)) return 0;
     const std::uint64_t offset = offset_;
-    seal_smallest(gathering_, in_flight_, {cluster_, segment_.serial, offset}, next_write());
+    std::swap(gathering_, in_flight_);
+    seal_block(in_flight_, {cluster_, segment_.serial, offset}, next_write());
     begin_block(gathering_);
     write_promised_ = false;
     offset_ += in_flight_.size();

@@ -48,6 +48,12 @@ void Channels::on(const peer::Confirm& confirm) {
     if (found == channels_.end()) return;
     Channel& channel = found->second;
 
+    // The usual case, which need not touch the buffer's cold bytes.
+    if (confirm.number >= channel.last_sent && channel.sent_bytes == channel.unconfirmed.size() && !channel.waiting) {
+        lane_.spare_buffers.give(std::move(channel.unconfirmed));
+        channels_.erase(found);
+        return;
+    }
     wire::Reader queue(channel.unconfirmed.view());
     ByteView left = queue.rest();
     while (!queue.done() && queue.get<Queued>().number <= confirm.number) left = queue.rest();

@@ -64,7 +64,7 @@ void Primary::seal() {
                       .position = {term(), log.last() + 1},
                       .previous_term = log.term_at(log.last()),
                       .time = replica_.time(),
-                      .events = events_.view()};
+                      .events = pack_events(events_.view(), lane_.packed_events)};
     lane_.scratch.clear();
     wire::put(lane_.scratch, entry);
     replica_.append(entry, lane_.scratch.view());

@@ -11,6 +11,7 @@ namespace tandem {
 namespace {
 
 constexpr unsigned most_retries = 16;
+constexpr std::chrono::milliseconds longest_run{25};
 
 }  // namespace
 
@@ -119,13 +120,12 @@ void Replica::catch_up_at_once() {
     catch_up();
 }
 
-// A backup's node replays in runs, because most of what a single entry costs it is cache misses.
+// A backup's node replays in runs, because most of what a single entry costs it is cache misses. A take-over waits
+// for one run, so they come more often where handlers take long.
 void Replica::catch_up() {
     if (state_ == State::live) {
         if (!ahead_ && lane_.now < replay_at_) return;
-        // A node's shards keep the same times, so that it is woken once for them all.
-        const Duration interval = lane_.tuning.replay_interval;
-        replay_at_ = lane_.now + interval - (lane_.now.time_since_epoch() + node_ * interval * 8 / 21) % interval;
+        replay_at_ = lane_.now + replay_interval_;
         feed();
     }
     trim();
@@ -240,7 +240,12 @@ void Replica::mark_damaged(std::string_view why) {
 
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
+    const Duration took = lag();
     while (!awaited_.empty() && awaited_.front().through <= executed_) awaited_.pop_front();
+    if (ahead_ || !awaited_.empty()) return;
+    const Duration longest = lane_.tuning.replay_interval;
+    replay_interval_ =
+        std::clamp(took > longest_run ? replay_interval_ / 2 : replay_interval_ * 9 / 8, longest / 8, longest);
 }
 
 void Replica::on(const from_node::Faulted& faulted) {

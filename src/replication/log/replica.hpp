@@ -155,6 +155,7 @@ private:
     std::map<Step, unsigned> retries_;
     Fifo<Awaited> awaited_;
     Instant replay_at_;
+    Duration replay_interval_ = lane_.tuning.replay_interval;
     std::vector<PendingPark> uncommitted_parks_;
     std::optional<ShardSnapshot> taken_;
     std::optional<Position> copy_wanted_;  // What it may extend.

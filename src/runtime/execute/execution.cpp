@@ -163,7 +163,14 @@ std::string describe(const Turn& turn, const Mismatch& mismatch) {
                        static_cast<std::uint64_t>(mismatch.index));
 }
 
-void execute(Turn& turn, const Entry& entry) {
+void execute(Turn& turn, Entry entry) {
+    const auto malformed = [&] {
+        return std::runtime_error(
+            fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
+    };
+    const std::optional<ByteView> unpacked = unpack_events(entry.events, turn.workspace.events);
+    if (!unpacked) throw malformed();
+    entry.events = *unpacked;
     ShardState& shard = turn.shard;
     turn.workspace.postbag.clear();  // An entry that failed leaves its letters behind.
     shard.position = entry.position;
@@ -180,9 +187,8 @@ void execute(Turn& turn, const Entry& entry) {
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     const std::size_t known = shard.processes.size();
     for (ByteView events = entry.events; !events.empty();) {
-        if (wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty()) continue;
-        throw std::runtime_error(
-            fmt::format("entry {} is malformed", static_cast<std::uint64_t>(entry.position.index)));
+        if (!wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty())
+            throw malformed();
     }
     if (shard.in_format_2) format_2::end_entry(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);

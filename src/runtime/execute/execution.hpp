@@ -8,7 +8,7 @@ namespace tandem::runtime {
 
 // Throws Fault if user code fails. Any other std::runtime_error means that this copy is of no more use: it cannot read
 // the entry, or lacks a module.
-void execute(Turn& turn, const Entry& entry);
+void execute(Turn& turn, Entry entry);
 
 std::string describe(const Turn& turn, const Mismatch& mismatch);
 

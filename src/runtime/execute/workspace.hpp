@@ -23,6 +23,7 @@ struct Workspace {
     Activity activity;
     Chores chores;
     Postbag postbag;
+    Buffer events;                 // Of the running entry, if they came compressed.
     Buffer encoded;                // An answer on its way out.
     Buffer reply;                  // The running handler's, to a client.
     Buffer error;                  // The running handler's exception.
