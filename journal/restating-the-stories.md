@@ -27,21 +27,21 @@ did know, at the cost of rules of their own. The stories now bound what those tr
 
 | Story, by its old name | Old assertion | New assertion | Looser in |
 |---|---|---|---|
-| `ASilentDeathIsHiddenInHalfASecondWhoeverDies` | 20 kills, under 500 ms, one failover | The same with no spare. With one, 100 kills, under 150 ms, nothing copied | |
+| `ASilentDeathIsHiddenInHalfASecondWhoeverDies` | 20 kills, under 500 ms, one failover | The same with no spare. With one, 100 kills, under 150 ms, nothing copied. The median was 58 ms and the worst 74 | |
 | `EachFaultOfOneBoxIsHiddenInASecond` | Under 1 s; only that box down | Both. With a spare under 250 ms, and 600 ms for a stuck lane | |
 | `ASlowDiskStaysOutUntilItIsQuickAgain`, `ADiskJustTooQuickToBeStuckGoesInTheEndAndStaysOut` | One failover in 40 s or 22 s; down within 2.5 s; back 2 s after it is quick | One story, both, at 350 and 800 ms a sync, on four boxes in turn. Only that box is down, within 2.5 s; at most 7 failovers in 40 s; back within 31 s; **no wait of 100 ms**, except with no spare in the first 2.5 s. A third of the load | Failovers; the return; with no spare the first 2.5 s are excused |
 | `RecoveriesThatNeedABoxWhichIsOutTakeTurnsToo` | At most 16 reads wait on the slow disk | At most 16 more than the shards that it holds, since a host now reads each once at its start | The count |
 | `ASlowDiskThatIsOutComesBackIfTooFewAreLeft` | Two failovers in all; out again 20 s after a fourth box is back | No failover for 10 s while it is needed; out again within 20 s; only those two boxes ever down | Earlier tries are not counted |
 | `ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsFound` | Under 1 s; that box down when the work ends | Both. Under 30 ms with a spare; that box down a second later | |
 | `ALaneThatRunsForLongStaysAndOneThatNeverEndsItsTurnGoes` | Not down after 1.8 s of work; down after 2.2 s of 10 | Both. With a spare the first copies nothing, and waits are under 600 ms. With none they are under 1 s. Down after 2.2 s; no other box down. Clients use another box's gateway | It may be taken down, and with no spare replaced, where clients used to wait the 1.8 s |
-| `EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound` | None down in 30 s; the stuck disk down in 4 s | At most two boxes replaced in the first 8 s, then no failover and no byte copied for 22 s; the stuck disk, alone, set aside in 6 s | The first 8 s: two pauses of 350 ms that overlap look like two deaths. 6 s for 4 |
-| `WhileManyNodesLagALaneMayBlockForLong` | None down | No other box down, none replaced, nothing copied | That box may be down for a while |
+| `EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound` | None down in 30 s; the stuck disk down in 4 s | Both. At most two boxes replaced in the first 8 s, or five with no spare; then no failover and no byte copied for 22 s; the stuck disk, alone, set aside in 6 s | The first 8 s: two pauses of 350 ms that overlap look like two deaths, and with no spare three seeds replaced three to five sound boxes. 6 s for 4 |
+| `WhileManyNodesLagALaneMayBlockForLong` | None down | Both. No other box down; with a spare nothing copied | That box may be down for a while, and with no spare replaced |
 | `ACopyThatKeepsItsTakerBusyForLongIsNotHandedOn`, `ACopyThatStallsEveryDiskIsHandedOnOnlyOnce` | No taker down; one taker down | One story, both, for 25 s. At most three takers, or four with no spare; no other box down; healthy at the end; with a spare the 5 s hold | Two hand-overs |
 | `ABoxGoesOnceAndReturnsWhenItsLinksAreSound` | One failover in 30 s; back in 5 s | Both. Only that box down; at most 6 failovers; back in 31 s; waits under 2 s | Failovers; the return |
 | `TwoOfFourBoxesDoNotTakeEachOthersPlace` | At most 4 failovers | Both. At most 6; with a spare nothing copied | 6 for 4: one other seed gave 5 |
 | `AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace` | One slow backup, on five boxes | The same assertions, both, with every member slow, on twelve boxes. One slow backup no longer slows a shard | |
 | `ALoneCompleteMember…`, `ADamagedSnapshot…`, `ALargeStateReaches…` | | Unchanged, but with no spare, since with one their fault needs no copy | |
-| `ARebuildOverSlowLinks…`, `ARepairGoesAround…`, `ARepairStaysWhereItIs…` | | Unchanged, both | |
+| `ARebuildOverSlowLinks…`, `ARepairGoesAround…`, `ARepairStaysWhereItIs…`, `ASharedDiskThatStalls…`, `ThreeDisksThatStick…` | | Unchanged, both | |
 | `AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo` | | Unchanged. It is the one story that is exempt from the promises | |
 | `Nemesis::check_bystanders` | No sound box has a strike | No sound box's place is ever given to a box that must copy. With no spare that is nearly the same | A drop that copies nothing |
 

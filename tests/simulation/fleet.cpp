@@ -112,9 +112,12 @@ bool measure_under_fleet_delays(BoxId boxes, std::uint64_t seed) {
     workload.finish();
     for (const Phase& phase : {quiet, death}) {
         const std::vector<Duration> waits = workload.history().waits_begun(phase.start, phase.end);
-        const auto at = [&](std::size_t thousandths) { return waits.at((waits.size() - 1) * thousandths / 1000) / 1ms; };
+        const auto at = [&](std::size_t thousandths) {
+            return waits.at((waits.size() - 1) * thousandths / 1000) / 1ms;
+        };
         fmt::print("{}, {} s: waits of {} ms at p99, {} at p99.9, {} at most; {} take-overs; {} boxes taken down\n",
-                   phase.name, (phase.end - phase.start) / 1s, at(990), at(999), at(1000), phase.takeovers, phase.failovers);
+                   phase.name, (phase.end - phase.start) / 1s, at(990), at(999), at(1000), phase.takeovers,
+                   phase.failovers);
     }
     fmt::print("{} boxes replaced, {} bytes copied\n", cluster.map_store().replaced().size(), cluster.bytes_copied());
     for (const std::string& problem : cluster.problems()) fmt::print("seed {} failed: {}\n", seed, problem);

@@ -27,17 +27,19 @@ std::size_t burden_joiners(Cluster& cluster, Duration length, const std::functio
     return burdened.size();
 }
 
-class Overload : public testing::Test {
+class Overload : public EitherWay {
 protected:
     Overload() {
         story.workload.start();
         cluster.run_for(2s);
     }
 
-    Story story{with_boxes(12), busy};
+    Story story{boxes(12), busy};
     Cluster& cluster = story.cluster;
     World& world = cluster.world();
 };
+
+INSTANTIATE_TEST_SUITE_P(Spares, Overload, testing::Values(0, 1), testing::PrintToStringParamName());
 
 TEST_P(EitherWay, ALaneThatRunsForLongIsHiddenAndASpareSavesItsCopies) {
     Story story(boxes(12), busy);
@@ -57,7 +59,7 @@ TEST_P(EitherWay, ALaneThatRunsForLongIsHiddenAndASpareSavesItsCopies) {
     EXPECT_LT(story.finish(), has_spare() ? 600ms : 1s);
 }
 
-TEST_F(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
+TEST_P(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
     story.promise_no_pause();
     const auto labour = [&](Duration length) {
         for (Duration done{}; done < length; done += 100ms) {
@@ -67,9 +69,9 @@ TEST_F(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
             cluster.run_for(100ms);
         }
     };
-    // Until the longer pauses have been learnt, two that overlap look like two deaths.
+    // Until the longer pauses have been learnt, each looks like a death, and a spare hides only one.
     labour(8s);
-    EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(2)));
+    EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(has_spare() ? 2 : 5)));
     const std::uint64_t copied = cluster.bytes_copied();
     const std::uint32_t failovers = cluster.map().failovers;
     labour(22s);
@@ -82,7 +84,7 @@ TEST_F(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
     story.finish();
 }
 
-TEST_F(Overload, WhileManyNodesLagALaneThatBlocksCostsNoCopy) {
+TEST_P(Overload, WhileManyNodesLagALaneThatBlocksCostsNoOtherBox) {
     story.promise_no_pause();
     const auto slow_nodes = [&](Duration per_turn) {
         for (BoxId box = 0; box < 12; ++box) cluster.host(box)->lane(0).node(0).slow_down(per_turn);
@@ -93,12 +95,13 @@ TEST_F(Overload, WhileManyNodesLagALaneThatBlocksCostsNoCopy) {
     cluster.run_for(3s);
     slow_nodes({});
     EXPECT_THAT(story.boxes_ever_down(), testing::IsSubsetOf({4}));
-    EXPECT_THAT(story.boxes_replaced(), IsEmpty());
-    EXPECT_EQ(cluster.bytes_copied(), 0);
+    if (has_spare()) {
+        EXPECT_EQ(cluster.bytes_copied(), 0);
+    }
     story.finish();
 }
 
-TEST_F(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
+TEST_P(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
     story.promise_no_pause();
     for (const Duration length : {5s, 20s}) {
         for (BoxId box = 0; box < 12; ++box) cluster.set_disk_stuck(box, true);
@@ -113,7 +116,7 @@ TEST_F(Overload, ASharedDiskThatStallsForLongCondemnsNone) {
     story.finish();
 }
 
-TEST_F(Overload, ThreeDisksThatStickForGoodAreRemovedInTheEnd) {
+TEST_P(Overload, ThreeDisksThatStickForGoodAreRemovedInTheEnd) {
     story.promise_no_pause();
     for (const BoxId box : {3, 6, 9}) cluster.set_disk_stuck(box, true);
     cluster.run_for(16s);

@@ -151,13 +151,15 @@ TEST(Scenario, ADeploySurvivesAFailoverHalfway) {
 
 TEST(Scenario, AMessageFromNewCodeSwitchesAShardWhoseOrderIsLate) {
     const ExpectRarePath rare_path("switched by a message");
-    Story story(with_boxes(7), busy);
-    for (BoxId box = 0; box < 3; ++box) story.workload.client(box).reconnect(box);
-    story.workload.start();
-    story.cluster.network().set_weather(1, {.delay = 20ms});
-    story.cluster.run_for(300ms);
-    story.workload.deploy();
-    story.cluster.run_for(1s);
+    for (std::uint64_t seed = 0; seed < 5; ++seed) {
+        Story story(with_boxes(7, seed), busy);
+        for (BoxId box = 0; box < 3; ++box) story.workload.client(box).reconnect(box);
+        story.workload.start();
+        story.cluster.network().set_weather(1, {.delay = 20ms});
+        story.cluster.run_for(300ms);
+        story.workload.deploy();
+        story.cluster.run_for(1s);
+    }
 }
 
 TEST(Scenario, DrainingAndRestartingEveryBoxCausesNoFailover) {
