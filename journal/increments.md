@@ -54,6 +54,15 @@ least size, and large ones let it grow as before.
 **Wrong guess.** We expected most of the benchmark's states to change rarely. By its distribution, even the rarest of its meters gets a reading about every five
 seconds at full load, so nearly all change between two snapshots, and increments will save little there (reasoned; not run at full size).
 
+## Snapshots that fall due together
+
+At first a shard saved as soon as its node had spent a second on it. At full size every copy reached that second at about the same time, after the fill and again at
+4 million messages a second. A thousand bases then went to one disk at 1.3 to 1.7 GB/s, its limit, and the p99 rose from 240 to 1,100 ms.
+
+They now take turns in each lane, with a rest after each of a second for every 16 MB, or of four times as long as the save took. The rest is partly random, since lanes that
+share a disk would otherwise stay in step. These saves also count against the journal's debt, so they take the place of other snapshots. The price is that a lane of 40 large
+shards, all due, needs about 50 s to go round (reasoned; the cure has not been run at full size).
+
 ## A box that returns
 
 The others keep 16 MiB of a shard's log in memory for it. Keeping more would stall the lane each time that buffer doubles. Past that, the box names the snapshot

@@ -43,6 +43,8 @@ public:
     virtual void extend_snapshot(ShardId /*shard*/, Position /*position*/, const BinPtr& /*increment*/) {
         TANDEM_CHECK(false);
     }
+    // Replaying the shard's log would take long. The store asks for a snapshot when the disk has time for one.
+    virtual void note_snapshot_due(ShardId /*shard*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
@@ -57,8 +59,8 @@ public:
     virtual void on_synced(WriteNumber through) = 0;
     virtual void on_snapshot_saved(ShardId shard, Position position) = 0;
     virtual void on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) = 0;
-    // The shard pins old journal, or a file of it is damaged. If no snapshot comes, as for a stopped shard, the store
-    // copies its entries forward.
+    // The shard pins old journal, a file of it is damaged, or one is due. If no snapshot comes, as for a stopped shard,
+    // the store copies its entries forward.
     virtual void on_snapshot_wanted(ShardId shard) = 0;
 };
 

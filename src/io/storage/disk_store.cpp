@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/storage/due_snapshots.hpp"
 #include "io/storage/entry_finder.hpp"
 #include "io/storage/journal.hpp"
 #include "io/storage/retention.hpp"
@@ -90,6 +91,8 @@ public:
         save(&SnapshotFiles::begin_increment, shard, position, std::move(increment));
     }
 
+    void note_snapshot_due(ShardId shard) { due_.add(shard, steady_now()); }
+
     void read(ShardId shard, std::uint64_t ticket) {
         dispatch_read_of(shard);
         Read& read = reads_.emplace_back(shard, ticket, first_write_[shard], high_water_.of(shard));
@@ -111,6 +114,7 @@ public:
 
     void flush() {
         if (failure_) return;
+        if (!due_.empty() && due_.is_turn(steady_now())) completions_.doorbell().ring();
         try {
             start_write();
         } catch (const std::system_error&) {
@@ -146,9 +150,10 @@ private:
     };
 
     void save(decltype(&SnapshotFiles::begin_base) begin, ShardId shard, Position position, BinPtr bytes) {
-        const auto report = [=, this,
-                             stamp = retention_.begin_save(shard, bytes->view().size())](StoreListener& listener) {
+        const std::uint64_t size = bytes->view().size();
+        const auto report = [=, this, stamp = retention_.begin_save(shard, size)](StoreListener& listener) {
             if (retention_.end_save(shard, stamp, position)) high_water_.note_saved(shard, position);
+            due_.on_saved(shard, size, steady_now());
             listener.on_snapshot_saved(shard, position);
         };
         keeper_.post([=, this, bytes = std::move(bytes)] {
@@ -188,6 +193,8 @@ private:
         }
         for (const auto& completion : completions) completion(listener);
         while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
+        if (const auto shard = due_.empty() ? std::nullopt : due_.take_turn(steady_now()))
+            listener.on_snapshot_wanted(*shard);
         if (batches_in_flight_ == 0 && surveyed_) dispatch_reads();
         advance_copy();
         retire_segments();
@@ -378,6 +385,7 @@ private:
     bool surveyed_ = false;
     ByShard<WriteNumber> first_write_;  // Since the shard was last dropped.
     SnapshotTips tips_;
+    DueSnapshots due_{std::random_device{}()};
     std::deque<Read> reads_;  // Not yet dispatched. No two are of one shard.
     unsigned batches_in_flight_ = 0;
     std::optional<Copy> copy_;
@@ -416,6 +424,10 @@ Position DiskStore::snapshot_to_extend(ShardId shard) const {
 
 void DiskStore::extend_snapshot(ShardId shard, Position position, const BinPtr& increment) {
     parts_->extend_snapshot(shard, position, increment);
+}
+
+void DiskStore::note_snapshot_due(ShardId shard) {
+    parts_->note_snapshot_due(shard);
 }
 
 void DiskStore::read(ShardId shard, std::uint64_t ticket) {

@@ -46,6 +46,7 @@ public:
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
+    void note_snapshot_due(ShardId shard) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
 

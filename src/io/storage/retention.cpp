@@ -39,7 +39,11 @@ void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>
 Retention::Stamp Retention::begin_save(ShardId shard, std::uint64_t bytes) {
     Shard& saving = shards_[shard];
     ++saving.saves_in_flight;
-    if (saving.last_asked) paid_at_ = std::max(paid_at_, now_) + static_cast<Clock>(3 * bytes / 2);
+    const auto cost = static_cast<Clock>(3 * bytes / 2);
+    const Clock paid_at = std::max(paid_at_, now_) + cost;
+    // Saves that were not asked for take the place of others. But they go on while no journal is written, so what they
+    // run up is bounded.
+    paid_at_ = saving.last_asked ? paid_at : std::max(paid_at_, std::min(paid_at, now_ + cost + target_ / 4));
     return ++stamp_;
 }
 

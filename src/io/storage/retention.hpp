@@ -84,7 +84,7 @@ private:
     void plan();
 
     const Clock target_;
-    Clock paid_at_ = 0;  // When the journal will have made up for the snapshots that were asked for.
+    Clock paid_at_ = 0;  // When the journal will have made up for the snapshots so far.
     Clock now_ = 0;
     Stamp stamp_ = 0;
     std::map<Serial, Segment> segments_;

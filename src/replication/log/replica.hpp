@@ -89,7 +89,7 @@ public:
     void on(const from_node::Faulted& faulted);
     void on(const from_node::Differs& differs);
     void on(const from_node::Snapshot& snapshot);
-    void on(const from_node::SnapshotDue& /*due*/) { request_snapshot(true); }
+    void on(const from_node::SnapshotDue& /*due*/) { lane_.store.note_snapshot_due(shard_); }
 
     // Snapshots. One that came from another box is saved and loaded.
     void install(const ShardSnapshot& snapshot);
