@@ -65,7 +65,7 @@ Every member compresses the same entries. We took 27 MB of entries from a journa
 | 32 | 0.84 | 1,211 |
 | 1, on pieces of 4 KiB | 0.58 | 457 |
 
-**Kept as it is.** Acceleration 8 would save about 0.3 core and write 22% more, and the snapshots with it. Without compression, four members would write about 1.45 GB/s at full size
+**Neither dropped nor weakened.** Acceleration 8 would save about 0.3 core and write 22% more, and the snapshots with it. Without compression, four members would write about 1.45 GB/s at full size
 (reasoned), and the disk failed us above at less. Compressing only when the disk is busy would save nothing in the one case where the processor is short, since there both are.
 
-The last row shows the real saving. An entry of 4 KiB compresses nearly as well as a whole write, so its primary could compress it once, for the links and all four journals.
+The last row shows the real saving. An entry of 4 KiB compresses nearly as well as a whole write, so its primary now compresses it once, for the links and all four journals.
