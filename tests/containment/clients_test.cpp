@@ -135,7 +135,11 @@ TEST_F(Clients, AMessageMayBeAsLargeAndDeepAsTheLimitsAndNoMore) {
 }
 
 TEST_F(Clients, MailForAParkedProcessIsPushedBackAndNoneThatWasSavedIsLost) {
+    client.call("account/a", Add{0});
+    const BoxId home = cluster.boxes_of("account/a").front();
     client.call("account/a", Misbehave{Way::throws});
+    // An input that is on its way while the shard changes hands gets 503, since the gateway cannot know its fate.
+    ASSERT_TRUE(eventually([&] { return cluster.boxes_of("account/a").front() == home; }));
     const std::string large = R"({"text":")" + std::string(mib / 2, 'x') + "\"}";
     std::int64_t saved = 0;
     rest::Response answer;

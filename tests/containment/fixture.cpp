@@ -53,8 +53,17 @@ std::string Contained::await_parking(const std::string& name) {
     return std::string(parked.at("reason").as_string());
 }
 
+std::vector<BoxId> Contained::members_of(ShardId shard) {
+    const json::value answer = cluster.client().get("/v1/shards");
+    json::array names = answer.at("shards").at(shard).as_array();
+    if (const json::value& spare = answer.at("spares").at(shard); spare.is_string()) names.push_back(spare);
+    std::vector<BoxId> members;
+    for (const json::value& name : names) members.push_back(cluster.box_named(name.as_string()));
+    return members;
+}
+
 BoxId Contained::box_without(const std::string& name) {
-    const std::vector<BoxId> holders = cluster.boxes_of(name);
+    const std::vector<BoxId> holders = members_of(shard(name));
     BoxId box = 0;
     while (std::ranges::count(holders, box) > 0) ++box;
     return box;

@@ -40,6 +40,8 @@ protected:
     // Waits until the process is parked, and returns why.
     std::string await_parking(const std::string& name);
     [[nodiscard]] ShardId shard(std::string_view name) const { return shard_of(name, cluster.config(0).shards); }
+    // All its boxes, the primary first and the spare last.
+    std::vector<BoxId> members_of(ShardId shard);
     // A box that holds no copy of the process.
     BoxId box_without(const std::string& name);
     [[nodiscard]] std::vector<pid_t> nodes_of(BoxId box) const;

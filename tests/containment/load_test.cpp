@@ -83,7 +83,7 @@ protected:
     using Load::Load;
 
     static constexpr std::int64_t parcels_in_a_wave = 120'000;
-    static constexpr std::uint64_t bytes_of_a_wave = 75 * mib;  // On three copies, and a little less than the truth.
+    static constexpr std::uint64_t bytes_of_a_wave = 100 * mib;  // On four copies, and a little less than the truth.
 
     void send_wave(const std::function<std::string()>& next_sender, const std::function<std::string()>& receiver) {
         for (int started = 0; started < parcels_in_a_wave / parcels_each; ++started) {
@@ -158,13 +158,9 @@ protected:
     }
 
     std::string next_sender_on_a_running_shard() {
-        const json::array shards = cluster.client().get("/v1/shards").at("shards").as_array();
-        const auto runs = [&](const json::value& box) {
-            return cluster.is_running(cluster.box_named(box.as_string()));
-        };
         for (;;) {
             std::string name = fmt::format("flooder/{}", ++names);
-            if (std::ranges::all_of(shards.at(shard(name)).as_array(), runs)) return name;
+            if (!stopped_.contains(shard(name))) return name;
         }
     }
 
@@ -182,6 +178,11 @@ protected:
     void send_to_it_through_a_failover() {
         const std::string sink = find_sink();
         const std::vector<BoxId> holders = cluster.boxes_of(sink);
+        for (ShardId each = 0; each < cluster.config(0).shards; ++each) {
+            const std::vector<BoxId> members = members_of(each);
+            const auto is_member = [&](BoxId box) { return std::ranges::count(members, box) != 0; };
+            if (std::ranges::all_of(holders, is_member)) stopped_.insert(each);
+        }
         for (const BoxId box : holders) cluster.freeze(box);
         for (const BoxId box : holders) cluster.kill(box);
         await_repair_of_the_others();
@@ -194,6 +195,9 @@ protected:
         cluster.start_all();
         expect_all_delivered_and_the_disk_freed();
     }
+
+private:
+    std::set<ShardId> stopped_;
 };
 
 TEST_F(StoppedShard, SendsToItWaitOnDiskThroughAFailoverOfTheirOwn) {
@@ -287,12 +291,11 @@ TEST_F(Load, ABusyProcessOf200MegabytesIsCopiedToASlowBoxThatRestartsMidway) {
     for (int part = 0; part < 10; ++part) client.call(large, Grow{20'000'000});
     Bystanders bystanders(cluster, [&](ShardId other) { return other != shard(large); });
     const std::vector<BoxId> first = cluster.boxes_of(large);
-    const auto members = [&] { return cluster.client().get("/v1/shards").at("shards").at(shard(large)).as_array(); };
-    const auto lacks_a_copy = [&] { return cluster.client().get("/v1/map").at("incomplete") != 0; };
+    const BoxId joiner = box_without(large);
+    const auto lacks_a_copy = [&] { return cluster.status().at_pointer("/shards/without_spare") != 0; };
 
     cluster.kill(first[2]);
-    ASSERT_TRUE(eventually([&] { return members().back().as_string() != cluster.name(first[2]); }));
-    const BoxId joiner = cluster.box_named(members().back().as_string());
+    ASSERT_TRUE(eventually([&] { return members_of(shard(large)).back() == joiner; }));
     std::int64_t sent = 0;
     std::uint64_t peak = 0;
     for (const Instant deadline = steady_now() + support::patience; sent == 0 || lacks_a_copy();) {
@@ -303,7 +306,7 @@ TEST_F(Load, ABusyProcessOf200MegabytesIsCopiedToASlowBoxThatRestartsMidway) {
         std::this_thread::sleep_for(40ms);
         cluster.thaw(joiner);
         if (sent == 300) {
-            EXPECT_EQ(cluster.status().at("healthy"), false);
+            EXPECT_TRUE(lacks_a_copy());
             cluster.restart(joiner);
         }
         std::this_thread::sleep_for(20ms);
