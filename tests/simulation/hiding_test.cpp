@@ -5,7 +5,6 @@
 namespace tandem::sim {
 namespace {
 
-using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Duration hidden = 150ms;
