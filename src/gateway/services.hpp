@@ -62,5 +62,6 @@ struct Services {
 };
 
 constexpr std::string_view not_serving = "this box is out of touch with the cluster: try another";
+constexpr std::string_view is_held = "the cluster has been restored, and applies nothing until tandem release";
 
 }  // namespace tandem::gateway

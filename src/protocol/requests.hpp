@@ -11,10 +11,10 @@
 #include "base/hash.hpp"
 #include "base/ids.hpp"
 #include "base/wire.hpp"
+#include "protocol/cut_requests.hpp"
 
 namespace tandem {
 
-using ModuleHash = wire::Fixed64;
 using RecordNumber = std::uint64_t;  // A process's output records count from 1.
 
 // A producer's name or an idempotency key. Only the hash is logged, and it need differ only within one process.
@@ -147,7 +147,8 @@ struct FindNumbers {
 struct ListProducers {};
 
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
-                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare>;
+                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
+                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart>;
 
 }  // namespace request
 
@@ -283,7 +284,8 @@ struct Producers {
 };
 
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
-                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers>;
+                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
+                         CutPage, Restoring, Held>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -25,6 +25,8 @@ public:
 
     // Whether the last request was sent more than once, so that an earlier try may have taken effect.
     [[nodiscard]] bool was_repeated() const { return repeated_; }
+    // Where the next request goes first.
+    [[nodiscard]] const std::string& endpoint() const { return cluster_.endpoints[endpoint_]; }
     [[nodiscard]] const ClusterFile& cluster() const { return cluster_; }
 
 private:

@@ -96,6 +96,7 @@ public:
                        [&](const answer::Reused& reused) { fail(id, Fault::reused, explain(reused)); },
                        [&](const answer::State& state) { send_state(id, state); },
                        [&](const answer::NotFound&) { fail(id, Fault::not_found, "the process is not running"); },
+                       [&](const answer::Held&) { fail(id, Fault::unknown, is_held); },
                        [&](const auto&) { fail(id, Fault::unknown, {}); },
                    },
                    answer);

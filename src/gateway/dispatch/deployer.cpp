@@ -15,11 +15,11 @@ using Kind = DeployResult::Kind;
 
 constexpr Duration abandoned_after = std::chrono::seconds(3);
 
+}  // namespace
+
 std::string name_of_module(ModuleHash hash) {
     return hash == ModuleHash{} ? "" : fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
 }
-
-}  // namespace
 
 ModuleHash hash_of_module(std::string_view name) {
     std::uint64_t hash = 0;

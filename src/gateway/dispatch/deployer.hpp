@@ -13,6 +13,7 @@ namespace tandem {
 
 // `name` is a module's, as the map has it.
 ModuleHash hash_of_module(std::string_view name);
+std::string name_of_module(ModuleHash hash);
 
 struct DeployOrder {
     std::string module;  // Some box must have its file.

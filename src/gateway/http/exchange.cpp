@@ -68,6 +68,13 @@ std::string Exchange::process() const {
     return name;
 }
 
+std::string Exchange::prefix() const {
+    std::string prefix = target.text("prefix").value_or("");
+    if (token.prefix.starts_with(prefix)) prefix = token.prefix;
+    require_reach(token, prefix);
+    return prefix;
+}
+
 void Exchange::ask(std::string_view process, const request::Any& request,
                    std::function<void(const answer::Any&)> on_answer) const {
     services.calls().call(services.calls().shard_of(process), request, caller_for(reply, std::move(on_answer)));

@@ -66,6 +66,8 @@ struct Exchange {
     [[nodiscard]] std::optional<std::string_view> header(std::string_view name) const;
     // The process in /v1/processes/TYPE/KEY. Throws a Refusal unless the name is sound and the token reaches it.
     [[nodiscard]] std::string process() const;
+    // The `prefix` parameter, narrowed to the token's own. Throws a Refusal if the token does not reach it.
+    [[nodiscard]] std::string prefix() const;
     // Asks the process's shard, and answers the client itself if that fails.
     void ask(std::string_view process, const request::Any& request,
              std::function<void(const answer::Any&)> on_answer) const;

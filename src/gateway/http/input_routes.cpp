@@ -9,6 +9,11 @@
 namespace tandem::gateway {
 namespace {
 
+// Not its secret, which a restored cluster does not share, so that a key outlives a token that is made anew.
+std::string holder_of(const Token& token) {
+    return wire::encode(token.name) + wire::encode(token.role) + token.prefix;
+}
+
 // An input on its way to a shard. Its views last until the catalog's next conversion.
 struct JsonInput {
     request::Input input;
@@ -31,7 +36,7 @@ struct JsonInput {
         } catch (const OutdatedInput& refusal) {
             notes.outdated = outdated = refusal.what();
         }
-        notes.digest = digest_of_json(name, json, input.seq == 0 ? token.hash : std::string_view());
+        notes.digest = digest_of_json(name, json, input.seq == 0 ? holder_of(token) : std::string());
     }
 };
 
@@ -83,6 +88,7 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
     if (const auto* full = std::get_if<answer::Full>(&answer)) {
         return reply.problem(Status::too_many_requests, full->detail);
     }
+    if (std::holds_alternative<answer::Held>(answer)) return reply.problem(Status::service_unavailable, is_held);
     reply.failure(Failure::unknown);
 }
 
@@ -101,6 +107,7 @@ public:
             return answer_with(line, fmt::format(R"({{"status":"refused","reused":true,"next":{},"detail":{}}})",
                                                  reused->next, json_string(explain(*reused))));
         }
+        is_held_ |= std::holds_alternative<answer::Held>(answer);
         const auto* gap = std::get_if<answer::Gap>(&answer);
         if (gap == nullptr) return on_failure(line, Failure::unknown);
         answer_with(line, fmt::format(R"({{"status":"gap","expected":{}}})", gap->expected));
@@ -116,6 +123,7 @@ public:
 
     void reply_if_complete() {
         if (missing_ > 0) return;
+        if (is_held_) return reply_.problem(Status::service_unavailable, is_held);
         if (!std::ranges::is_sorted(spans_)) {
             Buffer in_order;
             in_order.reserve(text_.size());
@@ -144,6 +152,7 @@ private:
     Buffer text_;                                             // The answers, in the order in which they came.
     std::vector<std::pair<std::size_t, std::size_t>> spans_;  // Where each line's answer is.
     std::size_t missing_;
+    bool is_held_ = false;
 };
 
 std::vector<std::string_view> lines_of(std::string_view body) {

@@ -33,12 +33,9 @@ Query query_of(const Exchange& exchange) {
     if (limit == 0 || limit > limits::listed_processes) {
         throw Refusal(fmt::format("limit: expected 1 to {}", limits::listed_processes));
     }
-    Query query{target.text("prefix").value_or(""), target.text("after").value_or(""),
-                target.flag("parked").value_or(false), order_named(target.text("sort").value_or("name")),
-                static_cast<std::uint32_t>(limit)};
+    Query query{exchange.prefix(), target.text("after").value_or(""), target.flag("parked").value_or(false),
+                order_named(target.text("sort").value_or("name")), static_cast<std::uint32_t>(limit)};
     if (!query.after.empty() && query.order != ProcessOrder::name) throw Refusal("after: pages only with sort=name");
-    if (exchange.token.prefix.starts_with(query.prefix)) query.prefix = exchange.token.prefix;
-    require_reach(exchange.token, query.prefix);
     return query;
 }
 

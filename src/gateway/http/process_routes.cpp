@@ -66,6 +66,7 @@ void reply_with_state(Services& services, const Reply& reply, const answer::Stat
 void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {
     exchange.ask(process, request, [reply = exchange.reply, process, done](const answer::Any& answer) {
         if (std::holds_alternative<answer::Done>(answer)) return reply.done(done);
+        if (std::holds_alternative<answer::Held>(answer)) return reply.problem(Status::service_unavailable, is_held);
         if (std::holds_alternative<answer::Reused>(answer)) {
             return reply.problem(Status::unprocessable_entity, "this Idempotency-Key was used for a different command");
         }

@@ -73,9 +73,7 @@ private:
 }  // namespace
 
 void resume_all(Exchange& exchange) {
-    std::string prefix = exchange.target.text("prefix").value_or("");
-    if (exchange.token.prefix.starts_with(prefix)) prefix = exchange.token.prefix;
-    require_reach(exchange.token, prefix);
+    std::string prefix = exchange.prefix();
     bool skip = false;
     read_json_fields(exchange.body, {{"skip", &skip, false}});
     std::make_shared<Resumer>(exchange.services.calls(), exchange.reply, std::move(prefix), skip, once_for(exchange))

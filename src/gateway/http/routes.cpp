@@ -22,6 +22,7 @@ constexpr auto routes = std::to_array<Route>({
     even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after keepalive"}),
     {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},
     {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
+    {verb::get, "/v1/states", get_states, read, some_processes, "prefix fields mail"},
     {verb::get, "/v1/producers", list_producers, read, whole_cluster},
     {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
     {verb::get, "/v1/schema", get_schema, read},
@@ -47,13 +48,24 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/tokens", list_tokens, admin, whole_cluster},
     {verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster},
 
+    {verb::post, "/v1/cuts", post_cut, admin, whole_cluster},
+    {verb::post, "/v1/cuts/*", keep_cut, admin, whole_cluster},
+    {verb::delete_, "/v1/cuts/*", drop_cut, admin, whole_cluster},
+    {verb::get, "/v1/cuts/*/*", get_cut_page, admin, whole_cluster, "unit offset"},
+    {verb::get, "/v1/modules/*", get_module_file, admin, whole_cluster},
+    {verb::post, "/v1/restores/*", begin_restore, admin, whole_cluster},
+    {verb::put, "/v1/restores/*/*", put_restore_part, admin, whole_cluster, "offset", limits::message_bytes},
+    {verb::post, "/v1/restores/*/end", finish_restore, admin, whole_cluster},
+    {verb::post, "/v1/release", post_release, admin, whole_cluster},
+
     even_out_of_touch({verb::get, "/", get_dashboard_file, anyone}),
     even_out_of_touch({verb::get, "/dashboard/*", get_dashboard_file, anyone}),
 });
 
 // HEAD is GET without the body, but a stream has no end from which to tell its length.
 bool takes(const Route& route, verb method) {
-    return route.method == method || (method == verb::head && route.method == verb::get && route.handle != get_output);
+    const bool is_stream = route.handle == get_output || route.handle == get_states;
+    return route.method == method || (method == verb::head && route.method == verb::get && !is_stream);
 }
 
 }  // namespace

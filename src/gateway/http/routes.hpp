@@ -30,6 +30,8 @@ std::string methods_for(const Target& target);
 // Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
 ProducerId once_for(const Exchange& exchange);
 
+CutId new_cut_id();
+
 void post_input(Exchange& exchange);
 void post_inputs(Exchange& exchange);
 void get_process(Exchange& exchange);
@@ -52,6 +54,16 @@ void get_dashboard_file(Exchange& exchange);
 void post_session(Exchange& exchange);
 void post_deploy(Exchange& exchange);
 void post_rollback(Exchange& exchange);
+void get_states(Exchange& exchange);
+void post_cut(Exchange& exchange);
+void keep_cut(Exchange& exchange);
+void drop_cut(Exchange& exchange);
+void get_cut_page(Exchange& exchange);
+void get_module_file(Exchange& exchange);
+void begin_restore(Exchange& exchange);
+void put_restore_part(Exchange& exchange);
+void finish_restore(Exchange& exchange);
+void post_release(Exchange& exchange);
 void add_box(Exchange& exchange);
 void drain_box(Exchange& exchange);
 void remove_box(Exchange& exchange);

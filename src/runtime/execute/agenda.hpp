@@ -17,6 +17,7 @@ class Planner {
 public:
     // When the shard next has work for a Tick.
     [[nodiscard]] static WallTime next_work(ShardState& shard) {
+        if (shard.hold) return WallTime::max();
         return shard.awaiting_tick.empty() ? shard.timers.next_due()
                                            : std::min(shard.timers.next_due(), next_backlog(shard));
     }

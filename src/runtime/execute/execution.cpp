@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "runtime/cut/restore.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/delivery.hpp"
@@ -48,7 +49,7 @@ public:
 
     void operator()(const event::Tick& tick) {
         turn_.ticked = true;
-        run_agenda(turn_, tick.agenda);
+        if (!shard_.hold) run_agenda(turn_, tick.agenda);
     }
 
     void operator()(const event::TickFormat2& /*tick*/) { format_2::tick(turn_); }
@@ -176,6 +177,8 @@ void execute(Turn& turn, Entry entry) {
     shard.position = entry.position;
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
+    if (shard.hold) begin_held_entry(shard, entry);
+    if (shard.has_cuts) Cuts::begin_entry(turn, entry);
     if (shard.now >= shard.next_sweep) {
         const std::size_t before = shard.last_records.size();
         sweep(shard);
@@ -195,6 +198,7 @@ void execute(Turn& turn, Entry entry) {
     const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag,
                                                     shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes);
     if (turn.outputs != nullptr) turn.outputs->append(sends);
+    if (shard.has_cuts) shard.cuts->end_entry(sends);
     turn.workspace.postbag.clear();
 }
 

@@ -13,6 +13,11 @@ void Postbag::clear() {
     if (letters_.size() > limits::mib) *this = Postbag();  // A burst's memory goes back.
     letters_.clear();
     items_.clear();
+    stamp_.clear();
+}
+
+void Postbag::stamp(ByteView stamp) {
+    if (!stamp.empty()) wire::put(stamp_, Parcel::stamped, stamp);
 }
 
 SendNumber Postbag::pack(SendNumber after, SendNumber closing, std::size_t parcel_bytes, Buffer& sends) {
@@ -40,7 +45,8 @@ SendNumber Postbag::pack(SendNumber after, SendNumber closing, std::size_t parce
 void Postbag::put_parcel(std::span<const Item> items, std::size_t bytes, SendNumber number, Buffer& sends) const {
     wire::put_frame<output::Any>(sends, output::Send{items[0].to, number, {}});
     sends.truncate(sends.size() - 1);  // The empty payload's length, so that the letters are copied only once.
-    wire::put(sends, Parcel::head_bytes(items.size()) + bytes);
+    wire::put(sends, stamp_.size() + Parcel::head_bytes(items.size()) + bytes);
+    sends.append(stamp_.view());
     Parcel::put_head(sends, items.size());
     for (const Item& item : items) sends.append(letters_.view().substr(item.start, item.size));
 }

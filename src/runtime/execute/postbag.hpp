@@ -23,6 +23,8 @@ public:
 
     [[nodiscard]] bool empty() const { return items_.empty(); }
     void clear();
+    // For every parcel until the next `clear`. An empty one adds no byte.
+    void stamp(ByteView stamp);
 
     // Appends output::Send frames with numbers above `after`, and returns the highest of those.
     // A shard's last parcel is numbered `closing`, so a receiver that has it refuses whatever a replay adds.
@@ -39,6 +41,7 @@ private:
 
     Buffer letters_;
     std::vector<Item> items_;
+    Buffer stamp_;  // Encoded.
 };
 
 }  // namespace tandem::runtime

@@ -72,7 +72,7 @@ void keep_unsent(Turn& turn, Process& author, const letter::Any& letter) {
 void finish_long_run(Turn& turn, std::string_view process) {
     if (turn.shard.in_format_2) return format_2::follow_up(turn);
     deliver_local_letters(turn);
-    if (turn.shard.awaiting_tick.empty() || !turn.shard.awaiting_tick.contains(process)) return;
+    if (turn.shard.awaiting_tick.empty() || turn.shard.hold || !turn.shard.awaiting_tick.contains(process)) return;
     keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found, false); });
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/cut/restore.hpp"
 #include "runtime/deploy/check.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/execute/delivery.hpp"
@@ -101,12 +102,19 @@ public:
     }
 
     void operator()(const request::Check& check) {
+        if (awaits_backup(shard_)) return answer_deploy(std::nullopt);
         has_settled(shard_) ? answer_deploy(check_deploy(turn_, check)) : answer(answer::Busy{});
     }
     void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next)); }
     void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
+
+    void operator()(const request::OpenCut& open) { Cuts::serve(turn_, client_, open); }
+    void operator()(const request::AdvanceCut& advance) { Cuts::serve(turn_, client_, advance); }
+    void operator()(const request::ReadCut& read) { Cuts::serve(turn_, client_, read); }
+    void operator()(const request::Restore& restore) { serve_restore(turn_, client_, restore); }
+    void operator()(const request::RestorePart& part) { serve_restore(turn_, client_, part); }
 
     void refuse(std::string_view detail) { answer(answer::Refused{detail}); }
 
@@ -192,6 +200,7 @@ private:
 }  // namespace
 
 void serve(Turn& turn, const event::Request& request) {
+    if (turn.shard.hold && !admit_while_held(turn, {request.origin, request.id}, request.payload)) return;
     wire::Reader reader(request.payload);
     Server server(turn, {request.origin, request.id}, reader);
     if (!wire::read_frame<request::Any>(reader, server)) server.refuse("the request is malformed");

@@ -178,27 +178,6 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     shard.timers.enqueue(process);
 }
 
-void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
-    wire::put(out, process.name);
-    process.producers.save(out);
-    wire::put(out, static_cast<bool>(process.instance));
-    if (process.instance) save_life(process, modules, out);
-    wire::put(out, process.latest_record() != 0);
-    if (process.latest_record() != 0) process.output->log.save(out);
-    wire::put(out, process.ties != nullptr);
-    if (process.ties) save_ties(*process.ties, process.pressed, out);
-}
-
-void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
-                  Workspace& workspace) {
-    Process& process = shard.processes.find_or_add(in.get<ByteView>());
-    format == 2 ? process.producers.load_format_2(in, shard.served()) : process.producers.load(in);
-    if (in.get<bool>()) load_life(shard, process, in, format, modules, workspace.programs);
-    if (in.get<bool>()) ensure(process.output).log.load(in);
-    if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
-    rest_idle_processes(shard, process.place);
-}
-
 void save_head(ShardState& shard, Buffer& out) {
     const auto prepared = shard.prepared == nullptr ? std::nullopt : std::optional(shard.prepared->hash());
     wire::put(out, Head{shard.now,
@@ -296,6 +275,27 @@ std::uint32_t format_of(ByteView snapshot) {
 
 }  // namespace
 
+void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
+    wire::put(out, process.name);
+    process.producers.save(out);
+    wire::put(out, static_cast<bool>(process.instance));
+    if (process.instance) save_life(process, modules, out);
+    wire::put(out, process.latest_record() != 0);
+    if (process.latest_record() != 0) process.output->log.save(out);
+    wire::put(out, process.ties != nullptr);
+    if (process.ties) save_ties(*process.ties, process.pressed, out);
+}
+
+void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
+                  Workspace& workspace) {
+    Process& process = shard.processes.find_or_add(in.get<ByteView>());
+    format == 2 ? process.producers.load_format_2(in, shard.served()) : process.producers.load(in);
+    if (in.get<bool>()) load_life(shard, process, in, format, modules, workspace.programs);
+    if (in.get<bool>()) ensure(process.output).log.load(in);
+    if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
+    rest_idle_processes(shard, process.place);
+}
+
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
     wire::put(out, RecordKind::process, process.place);
     put_in_place(out, [&] { save_process(process, modules, out); });
@@ -316,6 +316,9 @@ void save_tables(ShardState& shard, Buffer& out) {
     shard.last_records.save(out);
     wire::put(out, shard.caution);
     wire::put(out, shard.losses);
+    Cuts::save(shard, out);
+    wire::put(out, shard.was_restored, shard.hold != nullptr);
+    if (shard.hold) wire::put(out, *shard.hold);
     wire::put(out, shard.processes.size(), checksum_of_records(shard));
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
@@ -343,6 +346,9 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.last_records.load(in);
         in.read(shard.caution);
         shard.losses = in.get<AllowedLosses>();
+        Cuts::load(shard, in);
+        in.read(shard.was_restored);
+        if (in.get<bool>()) in.read(ensure(shard.hold));
     }
     if (format == 2) {
         for (auto left = in.varint(); left != 0 && in.ok(); --left)

@@ -46,6 +46,7 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
     const auto found = uses_.find(mix(process, low));
     if (found == uses_.end()) return;
     if (watcher_ != nullptr) watcher_->before_key_changes(found->second.number);
+    if (cut_watcher_ != nullptr) cut_watcher_->before_key_changes(found->second.number);
     count(found->second, -1);
     found->second.reply = reply;
     count(found->second, 1);
@@ -54,6 +55,7 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
 void Keys::expire(WallTime now) {
     while (!empty() && now - oldest_first_.front().since > limits::key_age) {
         if (watcher_ != nullptr) watcher_->before_key_expires(first_number_);
+        if (cut_watcher_ != nullptr) cut_watcher_->before_key_expires(first_number_);
         const auto found = uses_.find(oldest_first_.front().id);
         count(found->second, -1);
         checksum_ ^= static_cast<std::uint64_t>(found->first.low);
@@ -83,6 +85,10 @@ bool Keys::should_be_closed() const {
     return std::cmp_greater_equal(bytes_, limits::key_bytes_of_shard);
 }
 
+std::uint64_t Keys::process_hash_of(KeyNumber number) const {
+    return static_cast<std::uint64_t>(uses_.at(oldest_first_[number - first_number_].id).process);
+}
+
 void Keys::save(Buffer& out) const {
     wire::put(out, is_closed_, first_number_, oldest_first_.size());
 }
@@ -99,8 +105,9 @@ std::uint64_t Keys::load(wire::Reader& in) {
     return in.varint();
 }
 
-void Keys::load_key(wire::Reader& in) {
-    const auto age = in.get<Age>();
+void Keys::load_key(wire::Reader& in, Duration postponement) {
+    auto age = in.get<Age>();
+    age.since += postponement;
     insert(age, {in.get<InputDigest>(), in.get<wire::Fixed64>(), in.get<std::string>()});
 }
 

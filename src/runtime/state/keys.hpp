@@ -45,12 +45,14 @@ public:
     // Of which keys it has.
     [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
+    void watch_for_cut(ChangeWatcher* watcher) { cut_watcher_ = watcher; }
+    [[nodiscard]] std::uint64_t process_hash_of(KeyNumber number) const;
 
     // The table is saved without its keys, and each key by itself. Loading returns how many must follow, oldest first.
     void save(Buffer& out) const;
     void save_key(KeyNumber number, Buffer& out) const;
     std::uint64_t load(wire::Reader& in);
-    void load_key(wire::Reader& in);
+    void load_key(wire::Reader& in, Duration postponement = {});
     void load_format_2(wire::Reader& in);
 
 private:
@@ -76,6 +78,7 @@ private:
     KeyNumber first_number_ = 0;
     std::uint64_t checksum_ = 0;
     ChangeWatcher* watcher_ = nullptr;
+    ChangeWatcher* cut_watcher_ = nullptr;
     std::int64_t bytes_ = 0;
     bool is_closed_ = false;
     boost::unordered_flat_map<wire::Fixed64, std::int64_t> bytes_by_process_;

@@ -45,4 +45,13 @@ void LastRecords::load(wire::Reader& in) {
     bytes.copy(reinterpret_cast<char*>(sorted_.data()), sorted_.size() * sizeof(Item));
 }
 
+void LastRecords::absorb(wire::Reader& in) {
+    LastRecords other;
+    other.load(in);
+    sorted_.insert(sorted_.end(), other.sorted_.begin(), other.sorted_.end());
+    std::ranges::sort(sorted_, std::greater(), [](const Item& item) { return std::pair(item.hash, item.last); });
+    sorted_.erase(std::ranges::unique(sorted_, {}, &Item::hash).begin(), sorted_.end());
+    std::ranges::reverse(sorted_);
+}
+
 }  // namespace tandem::runtime

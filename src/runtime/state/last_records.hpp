@@ -23,6 +23,8 @@ public:
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
+    // Adds what another shard saved. Of two numbers for one name, the higher stays.
+    void absorb(wire::Reader& in);
 
 private:
     struct Item {

@@ -61,6 +61,10 @@ answer::Subscribed OutputLog::read(RecordNumber after) const {
     return {.after = after, .records = wanted.substr(0, taken()), .more = !records.done()};
 }
 
+void OutputLog::postpone(Duration by) {
+    for (std::size_t block = 0; block < blocks_.size(); ++block) blocks_[block].last_written += by;
+}
+
 void OutputLog::save(Buffer& out) const {
     wire::put(out, latest_);
     wire::put(out, records_.view());

@@ -36,6 +36,8 @@ public:
     // As many of the records that follow `after` as fit in one answer.
     [[nodiscard]] answer::Subscribed read(RecordNumber after) const;
 
+    // Counts every record as written that much later.
+    void postpone(Duration by);
     void save(Buffer& out) const;
     void load(wire::Reader& in);
 

@@ -16,8 +16,25 @@ ProcessTable::~ProcessTable() {
     for (const Record record : all_) record.destroy();
 }
 
+PlaceSet ProcessTable::take_changes() {
+    if (changes_before_cut_) changes_.insert_all(*std::exchange(changes_before_cut_, nullptr));
+    return std::exchange(changes_, {});
+}
+
+void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
+    cut_watcher_ = watcher;
+    if (watcher != nullptr) ensure(changes_before_cut_).insert_all(std::exchange(changes_, {}));
+}
+
+std::string_view ProcessTable::name_with_hash(std::uint64_t hash) const {
+    const Record record = probe(hash, [&](Record found) { return hash64(found.name()) == hash; });
+    return record == Record() ? std::string_view() : record.name();
+}
+
 void ProcessTable::note_first_change(std::size_t place) {
-    if (watcher_ != nullptr) watcher_->before_process_changes(place);
+    const bool is_first = !changes_before_cut_ || !changes_before_cut_->contains(place);
+    if (watcher_ != nullptr && is_first) watcher_->before_process_changes(place);
+    if (cut_watcher_ != nullptr) cut_watcher_->before_process_changes(place);
     changes_.insert(place);
 }
 

@@ -42,12 +42,16 @@ public:
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
     void prefetch_changes() const { prefetch_bytes(&changes_, sizeof changes_); }
     // The places whose process has changed, come or gone since the last call.
-    PlaceSet take_changes() { return std::exchange(changes_, {}); }
+    PlaceSet take_changes();
+    // From now on this one too hears of the next change at each place, and perhaps of later ones.
+    void watch_for_cut(ChangeWatcher* watcher);
 
     [[nodiscard]] std::size_t size() const { return all_.size(); }
     // Of which name is at which place.
     [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
     [[nodiscard]] std::string_view name_at(std::size_t place) const { return all_[place].name(); }
+    // Empty if there is none.
+    [[nodiscard]] std::string_view name_with_hash(std::uint64_t hash) const;
     // Null if it rests.
     [[nodiscard]] const Process* awake_at(std::size_t place) const {
         return all_[place].rests() ? nullptr : all_[place].process();
@@ -176,6 +180,8 @@ private:
     Resting::Habits habits_;
     Buffer scratch_;
     ChangeWatcher* watcher_ = nullptr;
+    ChangeWatcher* cut_watcher_ = nullptr;
+    std::unique_ptr<PlaceSet> changes_before_cut_;  // Moved out of `changes_`, so that they are noted again.
     std::uint64_t checksum_ = 0;
 };
 

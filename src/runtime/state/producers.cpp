@@ -105,6 +105,13 @@ void Producers::expire_replies(WallTime now) {
     return_to_usual_case();
 }
 
+void Producers::postpone(Duration by) {
+    if (!others_) return;
+    for (auto& [producer, other] : *others_) {
+        for (std::size_t reply = 0; reply < other.replies.size(); ++reply) other.replies[reply].made += by;
+    }
+}
+
 bool Producers::has_replies() const {
     return others_ && std::ranges::any_of(*others_, [](const auto& entry) { return !entry.second.replies.empty(); });
 }

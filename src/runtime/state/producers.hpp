@@ -69,6 +69,8 @@ public:
     void drop_replies(ProducerId producer, std::uint64_t through);
     void drop_replies();
     void expire_replies(WallTime now);
+    // Counts every reply as made that much later.
+    void postpone(Duration by);
     [[nodiscard]] bool has_replies() const;
     // `expire_replies` would change nothing, whenever it was called.
     [[nodiscard]] bool is_settled() const { return !others_ || (size() > 1 && !has_replies()); }

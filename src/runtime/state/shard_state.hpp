@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "runtime/cut/cuts.hpp"
+#include "runtime/cut/hold.hpp"
 #include "runtime/deploy/deploys.hpp"
 #include "runtime/snapshot/digests.hpp"
 #include "runtime/state/caution.hpp"
@@ -36,6 +38,8 @@ struct ShardState {
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
     bool in_format_2 = false;           // It is replaying a log of 0.4.0, and must yield what that did.
+    bool has_cuts = false;              // Whether `cuts` is set, which lies in a cold cache line.
+    std::unique_ptr<Hold> hold;         // Set from the start of a restore until the release.
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
     Digests digests;
@@ -59,6 +63,8 @@ struct ShardState {
     std::vector<ModuleHash> ran;  // Every module that has been `program`.
     LatestDeploy latest_deploy;
     AllowedLosses losses;
+    bool was_restored = false;
+    std::unique_ptr<Cuts> cuts;  // After the tables that it watches.
 
     // Only for format 2.
     std::uint64_t last_timer = 0;

@@ -67,6 +67,11 @@ void TimerSet::load(wire::Reader& in) {
     for (const SavedTimer& timer : in.get<std::vector<SavedTimer>>()) add(timer.key, timer.message);
 }
 
+bool TimerQueue::ByKeyThenName::operator()(const Queued& one, const Queued& other) const {
+    if (one.first != other.first) return one.first < other.first;
+    return one.second != other.second && one.second->name < other.second->name;
+}
+
 void TimerQueue::enqueue(Process& process) {
     if (!process.timers) return;
     TimerSet& timers = *process.timers;
@@ -81,7 +86,7 @@ void TimerQueue::enqueue(Process& process) {
 
 void TimerQueue::remove(Process& process) {
     if (!process.timers || process.timers->queued_as_.id == 0) return;
-    queue_.erase(std::exchange(process.timers->queued_as_, {}));
+    queue_.erase({std::exchange(process.timers->queued_as_, {}), &process});
     note_front();
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/ids.hpp"
@@ -86,9 +87,15 @@ public:
 private:
     void note_front() { next_due_ = queue_.empty() ? WallTime::max() : queue_.begin()->first.due; }
 
+    // A restore can bring two timers of 0.4.0 together whose keys were unique only within their shards.
+    using Queued = std::pair<TimerKey, Process*>;
+    struct ByKeyThenName {
+        bool operator()(const Queued& one, const Queued& other) const;
+    };
+
     WallTime next_due_ = WallTime::max();  // Asked for after every entry, and the tree is rarely in the cache.
     std::uint64_t insertions_ = 0;
-    std::map<TimerKey, Process*> queue_;
+    std::set<Queued, ByKeyThenName> queue_;
 };
 
 }  // namespace tandem::runtime

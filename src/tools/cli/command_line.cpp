@@ -10,6 +10,7 @@
 #include "io/storage/file_system.hpp"
 #include "module/commands.hpp"
 #include "tools/cli/admin_commands.hpp"
+#include "tools/cli/backup/commands.hpp"
 #include "tools/cli/local_commands.hpp"
 #include "tools/cli/process_commands.hpp"
 #include "tools/cli/terminal.hpp"
@@ -45,6 +46,7 @@ public:
         add_admin_commands();
         add_box_commands();
         add_token_commands();
+        add_backup_commands();
         add_tools();
     }
 
@@ -310,6 +312,30 @@ private:
             ->required();
     }
 
+    void add_backup_commands() {
+        heading_ = "Back up and export";
+        remote(app_, "backup", "Copy one consistent cut of the running cluster into a folder",
+               [this](Session& session) { backup(session, path_); })
+            .add_option("--to", path_, "A new folder, or that of an earlier backup, which this one replaces")
+            ->required()
+            ->type_name("DIR");
+        remote(app_, "restore", "Load a backup into a new cluster of any size, which then waits to be released",
+               [this](Session& session) { restore(session, path_); })
+            .add_option("--from", path_, "The backup's folder")
+            ->required()
+            ->type_name("DIR");
+        remote(app_, "release", "Let a restored cluster run", release);
+
+        CLI::App& states = remote(app_, "export", "Print the states of many processes, all from one consistent cut",
+                                  [this](Session& session) { export_states(session, export_); });
+        states.add_option("PREFIX,--prefix", export_.prefix, "Only names that start so, such as meter/");
+        states.add_option("--fields", export_.fields, "Only these fields of each state")
+            ->type_name("NAME,...")
+            ->allow_extra_args(false)
+            ->delimiter(',');
+        states.add_flag("--csv", export_.csv, "A table in place of JSON lines");
+    }
+
     void add_tools() {
         heading_ = "Develop";
         command(app_, "new", "Write a small project with a failover test",
@@ -349,6 +375,7 @@ private:
     AddBoxOptions add_box_;
     TokenOptions token_;
     DeployOptions deploy_;
+    ExportOptions export_;
     ReplayArguments replay_;
     std::filesystem::path path_;
     std::filesystem::path data_;

@@ -1,0 +1,100 @@
+#include "gateway/dispatch/cut_taker.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/dispatch/fan_out.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+class CutTaker final : public Caller, public std::enable_shared_from_this<CutTaker> {
+public:
+    CutTaker(Calls& calls, CutId id, CutContents contents, std::function<void(const TakenCut&)> done)
+        : calls_(calls), id_(id), contents_(std::move(contents)), done_(std::move(done)), taken_(calls.shard_count()) {
+        cut_.units.resize(calls.shard_count());
+    }
+
+    void open() {
+        ask_each([&](ShardId /*shard*/) { return request::OpenCut{id_, contents_}; }, &CutTaker::take);
+    }
+
+    void on_answer(std::uint64_t shard, const answer::Any& answer) override {
+        std::visit(wire::Overloaded{[&](const answer::Cut& part) { add(static_cast<ShardId>(shard), part); },
+                                    [](const answer::Done& /*done*/) {},
+                                    [&](const answer::Full& full) { cut_.problem = full.detail; },
+                                    [&](const auto& /*other*/) { cut_.problem = cut_is_lost; }},
+                   answer);
+        count_one();
+    }
+
+    void on_failure(std::uint64_t shard, Failure /*failure*/) override {
+        cut_.problem = fmt::format("shard {} is not serving. See tandem status, and try again", shard);
+        count_one();
+    }
+
+private:
+    void ask_each(const auto& request_for, void (CutTaker::*next)()) {
+        next_ = next;
+        waiting_ = calls_.shard_count();
+        for (const ShardId shard : every_shard(calls_))
+            calls_.call(shard, request_for(shard), shared_from_this(), shard);
+    }
+
+    void count_one() {
+        if (--waiting_ != 0) return;
+        if (cut_.problem.empty()) return (this->*next_)();
+        tell_every_shard(calls_, id_, CutStep::drop);
+        finish();
+    }
+
+    void take() {
+        ask_each([&](ShardId /*shard*/) { return request::AdvanceCut{id_, CutStep::take}; }, &CutTaker::seal);
+    }
+
+    void add(ShardId shard, const answer::Cut& part) {
+        if (contents_.is_backup() && (part.is_deploying || (has_parts_ && part.modules != cut_.modules))) {
+            cut_.problem = "a deploy is under way. Try again when it has ended";
+        }
+        has_parts_ = true;
+        cut_.modules = part.modules;
+        cut_.units[shard] = part.units;
+        for (const auto& [from, highest] : part.taken) {
+            taken_.at(from).resize(taken_.size());
+            taken_[from][shard] = highest;
+        }
+    }
+
+    void seal() {
+        ask_each(
+            [&](ShardId shard) {
+                return request::AdvanceCut{id_, CutStep::seal, std::move(taken_[shard])};
+            },
+            &CutTaker::finish);
+    }
+
+    void finish() { done_(cut_); }
+
+    Calls& calls_;
+    CutId id_;
+    CutContents contents_;
+    std::function<void(const TakenCut&)> done_;
+    std::vector<std::vector<SendNumber>> taken_;  // By sender, and then by receiver.
+    TakenCut cut_;
+    bool has_parts_ = false;
+    std::size_t waiting_ = 0;
+    void (CutTaker::*next_)() = nullptr;
+};
+
+}  // namespace
+
+void take_cut(Calls& calls, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done) {
+    std::make_shared<CutTaker>(calls, id, contents, std::move(done))->open();
+}
+
+void tell_every_shard(Calls& calls, CutId id, CutStep step) {
+    ask_shards(
+        calls, every_shard(calls), request::AdvanceCut{id, step},
+        [](ShardId /*shard*/, const answer::Any& /*answer*/) {}, [](const std::vector<ShardId>& /*silent*/) {});
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,149 @@
+// What tandem backup, restore and release ask of a cluster. The command keeps its own place, so any box can take its
+// next request.
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
+#include <random>
+
+#include "gateway/dispatch/cut_taker.hpp"
+#include "gateway/dispatch/fan_out.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+#include "module/stored_file.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::string_view octets = "application/octet-stream";
+
+// In /v1/cuts/ID/SHARD and /v1/restores/ID/SHARD.
+wire::Fixed64 id_in(const Exchange& exchange) {
+    return wire::Fixed64{parse_count(exchange.target.segments().at(2), "the id")};
+}
+
+void ask_shard_in(const Exchange& exchange, const request::Any& request,
+                  std::function<void(const answer::Any&)> on_answer) {
+    const std::uint64_t shard = parse_count(exchange.target.segments().at(3), "the shard");
+    Calls& calls = exchange.services.calls();
+    if (shard >= calls.shard_count()) throw Refusal("there is no such shard", Status::not_found);
+    calls.call(static_cast<ShardId>(shard), request, caller_for(exchange.reply, std::move(on_answer)));
+}
+
+// Calls `then` if every shard takes the step, with what was true of any of them before. Otherwise it replies.
+void take_step(Calls& calls, const Reply& reply, const request::Restore& step,
+               std::function<void(answer::Restoring)> then) {
+    struct Answers {
+        answer::Restoring any;
+        std::string refusal;
+    };
+    const auto answers = std::make_shared<Answers>();
+    const auto add = [answers](ShardId /*shard*/, const answer::Any& answer) {
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) answers->refusal = refused->detail;
+        if (const auto* before = std::get_if<answer::Restoring>(&answer)) {
+            answers->any.was_held |= before->was_held;
+            answers->any.had_parts |= before->had_parts;
+        }
+    };
+    const auto end = [&calls, answers, reply, step, then = std::move(then)](const std::vector<ShardId>& silent) {
+        if (answers->refusal.empty()) return silent.empty() ? then(answers->any) : reply.failure(Failure::unknown);
+        if (step.step != RestoreStep::begin) return reply.problem(Status::conflict, answers->refusal);
+        // The cluster has come into use since the check, and the shards that began must not stay held.
+        take_step(calls, reply, {RestoreStep::abandon},
+                  [answers, reply](answer::Restoring /*any*/) { reply.problem(Status::conflict, answers->refusal); });
+    };
+    ask_shards(calls, every_shard(calls), step, add, end);
+}
+
+}  // namespace
+
+CutId new_cut_id() {
+    std::random_device random;
+    return CutId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+void post_cut(Exchange& exchange) {
+    const CutId id = new_cut_id();
+    const std::uint64_t origin = exchange.services.map().origin;
+    take_cut(exchange.services.calls(), id, {}, [reply = exchange.reply, id, origin](const TakenCut& cut) {
+        if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
+        json::array modules;
+        for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
+        reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(id)},
+                                                {"origin", origin},
+                                                {"units", json::value_from(cut.units)},
+                                                {"modules", std::move(modules)}}));
+    });
+}
+
+void keep_cut(Exchange& exchange) {
+    tell_every_shard(exchange.services.calls(), id_in(exchange), CutStep::keep);
+    exchange.reply.done("kept");
+}
+
+void drop_cut(Exchange& exchange) {
+    tell_every_shard(exchange.services.calls(), id_in(exchange), CutStep::drop);
+    exchange.reply.done("dropped");
+}
+
+void get_cut_page(Exchange& exchange) {
+    const CutCursor from{exchange.target.count("unit").value_or(0), exchange.target.count("offset").value_or(0)};
+    const request::ReadCut read{id_in(exchange), from, limits::message_bytes};
+    ask_shard_in(exchange, read, [reply = exchange.reply](const answer::Any& answer) {
+        const auto* page = std::get_if<answer::CutPage>(&answer);
+        if (page == nullptr) return reply.problem(Status::gone, cut_is_lost);
+        reply.send({.body = wire::encode(*page), .content_type = octets});
+    });
+}
+
+void get_module_file(Exchange& exchange) {
+    Services& services = exchange.services;
+    const std::string& name = exchange.target.segments().at(2);
+    if (hash_of_module(name) == ModuleHash{} || name_of_module(hash_of_module(name)) != name) {
+        throw Refusal("a module's name is 16 hexadecimal digits");
+    }
+    services.offload([&services, reply = exchange.reply, name] {
+        services.post([reply, name, file = read_stored_module(services.control.module_folder(), name)] {
+            if (file) return reply.send({.body = *file, .content_type = octets});
+            reply.problem(Status::service_unavailable, fmt::format("this box lacks the module {}", name));
+        });
+    });
+}
+
+void begin_restore(Exchange& exchange) {
+    Calls& calls = exchange.services.calls();
+    const wire::Fixed64 backup = id_in(exchange);
+    const auto begin = [&calls, reply = exchange.reply, backup](answer::Restoring /*any*/) {
+        take_step(calls, reply, {RestoreStep::begin, backup}, [&calls, reply](answer::Restoring any) {
+            reply.json(fmt::format(R"({{"shards":{},"has_parts":{}}})", calls.shard_count(), any.had_parts));
+        });
+    };
+    take_step(calls, exchange.reply, {RestoreStep::check, backup}, begin);
+}
+
+void put_restore_part(Exchange& exchange) {
+    const request::RestorePart part{id_in(exchange), exchange.target.count("offset").value_or(0), exchange.body};
+    ask_shard_in(exchange, part, [reply = exchange.reply](const answer::Any& answer) {
+        const auto* refused = std::get_if<answer::Refused>(&answer);
+        refused != nullptr ? reply.problem(Status::conflict, refused->detail) : reply.done("saved");
+    });
+}
+
+void finish_restore(Exchange& exchange) {
+    take_step(exchange.services.calls(), exchange.reply, {RestoreStep::finish, id_in(exchange)},
+              [reply = exchange.reply](answer::Restoring /*any*/) { reply.done("restored"); });
+}
+
+void post_release(Exchange& exchange) {
+    Calls& calls = exchange.services.calls();
+    take_step(calls, exchange.reply, {RestoreStep::check_release},
+              [&calls, reply = exchange.reply](answer::Restoring any) {
+                  if (!any.was_held) return reply.done("running");
+                  take_step(calls, reply, {RestoreStep::release},
+                            [reply](answer::Restoring /*any*/) { reply.done("released"); });
+              });
+}
+
+}  // namespace tandem::gateway

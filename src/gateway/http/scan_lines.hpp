@@ -1,0 +1,43 @@
+// Turns the items of a scan into JSON lines.
+#pragma once
+
+#include "gateway/catalog.hpp"
+#include "protocol/cut_items.hpp"
+
+namespace tandem::gateway {
+
+class ScanLines {
+public:
+    // On the gateway's thread. `items` are whole. Mail is left out unless both of its ends begin with `reach`.
+    ScanLines(const Catalog& catalog, std::string items, std::string_view reach);
+    ScanLines(const ScanLines&) = delete;
+    ScanLines& operator=(const ScanLines&) = delete;
+    ~ScanLines() = default;
+
+    // On any thread. With no fields it writes whole states.
+    void write(const std::vector<std::string>& fields);
+
+    [[nodiscard]] ByteView text() const { return text_.view(); }
+    [[nodiscard]] std::uint64_t states() const { return states_; }
+    [[nodiscard]] const schema::Problem& problem() const { return problem_; }
+
+private:
+    struct Line {
+        item::Any item;
+        const schema::Schema* schema = nullptr;
+    };
+
+    schema::Problem write_state(const item::State& state, const schema::Schema& schema,
+                                const std::vector<std::string>& fields);
+    schema::Problem write_mail(const item::Mail& mail, const schema::Schema& schema);
+
+    std::string items_;
+    const schema::Schema* current_;
+    std::vector<Line> lines_;
+    Buffer value_;
+    Buffer text_;
+    std::uint64_t states_ = 0;
+    schema::Problem problem_;
+};
+
+}  // namespace tandem::gateway

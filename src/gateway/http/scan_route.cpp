@@ -1,0 +1,180 @@
+// Streams the states of many processes from one cut. A few shards are read at a time, and a shard's next page is asked
+// for only once the client has taken the last, so the gateway's memory does not grow with the scan.
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/split.hpp>
+#include <map>
+
+#include "gateway/dispatch/cut_taker.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/scan_lines.hpp"
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+constexpr std::size_t shards_at_once = 16;
+constexpr std::uint32_t page_bytes = 64U << 10U;
+
+class Scan final : public Session, public Caller, public std::enable_shared_from_this<Scan> {
+public:
+    Scan(const Takeover& takeover, const Exchange& exchange, std::vector<std::string> fields)
+        : Session(takeover.connection),
+          services_(exchange.services),
+          token_(exchange.token),
+          fields_(std::move(fields)),
+          chunked_(takeover.chunked) {
+        connection().output().append(
+            fmt::format("{}Content-Type: application/x-ndjson\r\nX-Accel-Buffering: no\r\nConnection: close\r\n{}\r\n",
+                        takeover.head, chunked_ ? "Transfer-Encoding: chunked\r\n" : ""));
+    }
+
+    void start(const CutContents& contents) {
+        connection().hand_over(shared_from_this());
+        note_progress();
+        take_cut(services_.calls(), cut_, contents, [self = shared_from_this()](const TakenCut& cut) {
+            if (!cut.problem.empty()) return self->break_off(cut.problem);
+            self->is_taken_ = true;
+            self->is_open() ? self->read_on() : self->drop_cut();
+        });
+    }
+
+    void on_answer(std::uint64_t shard, const answer::Any& answer) override {
+        const auto* page = std::get_if<answer::CutPage>(&answer);
+        if (page == nullptr) return break_off(cut_is_lost);
+        if (!is_open()) return;
+        Reading& reading = readings_.at(static_cast<ShardId>(shard));
+        reading.next = page->next;
+        reading.partial_item += page->bytes;
+        ByteView rest = reading.partial_item;
+        while (!take_item(rest).empty()) continue;
+        std::string whole = std::exchange(reading.partial_item, std::string(rest));
+        whole.resize(whole.size() - reading.partial_item.size());
+        convert(static_cast<ShardId>(shard),
+                std::make_shared<ScanLines>(services_.catalog, std::move(whole), token_.prefix));
+    }
+
+    void on_failure(std::uint64_t shard, Failure /*failure*/) override {
+        break_off(fmt::format("shard {} is not serving. See tandem status, and try again", shard));
+    }
+
+    void on_input(Buffer& input) override { input.clear(); }
+    void on_alarm() override { break_off("the client has stopped reading"); }
+    void on_all_sent() override { read_on(); }
+    void on_cluster_change() override {
+        if (services_.access.is_revoked(token_)) break_off("the token has been revoked");
+    }
+    [[nodiscard]] bool owes_answer() const override { return !has_ended_; }
+
+private:
+    struct Reading {
+        std::optional<CutCursor> next = CutCursor{};
+        std::string partial_item;
+        bool has_page_under_way = false;
+    };
+
+    [[nodiscard]] bool is_open() const { return attached() && !has_ended_; }
+
+    void read_on() {
+        if (!is_open() || !is_taken_ || reader_is_behind(0)) return;
+        Calls& calls = services_.calls();
+        while (readings_.size() < shards_at_once && next_shard_ < calls.shard_count()) readings_[next_shard_++];
+        if (readings_.empty()) return end(fmt::format(R"({{"end":true,"count":{}}})", states_));
+        for (auto& [shard, reading] : readings_) {
+            if (!reading.next || std::exchange(reading.has_page_under_way, true)) continue;
+            calls.call(shard, request::ReadCut{cut_, *reading.next, page_bytes}, shared_from_this(), shard);
+        }
+    }
+
+    void convert(ShardId shard, const std::shared_ptr<ScanLines>& lines) {
+        services_.offload([&services = services_, weak = weak_from_this(), shard, lines, fields = fields_] {
+            lines->write(fields);
+            services.post([weak, shard, lines] {
+                if (const auto self = weak.lock(); self && self->is_open()) self->on_converted(shard, *lines);
+            });
+        });
+    }
+
+    void on_converted(ShardId shard, const ScanLines& lines) {
+        if (const schema::Problem& problem = lines.problem()) return break_off(*problem);
+        send(lines.text());
+        states_ += lines.states();
+        readings_.at(shard).has_page_under_way = false;
+        if (!readings_.at(shard).next) readings_.erase(shard);
+        note_progress();
+        read_on();
+    }
+
+    void note_progress() {
+        connection().set_alarm(services_.now() + cut_lease * 3 / 4);
+        if (services_.now() < keep_at_) return;
+        keep_at_ = services_.now() + cut_lease / 6;
+        if (is_taken_) tell_every_shard(services_.calls(), cut_, CutStep::keep);
+    }
+
+    void send(ByteView text) {
+        if (text.empty()) return;
+        Buffer& out = connection().output();
+        if (chunked_) out.append(fmt::format("{:x}\r\n", text.size()));
+        out.append(text);
+        if (chunked_) out.append("\r\n");
+    }
+
+    void break_off(std::string_view why) { end(fmt::format(R"({{"error":{}}})", json_string(why))); }
+
+    void end(const std::string& last_line) {
+        if (!is_open()) return;
+        send(last_line + "\n");
+        if (chunked_) connection().output().append("0\r\n\r\n");
+        has_ended_ = true;
+        drop_cut();
+        connection().finish();
+    }
+
+    void drop_cut() {
+        if (std::exchange(is_taken_, false)) tell_every_shard(services_.calls(), cut_, CutStep::drop);
+    }
+
+    void on_detach() override { drop_cut(); }
+
+    Services& services_;
+    const Token token_;
+    const std::vector<std::string> fields_;
+    const bool chunked_;
+    const CutId cut_ = new_cut_id();
+    bool is_taken_ = false;
+    bool has_ended_ = false;
+    Instant keep_at_;
+    ShardId next_shard_ = 0;
+    std::map<ShardId, Reading> readings_;
+    std::uint64_t states_ = 0;
+};
+
+// A misspelt field would otherwise give a whole scan of empty states.
+void require_field(const schema::Schema* schema, std::string_view prefix, std::string_view field) {
+    const auto has_it = [&](const schema::Process& type) {
+        const std::string start = type.name + '/';
+        return (start.starts_with(prefix) || prefix.starts_with(start)) &&
+               std::ranges::any_of(schema->type(type.state).parts,
+                                   [&](const auto& part) { return part.name == field; });
+    };
+    if (schema == nullptr || std::ranges::none_of(schema->processes(), has_it)) {
+        throw Refusal(fmt::format("fields: no process under this prefix has a field {}", excerpt(field)));
+    }
+}
+
+}  // namespace
+
+void get_states(Exchange& exchange) {
+    using Kind = CutContents::Kind;
+    const Kind kind = exchange.target.flag("mail").value_or(false) ? Kind::states_and_mail : Kind::states;
+    const CutContents contents{kind, exchange.prefix()};
+    std::vector<std::string> fields;
+    if (const std::string listed = exchange.target.text("fields").value_or(""); !listed.empty()) {
+        boost::split(fields, listed, [](char letter) { return letter == ','; });
+    }
+    for (const std::string& field : fields) require_field(exchange.services.catalog.current(), contents.prefix, field);
+    std::make_shared<Scan>(exchange.reply.take_over(), exchange, std::move(fields))->start(contents);
+}
+
+}  // namespace tandem::gateway

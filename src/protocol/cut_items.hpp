@@ -1,0 +1,75 @@
+// What a shard holds at a cut, as a stream of items. Each is a frame of item::Any behind its length. A backup stores
+// these bytes, so their encodings are a stored format.
+#pragma once
+
+#include "protocol/requests.hpp"
+
+namespace tandem {
+namespace item {
+
+// Opens a shard's part of a backup.
+struct Head {
+    std::uint32_t state_format = 0;
+    WallTime served;  // The clock by which the shard's keys, replies and records expire.
+    ByteView allowed_losses;
+};
+
+// What the shard knows only by hashes of names.
+struct Tables {
+    ByteView endings;
+    ByteView last_records;
+    ByteView producer_names;
+};
+
+// Sent before the cut and taken after it. These come before their authors, in the order in which they were sent.
+struct Letter {
+    ByteView author;
+    ByteView frame;
+};
+
+struct Key {
+    ByteView process;  // Empty if the shard no longer knows the name.
+    ByteView record;
+};
+
+struct Process {
+    ModuleHash module{};  // Of its state, if it has one.
+    ByteView record;      // As in a snapshot.
+
+    [[nodiscard]] ByteView name() const { return wire::Reader(record).get<ByteView>(); }
+};
+
+// A scan has only these two.
+struct State {
+    ByteView process;
+    ModuleHash module{};
+    ByteView state;
+};
+
+struct Mail {
+    ByteView from;
+    ByteView to;
+    ByteView message;
+};
+
+using Any = std::variant<Head, Tables, Letter, Key, Process, State, Mail>;
+
+}  // namespace item
+
+void put_item(Buffer& stream, const item::Any& item);
+// Empty if it is malformed. `bytes` include the length.
+std::optional<item::Any> decode_item(ByteView bytes);
+// Removes and returns the first item's bytes, with its length. Empty if the stream does not yet have all of it.
+ByteView take_item(ByteView& stream);
+
+struct ShardOfMany {
+    ShardId id = 0;
+    std::uint32_t count = 1;
+};
+
+// Whether some name belongs to both, each in its own cluster.
+bool overlap(ShardOfMany one, ShardOfMany other);
+// Whether a restore gives the item to a shard that overlaps the one that it came from.
+bool is_restored_on(const item::Any& item, ShardOfMany shard);
+
+}  // namespace tandem

@@ -1,0 +1,73 @@
+// A shard's part in consistent cuts of the whole cluster (journal/cuts.md). A gateway leads every shard through three
+// steps, and begins each only when all have committed the one before:
+//
+//   open   The shard keeps what it sends, confirmed or not.
+//   take   Its state before this entry is its part of the cut. Its parcels now bear the cut's stamp, and a shard that
+//          gets one takes the cut first. So no cut holds the effect of a letter without its cause.
+//   seal   Stamps end. Of the sends that it kept, those that their receivers had not taken are the ones in flight.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/entry.hpp"
+#include "protocol/requests.hpp"
+#include "runtime/state/change_watcher.hpp"
+
+namespace tandem::runtime {
+
+class Image;
+struct ShardState;
+struct Subscriber;
+struct Turn;
+
+// A shard has one only while it knows of a cut.
+class Cuts final : private ChangeWatcher {
+public:
+    explicit Cuts(ShardState& shard);
+    Cuts(const Cuts&) = delete;
+    Cuts& operator=(const Cuts&) = delete;
+    ~Cuts() override;
+
+    // Before the entry's first event. It may destroy `shard.cuts`.
+    static void begin_entry(Turn& turn, const Entry& entry);
+    // With the entry's frames of output::Send.
+    void end_entry(ByteView sends);
+
+    static void serve(Turn& turn, Subscriber client, const request::OpenCut& open);
+    static void serve(Turn& turn, Subscriber client, const request::AdvanceCut& advance);
+    static void serve(Turn& turn, Subscriber client, const request::ReadCut& read);
+
+    static void save(const ShardState& shard, Buffer& out);
+    static void load(ShardState& shard, wire::Reader& in);
+
+private:
+    // One that has ended is remembered for a while, so that a late repeat of its opening cannot begin it again.
+    enum class Phase : std::uint8_t { open, taken, sealed, ended };
+
+    struct Logged {
+        CutId id{};
+        bool is_backup = false;
+        Phase phase = Phase::open;
+        WallTime expires;
+    };
+    struct Cut : Logged {
+        std::unique_ptr<Image> image;  // Null also if this copy was loaded after the opening.
+    };
+
+    // Extends its lease. Null if it is unknown or has ended.
+    static Cut* find(ShardState& shard, CutId id);
+    void take(CutId id);
+    void take_those_named_in(ByteView events);
+    void end(Cut& cut) const;
+
+    void before_process_changes(std::size_t place) override;
+    void before_key_changes(KeyNumber key) override;
+    void before_key_expires(KeyNumber key) override { before_key_changes(key); }
+
+    ShardState& shard_;
+    std::vector<Cut> cuts_;
+    Buffer stamp_;  // The running entry's: a CutId for each cut that is taken and not sealed.
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,23 @@
+// A shard is *held* from the start of a restore until its release. It runs no handler and sends nothing, and the
+// clock by which its keys, replies and records expire stands still.
+#pragma once
+
+#include <string>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tandem::runtime {
+
+struct Hold {
+    enum class Phase : std::uint8_t { loading, failed, loaded };
+
+    wire::Fixed64 backup{};
+    WallTime served;
+    Phase phase = Phase::loading;
+    std::uint64_t received = 0;  // Bytes of its stream.
+    std::string partial_item;
+    Duration postponement{};  // From the served times of the latest item::Head to this shard's.
+};
+
+}  // namespace tandem::runtime

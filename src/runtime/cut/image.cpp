@@ -1,0 +1,152 @@
+#include "runtime/cut/image.hpp"
+
+#include "protocol/parcel.hpp"
+#include "runtime/snapshot/snapshot.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+constexpr std::size_t most_kept_send_bytes = 256 * limits::mib;
+constexpr std::uint64_t units_per_page = 4096;  // So that a page which finds little takes no longer than a full one.
+// No key is this large. Its item names its process only while that is known, so two copies' items may differ.
+constexpr std::size_t largest_undivided_unit = 4 * limits::mib;
+
+template <class Table>
+std::string saved(const Table& table) {
+    Buffer out;
+    table.save(out);
+    return std::string(out.view());
+}
+
+}  // namespace
+
+// A receiver may confirm, before this shard's cut, what it took after its own. So the outbox at the cut is not enough.
+Image::Image(ShardState& shard, CutContents contents) : shard_(shard), contents_(std::move(contents)) {
+    if (contents_.has_letters()) shard_.outbox.append_unconfirmed(sends_);
+    most_send_bytes_ = sends_.size() + most_kept_send_bytes;
+}
+
+bool Image::keep_sends(ByteView sends) {
+    if (contents_.has_letters()) sends_.append(sends);
+    return sends_.size() <= most_send_bytes_;
+}
+
+void Image::take() {
+    first_key_ = shard_.keys.first_number();
+    first_process_unit_ = first_key_unit + (contents_.is_backup() ? shard_.keys.end_number() - first_key_ : 0);
+    summary_ = {.units = first_process_unit_ + shard_.processes.size(),
+                .modules = shard_.ran,
+                .is_deploying = shard_.prepared != nullptr};
+    if (contents_.has_letters()) {
+        for (const auto& [from, highest] : shard_.taken.list()) summary_.taken.push_back({from, highest});
+    }
+    save(tables_unit);
+}
+
+void Image::seal(const std::vector<SendNumber>& taken) {
+    Buffer letters;
+    const auto write_if_in_flight = [&](const output::Send& send) {
+        if (send.to < taken.size() && send.number <= taken[send.to]) return;
+        write_letters(Parcel::open(send.payload).letters, letters);
+    };
+    wire::for_each_frame<output::Any>(sends_.view(),
+                                      wire::Overloaded{write_if_in_flight, [](const auto& /*other*/) {}});
+    sends_ = Buffer();
+    saved_.emplace(letters_unit, letters.view());
+}
+
+void Image::save_process(std::size_t place) {
+    if (first_process_unit_ + place < summary_.units) save(first_process_unit_ + place);
+}
+
+void Image::save_key(KeyNumber key) {
+    const std::uint64_t unit = first_key_unit + (key - first_key_);
+    if (unit < first_process_unit_) save(unit);
+}
+
+void Image::save(std::uint64_t unit) {
+    if (unit < first_wanted_ || saved_.contains(unit)) return;
+    Buffer bytes;
+    write(unit, bytes);
+    saved_.emplace(unit, bytes.view());
+}
+
+bool Image::skip_to(CutCursor cursor) {
+    if (cursor.unit < first_wanted_ || cursor.unit >= summary_.units) return false;
+    first_wanted_ = cursor.unit;
+    saved_.erase(saved_.begin(), saved_.lower_bound(first_wanted_));
+    return true;
+}
+
+std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buffer& page) {
+    Buffer fresh;
+    for (CutCursor at = from; at.unit < summary_.units; at = {at.unit + 1, 0}) {
+        if (page.size() >= page_bytes || at.unit - from.unit == units_per_page) return at;
+        const auto found = saved_.find(at.unit);
+        fresh.clear();
+        if (found == saved_.end()) write(at.unit, fresh);
+        const ByteView whole = found == saved_.end() ? fresh.view() : ByteView(found->second);
+        const ByteView rest = whole.substr(std::min<std::size_t>(at.offset, whole.size()));
+        page.append(rest.substr(0, largest_undivided_unit));
+        if (rest.size() <= largest_undivided_unit) continue;
+        saved_.try_emplace(at.unit, whole);
+        return CutCursor{at.unit, at.offset + largest_undivided_unit};
+    }
+    return std::nullopt;
+}
+
+void Image::write(std::uint64_t unit, Buffer& out) const {
+    if (unit == tables_unit) return write_tables(out);
+    if (unit < first_process_unit_) return write_key(first_key_ + (unit - first_key_unit), out);
+    shard_.processes.peek(unit - first_process_unit_, [&](const Process& process) {
+        if (!contents_.is_backup()) return write_scanned(process, out);
+        const ModuleHash module = process.instance ? process.instance.type().module : ModuleHash{};
+        Buffer record;
+        runtime::save_process(process, {&module, 1}, record);
+        put_item(out, item::Process{module, record.view()});
+    });
+}
+
+void Image::write_tables(Buffer& out) const {
+    if (!contents_.is_backup()) return;
+    put_item(out, item::Head{snapshot_format, shard_.served(), wire::encode(shard_.losses.running)});
+    put_item(out, item::Tables{saved(shard_.endings), saved(shard_.last_records), saved(shard_.producer_names)});
+}
+
+void Image::write_key(KeyNumber key, Buffer& out) const {
+    Buffer record;
+    shard_.keys.save_key(key, record);
+    put_item(out, item::Key{shard_.processes.name_with_hash(shard_.keys.process_hash_of(key)), record.view()});
+}
+
+void Image::write_scanned(const Process& process, Buffer& out) const {
+    if (process.instance && process.name.starts_with(contents_.prefix)) {
+        Buffer state;
+        process.save_state(state);
+        put_item(out, item::State{process.name, process.instance.type().module, state.view()});
+    }
+    if (!process.ties || !contents_.has_letters()) return;
+    process.ties->mail.for_each([&](const Event& mail) {
+        if (mail.cause == Cause::message) write_mail({mail.sender, process.name, mail.message}, out);
+    });
+    process.ties->unsent.for_each([&](const Unsent& unsent) { write_letters(unsent.frame, out); });
+}
+
+void Image::write_letters(ByteView letters, Buffer& out) const {
+    wire::for_each_frame<letter::Any>(letters, [&]<class Letter>(const Letter& letter) {
+        if constexpr (std::is_same_v<Letter, letter::Message>) {
+            if (!contents_.is_backup()) return write_mail({letter.from, letter.to, letter.message}, out);
+        }
+        // A restored cluster works out its back pressure afresh.
+        if (!contents_.is_backup() || std::is_same_v<Letter, letter::Pressure>) return;
+        Buffer frame;
+        wire::put_frame<letter::Any>(frame, letter);
+        put_item(out, item::Letter{letter.from, frame.view()});
+    });
+}
+
+void Image::write_mail(const item::Mail& mail, Buffer& out) const {
+    if (mail.from.starts_with(contents_.prefix) || mail.to.starts_with(contents_.prefix)) put_item(out, mail);
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,200 @@
+#include "runtime/cut/restore.hpp"
+
+#include <algorithm>
+
+#include "protocol/cut_items.hpp"
+#include "runtime/execute/inputs.hpp"
+#include "runtime/execute/run.hpp"
+#include "runtime/flow/pressure.hpp"
+#include "runtime/snapshot/snapshot.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using Phase = Hold::Phase;
+
+constexpr std::string_view unreadable = "the backup holds something that this version of Tandem cannot read";
+
+bool read_whole(ByteView bytes, const auto& read) {
+    wire::Reader in(bytes);
+    read(in);
+    return in.ok() && in.done();
+}
+
+// Each returns false if the item is malformed.
+class ItemLoader {
+public:
+    explicit ItemLoader(Turn& turn) : turn_(turn), shard_(turn.shard), hold_(*turn.shard.hold) {}
+
+    bool operator()(const item::Head& head) {
+        hold_.postponement = hold_.served - head.served;
+        return head.state_format == snapshot_format && read_whole(head.allowed_losses, [&](wire::Reader& in) {
+                   shard_.losses.running = in.get<AllowedLoss>();
+               });
+    }
+
+    bool operator()(const item::Tables& tables) {
+        return read_whole(tables.endings, [&](wire::Reader& in) { shard_.endings.load(in); }) &&
+               read_whole(tables.last_records, [&](wire::Reader& in) { shard_.last_records.absorb(in); }) &&
+               read_whole(tables.producer_names, [&](wire::Reader& in) { shard_.producer_names.load(in); });
+    }
+
+    // It waits with its author, ahead of those that the author had not yet sent, and so keeps its place for its pair.
+    bool operator()(const item::Letter& in_flight) {
+        if (check_name(turn_, in_flight.author)) return false;
+        return read_whole(in_flight.frame, [&](wire::Reader& in) {
+            wire::read_frame<letter::Any>(in, [&](const auto& letter) {
+                Process& author = shard_.processes.find_or_add(in_flight.author);
+                keep_unsent(turn_, author, letter);
+                reconsider(turn_, author);
+            });
+        });
+    }
+
+    bool operator()(const item::Key& key) {
+        return read_whole(key.record, [&](wire::Reader& in) { shard_.keys.load_key(in, hold_.postponement); });
+    }
+
+    bool operator()(const item::Process& saved) {
+        const auto module = std::ranges::find(shard_.ran, saved.module);
+        if (turn_.shard_of(saved.name()) != shard_.id) return false;
+        const std::span<const ModuleHash> modules(module, module == shard_.ran.end() ? 0 : 1);
+        const std::size_t place = shard_.processes.find_or_add(saved.name()).place;
+        const auto load = [&](wire::Reader& in) {
+            load_process(shard_, in, snapshot_format, modules, turn_.workspace);
+        };
+        if (!read_whole(saved.record, load)) return false;
+        shard_.processes.change(place, [&](Process& process) { settle_in(process); });
+        if (shard_.processes.awake_at(place) != nullptr) shard_.processes.tidy(shard_.processes.at(place));
+        return true;
+    }
+
+    bool operator()(const auto& /*of_a_scan*/) { return false; }
+
+private:
+    void settle_in(Process& process) {
+        if (process.instance) ++shard_.tallies[process.tally].processes;
+        if (process.output) process.output->log.postpone(hold_.postponement);
+        process.producers.postpone(hold_.postponement);
+        if (!process.ties) return;
+        // The old cluster's back pressure came from its outboxes, which this one does not have.
+        Ties& ties = *process.ties;
+        ties.holds.clear();
+        ties.feeders.clear();
+        ties.debt = {};
+        ties.unsent.for_each([&](const Unsent& unsent) {
+            ties.debt.bytes += std::visit(
+                [](const auto& letter) { return static_cast<std::int64_t>(weight_of(letter)); }, unsent.letter());
+        });
+        reconsider(turn_, process);
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+    Hold& hold_;
+};
+
+void load_part(Turn& turn, ByteView bytes) {
+    Hold& hold = *turn.shard.hold;
+    hold.received += bytes.size();
+    hold.partial_item += bytes;
+    ByteView stream = hold.partial_item;
+    for (ByteView next = take_item(stream); !next.empty() && hold.phase == Phase::loading; next = take_item(stream)) {
+        const std::optional<item::Any> item = decode_item(next);
+        if (!item || !std::visit(ItemLoader(turn), *item)) hold.phase = Phase::failed;
+    }
+    if (stream.size() != hold.partial_item.size()) hold.partial_item = std::string(stream);
+    turn.shard.has_expiring = true;
+    turn.killed = true;  // The census has changed.
+}
+
+void release(ShardState& shard) {
+    shard.was_restored = shard.hold->phase == Phase::loaded;
+    shard.hold.reset();
+}
+
+schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
+    if (shard.hold && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
+    if (shard.hold) return "another backup is being restored into this cluster";
+    if (!shard.was_restored && shard.tallies.empty() && shard.processes.size() == 0) return std::nullopt;
+    return "this cluster has been used, or has readers. Restore into a new one";
+}
+
+schema::Problem take_step(ShardState& shard, const request::Restore& restore) {
+    switch (restore.step) {
+        case RestoreStep::check:
+            return check_unused(shard, restore.backup);
+        case RestoreStep::begin:
+            if (schema::Problem problem = check_unused(shard, restore.backup)) return problem;
+            if (!shard.hold || awaits_backup(shard)) ensure(shard.hold) = {restore.backup, shard.served()};
+            return std::nullopt;
+        case RestoreStep::abandon:
+            if (awaits_backup(shard)) release(shard);
+            return std::nullopt;
+        case RestoreStep::finish:
+            if (!shard.hold || shard.hold->backup != restore.backup) return "this backup is not being restored";
+            if (shard.hold->phase == Phase::failed) return std::string(unreadable);
+            if (awaits_backup(shard) || !shard.hold->partial_item.empty()) return "a part of the backup is missing";
+            shard.hold->phase = Phase::loaded;
+            return std::nullopt;
+        case RestoreStep::check_release:
+        case RestoreStep::release:
+            if (shard.hold && shard.hold->phase != Phase::loaded) {
+                return "the restore is not finished. Run tandem restore again with the same backup";
+            }
+            if (shard.hold && restore.step == RestoreStep::release) release(shard);
+            return std::nullopt;
+    }
+    return "the request is malformed";
+}
+
+template <class... Requests>
+bool is_any_of(ByteView request) {
+    const std::uint64_t tag = wire::Reader(request).varint();
+    return ((tag == wire::tag_of<request::Any, Requests>) || ...);
+}
+
+}  // namespace
+
+void serve_restore(Turn& turn, Subscriber client, const request::Restore& restore) {
+    const Hold* const hold = turn.shard.hold.get();
+    const answer::Restoring before{hold != nullptr, hold != nullptr && hold->received != 0};
+    const schema::Problem problem = take_step(turn.shard, restore);
+    problem ? turn.answer(client, answer::Refused{*problem}) : turn.answer(client, before);
+}
+
+void serve_restore(Turn& turn, Subscriber client, const request::RestorePart& part) {
+    const Hold* const hold = turn.shard.hold.get();
+    if (hold == nullptr || hold->backup != part.backup || part.offset > hold->received) {
+        return turn.answer(client, answer::Refused{"the shard does not expect this part of this backup"});
+    }
+    const std::uint64_t repeated = hold->received - part.offset;
+    if (hold->phase == Phase::loading && repeated < part.bytes.size()) load_part(turn, part.bytes.substr(repeated));
+    hold->phase == Phase::failed ? turn.answer(client, answer::Refused{unreadable})
+                                 : turn.answer(client, answer::Done{});
+}
+
+// Only a shard that has been released sends a parcel, and none is released before all are loaded.
+void begin_held_entry(ShardState& shard, const Entry& entry) {
+    shard.unserved = shard.now - shard.hold->served;
+    shard.next_sweep = shard.now + limits::sweep_interval;
+    bool has_parcel = false;
+    wire::for_each_frame<event::Any>(
+        entry.events,
+        wire::Overloaded{[&](const event::Message& /*message*/) { has_parcel = true; }, [](const auto&) {}});
+    if (has_parcel && (shard.hold->phase == Phase::loaded || awaits_backup(shard))) release(shard);
+}
+
+bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
+    using namespace request;  // NOLINT(google-build-using-namespace)
+    if (is_any_of<Input, Kill, Resume>(request)) {
+        turn.answer(client, answer::Held{});
+        return false;
+    }
+    if (turn.shard.hold->phase == Phase::loaded || is_any_of<Restore, RestorePart, WhichModules>(request)) return true;
+    if (awaits_backup(turn.shard) && is_any_of<Check, Prepare, Switch>(request)) return true;
+    turn.answer(client, answer::Busy{});  // Half a shard would give wrong answers.
+    return false;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,211 @@
+#include "tools/cli/backup/archive.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <map>
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "module/stored_file.hpp"
+#include "protocol/cut_items.hpp"
+
+namespace tandem::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t backup_format = 1;
+constexpr std::uint64_t largest_extent = std::uint64_t{4} << 20U;  // Unless it is one item.
+// A pack of which a backup uses less than this share is not used again, so the folder cannot fill with dead items.
+constexpr std::uint64_t least_live_percent = 50;
+
+constexpr std::string_view marker_name = "tandem-backup";
+constexpr std::string_view manifest_name = "manifest";
+constexpr std::string_view packs_name = "packs";
+constexpr std::string_view modules_name = "modules";
+
+struct ManifestFile {
+    std::uint32_t format = backup_format;
+    ByteView manifest;
+    wire::Fixed64 checksum{};
+};
+
+wire::Fixed64 random_bits() {
+    std::random_device random;
+    return wire::Fixed64{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+}  // namespace
+
+std::uint64_t bytes_of(const Extents& extents) {
+    return std::transform_reduce(extents.begin(), extents.end(), std::uint64_t{0}, std::plus(),
+                                 std::mem_fn(&Extent::size));
+}
+
+std::uint64_t Manifest::bytes() const {
+    return std::transform_reduce(shards.begin(), shards.end(), std::uint64_t{0}, std::plus(), bytes_of);
+}
+
+fs::path Archive::pack_file(wire::Fixed64 pack) const {
+    return folder_ / packs_name / fmt::format("{:016x}", static_cast<std::uint64_t>(pack));
+}
+
+void Archive::fail(const fs::path& file) const {
+    throw std::runtime_error(fmt::format("the backup in {} cannot be used: {} is missing or damaged", folder_.string(),
+                                         file.lexically_relative(folder_).string()));
+}
+
+std::optional<Manifest> Archive::earlier_manifest() const {
+    if (!fs::exists(folder_ / manifest_name)) return std::nullopt;
+    const std::string bytes = os::read_file(folder_ / manifest_name);
+    const auto file = wire::decode<ManifestFile>(bytes);
+    if (!file || wire::Fixed64{hash64(file->manifest, file->format)} != file->checksum) return std::nullopt;
+    if (file->format != backup_format) {
+        throw std::runtime_error(fmt::format("the backup in {} is of format {}, and this version reads format {}",
+                                             folder_.string(), file->format, backup_format));
+    }
+    return wire::decode<Manifest>(file->manifest);
+}
+
+Manifest Archive::manifest() const {
+    if (std::optional<Manifest> manifest = earlier_manifest()) return std::move(*manifest);
+    if (fs::exists(folder_ / manifest_name)) fail(folder_ / manifest_name);
+    const char* const problem = fs::exists(folder_ / marker_name) ? "an unfinished backup" : "no backup";
+    throw std::runtime_error(fmt::format("{} holds {}", folder_.string(), problem));
+}
+
+bool Archive::read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const {
+    try {
+        if (const fs::path file = pack_file(extent.pack); !pack || pack->path() != file) pack.emplace(file, O_RDONLY);
+        bytes.resize(extent.size);
+        return pack->read_at(extent.offset, bytes) == extent.size && wire::Fixed64{hash64(bytes)} == extent.checksum;
+    } catch (const std::system_error& error) {
+        if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
+        return false;
+    }
+}
+
+void Archive::read(const Extents& extents, const std::function<void(ByteView)>& use) const {
+    std::map<wire::Fixed64, std::optional<os::File>> packs;
+    std::string bytes;
+    for (const Extent& extent : extents) {
+        if (!read_extent(extent, packs[extent.pack], bytes)) fail(pack_file(extent.pack));
+        ByteView stream = bytes;
+        for (ByteView item = take_item(stream); !item.empty(); item = take_item(stream)) use(item);
+    }
+}
+
+bool Archive::has_module(const std::string& name) const {
+    return read_stored_module(folder_ / modules_name, name).has_value();
+}
+
+std::string Archive::module(const std::string& name) const {
+    if (std::optional<std::string> file = read_stored_module(folder_ / modules_name, name)) return std::move(*file);
+    fail(stored_module_file(folder_ / modules_name, name));
+}
+
+void Archive::add_module(const std::string& name, ByteView file) const {
+    os::replace_file(stored_module_file(folder_ / modules_name, name), file);
+    if (!has_module(name)) fail(stored_module_file(folder_ / modules_name, name));
+}
+
+os::File Archive::open_for_writing() const {
+    os::create_folder(folder_);
+    os::File lock = os::lock_folder(folder_);
+    if (!fs::exists(folder_ / marker_name)) {
+        // `commit` deletes files, so the folder must be Tandem's own. A disk's root has lost+found.
+        const auto is_foreign = [](const fs::directory_entry& entry) {
+            return entry.path().filename() != "lost+found";
+        };
+        if (std::any_of(fs::directory_iterator(folder_), fs::directory_iterator(), is_foreign)) {
+            throw std::runtime_error(fmt::format("{} is neither empty nor a backup", folder_.string()));
+        }
+        os::File(folder_ / marker_name, O_WRONLY | O_CREAT).sync();
+    }
+    os::create_folder(folder_ / packs_name);
+    os::create_folder(folder_ / modules_name);
+    return lock;
+}
+
+void Archive::commit(const Manifest& manifest) const {
+    os::sync_folder(folder_ / packs_name);
+    const std::string encoded = wire::encode(manifest);
+    os::replace_file(folder_ / manifest_name,
+                     wire::encode(ManifestFile{backup_format, encoded, wire::Fixed64{hash64(encoded, backup_format)}}));
+
+    std::set<wire::Fixed64> packs;
+    for (const Extents& extents : manifest.shards) {
+        for (const Extent& extent : extents) packs.insert(extent.pack);
+    }
+    std::set<fs::path> needed;
+    for (const wire::Fixed64 pack : packs) needed.insert(pack_file(pack));
+    for (const std::string& name : manifest.modules) needed.insert(stored_module_file(folder_ / modules_name, name));
+    for (const std::string_view subfolder : {packs_name, modules_name}) {
+        for (const fs::directory_entry& entry : fs::directory_iterator(folder_ / subfolder)) {
+            if (entry.is_regular_file() && !needed.contains(entry.path())) fs::remove(entry.path());
+        }
+    }
+}
+
+// It reads all that it may use again, so damage to the earlier backup is not passed on.
+ShardWriter::ShardWriter(const Archive& archive, const Extents& earlier) : archive_(archive), pack_(random_bits()) {
+    constexpr std::size_t most_packs = 32;  // Reading keeps a shard's packs open.
+    std::map<wire::Fixed64, std::uint64_t> live;
+    for (const Extent& extent : earlier) live[extent.pack] += extent.size;
+    if (live.size() >= most_packs)
+        live.erase(std::ranges::min_element(live, {}, [](auto pack) { return pack.second; }));
+    std::map<wire::Fixed64, std::optional<os::File>> packs;
+    std::string bytes;
+    for (const Extent& extent : earlier) {
+        std::optional<os::File>& pack = packs[extent.pack];
+        if (!archive.read_extent(extent, pack, bytes) || !pack) continue;
+        if (100 * live[extent.pack] < least_live_percent * pack->size()) continue;
+        ByteView stream = bytes;
+        for (ByteView item = take_item(stream); !item.empty(); item = take_item(stream)) {
+            stored_[hash_of(item)] = {extent.pack,
+                                      extent.offset + static_cast<std::uint64_t>(item.data() - bytes.data())};
+        }
+    }
+}
+
+ShardWriter::ItemHash ShardWriter::hash_of(ByteView item) const {
+    const XXH128_hash_t hash = XXH3_128bits_withSeed(item.data(), item.size(), static_cast<std::uint64_t>(pack_));
+    return {hash.low64, hash.high64};
+}
+
+void ShardWriter::add(ByteView item) {
+    const auto stored = stored_.find(hash_of(item));
+    const Place place = stored != stored_.end() ? stored->second : Place{pack_, written_ + unwritten_.size()};
+    if (stored == stored_.end()) unwritten_.append(item);
+    if (unwritten_.size() >= largest_extent) flush();
+
+    const auto runs_on = [&](const Extent& last) {
+        return last.pack == place.pack && last.offset + last.size == place.offset &&
+               last.size + item.size() <= largest_extent;
+    };
+    if (extents_.empty() || !runs_on(extents_.back())) {
+        extents_.push_back({place.pack, place.offset});
+        checksum_ = {};
+    }
+    checksum_.add(item);
+    extents_.back().size += item.size();
+    extents_.back().checksum = wire::Fixed64{checksum_.value()};
+}
+
+void ShardWriter::flush() {
+    if (unwritten_.empty()) return;
+    if (!file_) file_.emplace(archive_.pack_file(pack_), O_WRONLY | O_CREAT | O_EXCL);
+    file_->write_at(written_, unwritten_.view());
+    written_ += unwritten_.size();
+    unwritten_.clear();
+}
+
+Extents ShardWriter::finish() {
+    flush();
+    if (file_) file_->sync();
+    return std::move(extents_);
+}
+
+}  // namespace tandem::cli

@@ -1,0 +1,98 @@
+// A backup's folder. Its manifest lists, for each shard, the runs of items that make up its stream, with the checksum
+// of each. The runs lie in *packs*, which never change once they are written. A later backup writes new packs for the
+// items that the earlier one lacks, and then replaces the manifest, so the folder always holds one whole backup.
+// Every function throws std::runtime_error, saying what is wrong.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/os/file.hpp"
+#include "base/running_hash.hpp"
+#include "base/wire.hpp"
+
+namespace tandem::cli {
+
+struct Extent {
+    wire::Fixed64 pack{};
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    wire::Fixed64 checksum{};
+};
+using Extents = std::vector<Extent>;
+
+struct Manifest {
+    std::uint64_t origin = 0;  // The cluster's.
+    WallTime taken;
+    std::vector<std::string> modules;  // The last was running.
+    std::vector<Extents> shards;
+
+    [[nodiscard]] std::uint64_t bytes() const;
+};
+
+std::uint64_t bytes_of(const Extents& extents);
+
+class Archive {
+public:
+    explicit Archive(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+    [[nodiscard]] Manifest manifest() const;
+    // Calls `use` with each of the items, which it has checked.
+    void read(const Extents& extents, const std::function<void(ByteView item)>& use) const;
+    [[nodiscard]] std::string module(const std::string& name) const;
+
+    // Makes the folder if need be, and keeps other backups out for as long as the result lasts.
+    [[nodiscard]] os::File open_for_writing() const;
+    // Empty if there is none, or it is damaged.
+    [[nodiscard]] std::optional<Manifest> earlier_manifest() const;
+    [[nodiscard]] bool has_module(const std::string& name) const;
+    void add_module(const std::string& name, ByteView file) const;
+    // Makes it the folder's backup, and deletes the files that it does not need.
+    void commit(const Manifest& manifest) const;
+
+private:
+    friend class ShardWriter;
+
+    [[nodiscard]] std::filesystem::path pack_file(wire::Fixed64 pack) const;
+    // False if it is missing or damaged. `pack` is kept open from one call to the next.
+    bool read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const;
+    [[noreturn]] void fail(const std::filesystem::path& file) const;
+
+    std::filesystem::path folder_;
+};
+
+// Stores one shard's stream, and writes only the items that `earlier` lacks.
+class ShardWriter {
+public:
+    ShardWriter(const Archive& archive, const Extents& earlier);
+
+    void add(ByteView item);
+    // Syncs what it has written.
+    Extents finish();
+    [[nodiscard]] std::uint64_t written() const { return written_; }
+
+private:
+    using ItemHash = std::pair<std::uint64_t, std::uint64_t>;
+    struct Place {
+        wire::Fixed64 pack{};
+        std::uint64_t offset = 0;
+    };
+
+    [[nodiscard]] ItemHash hash_of(ByteView item) const;
+    void flush();
+
+    const Archive& archive_;
+    const wire::Fixed64 pack_;  // Random, and so also the seed of the items' hashes.
+    boost::unordered_flat_map<ItemHash, Place> stored_;
+    std::optional<os::File> file_;
+    Buffer unwritten_;
+    std::uint64_t written_ = 0;
+    Extents extents_;
+    RunningHash checksum_;  // Of the last extent.
+};
+
+}  // namespace tandem::cli

@@ -1,0 +1,124 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/json.hpp>
+
+#include "module/schema/json_reader.hpp"
+#include "tools/cli/backup/commands.hpp"
+#include "tools/cli/backup/progress.hpp"
+#include "tools/cli/terminal.hpp"
+
+namespace tandem::cli {
+namespace {
+
+// A spreadsheet takes a cell that begins like a formula for one, even in quotes, unless an apostrophe comes first.
+std::string text_cell(std::string_view text) {
+    const std::size_t first = text.find_first_not_of(' ');
+    const bool is_risky =
+        first != std::string_view::npos && std::string_view("=+-@\t\r\n'").find(text[first]) != std::string_view::npos;
+    std::string cell = is_risky ? "\"'" : "\"";
+    for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
+    return cell + '"';
+}
+
+std::string read_cell(schema::JsonReader& reader) {
+    const schema::JsonKind kind = reader.peek();
+    if (kind == schema::JsonKind::string) return text_cell(reader.string());
+    const std::string_view value = reader.skip();
+    if (kind == schema::JsonKind::array || kind == schema::JsonKind::object) return text_cell(value);
+    return kind == schema::JsonKind::null ? "" : std::string(value);
+}
+
+class Printer {
+public:
+    explicit Printer(const ExportOptions& options) : is_csv_(options.csv), columns_(options.fields) {}
+
+    void print_state(std::string_view line) { is_csv_ ? print_row(line) : print(line); }
+
+    void finish() {
+        if (is_csv_) print_heading();
+        if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+            throw std::runtime_error("the output cannot be written");
+    }
+
+private:
+    // A file gets users' text as it is, and only a terminal needs it made harmless.
+    void print(std::string_view line) const { is_terminal_ ? say_line(line) : fmt::print("{}\n", line); }
+
+    void print_heading() {
+        if (std::exchange(has_heading_, true)) return;
+        print(columns_.empty() ? "process" : fmt::format("process,{}", fmt::join(columns_, ",")));
+    }
+
+    void print_row(std::string_view line) {
+        const bool sets_columns = !has_heading_ && columns_.empty();
+        std::string process;
+        std::vector<std::string> cells(columns_.size());
+        schema::JsonReader reader(line, line.size());
+        const auto read_field = [&](std::string_view name) {
+            if (sets_columns) columns_.emplace_back(name);
+            cells.resize(columns_.size());
+            const auto column = std::ranges::find(columns_, name);
+            if (column == columns_.end()) {
+                throw std::runtime_error(fmt::format(
+                    "{} has other fields than the first process. Export one type, or give --fields", process));
+            }
+            cells[static_cast<std::size_t>(column - columns_.begin())] = read_cell(reader);
+        };
+        reader.object([&](std::string_view key) {
+            if (key == "state") return reader.object(read_field);
+            process = read_cell(reader);
+        });
+        print_heading();
+        cells.insert(cells.begin(), process);
+        print(fmt::format("{}", fmt::join(cells, ",")));
+    }
+
+    const bool is_terminal_ = ::isatty(STDOUT_FILENO) == 1;
+    const bool is_csv_;
+    std::vector<std::string> columns_;
+    bool has_heading_ = false;
+};
+
+}  // namespace
+
+void export_states(Session& session, const ExportOptions& options) {
+    const std::string prefix = rest::percent_encode(options.prefix);
+    // This also finds a box that serves.
+    const std::uint64_t total =
+        count_at(session.ask({.target = "/v1/processes?limit=1&prefix=" + prefix}).json(), "total");
+    std::optional<Progress> progress;
+    if (::isatty(STDOUT_FILENO) != 1) progress.emplace("Exporting", total);
+
+    rest::Connection connection(session.client().cluster(), session.client().endpoint(), session.timeout());
+    const std::string fields = rest::percent_encode(fmt::format("{}", fmt::join(options.fields, ",")));
+    rest::Response response =
+        connection.open({.target = fmt::format("/v1/states?prefix={}&fields={}", prefix, fields)}, session.timeout());
+    if (!response.ok()) {
+        while (connection.read_some(response.body, session.timeout())) continue;
+        throw std::runtime_error(response.problem());
+    }
+
+    Printer printer(options);
+    std::string why = "the box closed the connection";
+    try {
+        std::string& text = response.body;
+        for (std::size_t searched = 0; connection.read_some(text, session.timeout()); searched = text.size()) {
+            std::size_t start = 0;
+            for (std::size_t end = text.find('\n', searched); end != std::string::npos; end = text.find('\n', start)) {
+                const std::string_view line = std::string_view(text).substr(start, end - start);
+                start = end + 1;
+                if (line.starts_with(R"({"end":)")) return printer.finish();
+                if (line.starts_with(R"({"error":)")) throw rest::Unreachable(text_at(rest::parse_json(line), "error"));
+                printer.print_state(line);
+                if (progress) progress->advance(1);
+            }
+            text.erase(0, start);
+        }
+    } catch (const rest::Unreachable& error) {
+        why = error.what();
+    }
+    throw std::runtime_error("the export is incomplete: " + why);
+}
+
+}  // namespace tandem::cli

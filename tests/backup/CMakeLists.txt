@@ -1,0 +1,5 @@
+tandem_test(backup tandem_test_cluster)
+
+tandem_add_module(bank bank.cpp)
+target_compile_definitions(backup_test PRIVATE BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>")
+add_dependencies(backup_test bank switchgear1)

@@ -1,0 +1,5 @@
+#include "bank.hpp"
+
+TANDEM_MODULE(types) {
+    bank::define(types);
+}
