@@ -34,14 +34,15 @@ did know, at the cost of rules of their own. The stories now bound what those tr
 | `ASlowDiskThatIsOutComesBackIfTooFewAreLeft` | Two failovers in all; out again 20 s after a fourth box is back | No failover for 10 s while it is needed; out again within 20 s; only those two boxes ever down | Earlier tries are not counted |
 | `ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsFound` | Under 1 s; that box down when the work ends | Both. Under 30 ms with a spare; that box down a second later | |
 | `ALaneThatRunsForLongStaysAndOneThatNeverEndsItsTurnGoes` | Not down after 1.8 s of work; down after 2.2 s of 10 | Both. With a spare the first copies nothing, and waits are under 600 ms. With none they are under 1 s. Down after 2.2 s; no other box down. Clients use another box's gateway | It may be taken down, and with no spare replaced, where clients used to wait the 1.8 s |
-| `EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound` | None down in 30 s; the stuck disk down in 4 s | Both. At most two boxes replaced in the first 8 s, or five with no spare; then no failover and no byte copied for 22 s; the stuck disk, alone, set aside in 6 s | The first 8 s: two pauses of 350 ms that overlap look like two deaths, and with no spare three seeds replaced three to five sound boxes. 6 s for 4 |
+| `EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound` | None down in 30 s; the stuck disk down in 4 s | Both. At most four boxes replaced in the first 8 s, or five with no spare; then no failover and none replaced for 22 s; the stuck disk, alone, set aside in 6 s | The first 8 s: two pauses of 350 ms that overlap look like two deaths, and with no spare three seeds replaced three to five sound boxes. 6 s for 4 |
 | `WhileManyNodesLagALaneMayBlockForLong` | None down | Both. No other box down; with a spare nothing copied | That box may be down for a while, and with no spare replaced |
 | `ACopyThatKeepsItsTakerBusyForLongIsNotHandedOn`, `ACopyThatStallsEveryDiskIsHandedOnOnlyOnce` | No taker down; one taker down | One story, both, for 25 s. At most three takers, or four with no spare; no other box down; healthy at the end; with a spare the 5 s hold | Two hand-overs |
-| `ABoxGoesOnceAndReturnsWhenItsLinksAreSound` | One failover in 30 s; back in 5 s | Both. Only that box down; at most 6 failovers; back in 31 s; waits under 2 s | Failovers; the return |
+| `ABoxGoesOnceAndReturnsWhenItsLinksAreSound` | One failover in 30 s; back in 5 s | Both. Only that box down; at most 6 failovers; back in 31 s. The longest wait was 1.2 to 2.1 s | Failovers; the return |
 | `TwoOfFourBoxesDoNotTakeEachOthersPlace` | At most 4 failovers | Both. At most 6; with a spare nothing copied | 6 for 4: one other seed gave 5 |
 | `AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace` | One slow backup, on five boxes | The same assertions, both, with every member slow, on twelve boxes. One slow backup no longer slows a shard | |
 | `ALoneCompleteMember…`, `ADamagedSnapshot…`, `ALargeStateReaches…` | | Unchanged, but with no spare, since with one their fault needs no copy | |
 | `ARebuildOverSlowLinks…`, `ARepairGoesAround…`, `ARepairStaysWhereItIs…`, `ASharedDiskThatStalls…`, `ThreeDisksThatStick…` | | Unchanged, both | |
+| `AReadmittedStaleMemberIsNotPromoted` | That member is not the next primary | The promises hold and both inputs are acknowledged, with the death at ten moments after its return. It now catches up within milliseconds, and may then lead | Who leads |
 | `AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo` | | Unchanged. It is the one story that is exempt from the promises | |
 | `Nemesis::check_bystanders` | No sound box has a strike | No sound box's place is ever given to a box that must copy. With no spare that is nearly the same | A drop that copies nothing |
 

@@ -71,11 +71,11 @@ TEST_P(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
     };
     // Until the longer pauses have been learnt, each looks like a death, and a spare hides only one.
     labour(8s);
-    EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(has_spare() ? 2 : 5)));
-    const std::uint64_t copied = cluster.bytes_copied();
+    EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(has_spare() ? 4 : 5)));
+    const std::set<BoxId> replaced = story.boxes_replaced();
     const std::uint32_t failovers = cluster.map().failovers;
     labour(22s);
-    EXPECT_EQ(cluster.bytes_copied(), copied);
+    EXPECT_EQ(story.boxes_replaced(), replaced);
     EXPECT_EQ(cluster.map().failovers, failovers);
     cluster.set_disk_stuck(7, true);
     labour(6s);

@@ -22,17 +22,22 @@ void start_all(Story& story) {
     for (BoxId box = 0; box < story.cluster.box_count(); ++box) story.cluster.start(box);
 }
 
-TEST(Rules, AReadmittedStaleMemberIsNotPromoted) {
-    Story story;
-    const BoxId stale = story.member(1);
-    story.cluster.pause(stale, 2s);
-    send_and_wait(story, 1900ms);
-    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.plan_of(story.cell).find(stale) != nullptr; }));
-    story.cluster.crash(story.member(0));
-    story.cluster.run_for(50ms);
-    EXPECT_NE(story.member(0), stale);
-    send_and_wait(story);
-    story.finish();
+// It may lead once it has caught up, which takes a few round trips.
+TEST(Rules, APrimarysDeathJustAsAStaleMemberIsReadmittedLosesNothing) {
+    for (Duration delay{}; delay < 10ms; delay += 1ms) {
+        Story story;
+        const BoxId stale = story.member(1);
+        story.cluster.pause(stale, 2s);
+        send_and_wait(story, 1900ms);
+        while (story.cluster.plan_of(story.cell).find(stale) == nullptr && story.cluster.world().now() < Instant(5s))
+            story.cluster.run_for(100us);
+        ASSERT_NE(story.cluster.plan_of(story.cell).find(stale), nullptr);
+        story.cluster.run_for(delay);
+        story.cluster.crash(story.member(0));
+        send_and_wait(story);
+        story.finish();
+        EXPECT_EQ(story.workload.acknowledged(story.workload.client(0)), 2);
+    }
 }
 
 TEST(Rules, ALostMessageIsNotConfirmedWithThoseBehindIt) {
