@@ -106,20 +106,22 @@ TEST(Rules, APausedOrKilledNodeParksNothing) {
 // Members keep only so much of the log in memory for a node that lags.
 TEST(Rules, ABackupsNodeThatFallsBehindTheLogIsLoadedFromItsOwnDisk) {
     const ExpectRarePath rare_path("a late node is loaded again");
-    Options options = with_boxes(5);
-    options.shards = 1;
-    options.lane_tuning.kept_bytes = 0;
-    options.lane_tuning.tail_that_slows = 2000;
-    options.lane_tuning.tail_that_stops = 4000;
-    options.lane_tuning.lag_that_stops = 300ms;
-    Story story(options, {.gap = 10ms});
-    story.workload.start();
-    story.cluster.host(story.member(1))->slow_nodes_down(1500ms);
-    story.cluster.run_for(4s);
-    story.cluster.end_faults();
-    story.cluster.run_for(2s);
-    EXPECT_LT(story.finish(), 100ms);
-    EXPECT_THAT(story.cluster.alerts(), ElementsAre());
+    for (std::uint64_t seed = 0; seed < 5; ++seed) {
+        Options options = with_boxes(5, seed);
+        options.shards = 1;
+        options.lane_tuning.kept_bytes = 0;
+        options.lane_tuning.tail_that_slows = 2000;
+        options.lane_tuning.tail_that_stops = 4000;
+        options.lane_tuning.lag_that_stops = 300ms;
+        Story story(options, {.gap = 10ms});
+        story.workload.start();
+        story.cluster.host(story.member(1))->slow_nodes_down(1500ms);
+        story.cluster.run_for(4s);
+        story.cluster.end_faults();
+        story.cluster.run_for(2s);
+        EXPECT_LT(story.finish(), 100ms);
+        EXPECT_THAT(story.cluster.alerts(), ElementsAre());
+    }
 }
 
 TEST(Rules, AJoinerWhoseCopyIsOlderThanItsLogInMemoryCatchesUpFromItsJournal) {

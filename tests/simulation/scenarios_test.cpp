@@ -313,7 +313,12 @@ TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
         flooder.send(name, encode_message(Start{}), [&](const answer::Any& /*answer*/) { ++saved; });
     }
     story.workload.start();
-    cluster.run_for(3s);
+    // The flood's inputs come just after each turn of the node. These come in between too.
+    Client& trickler = cluster.add_client("trickler", flooded.primary().value());
+    for (int input = 0; input < 30; ++input) {
+        trickler.send(name, encode_message(Start{}));
+        cluster.run_for(100ms);
+    }
     EXPECT_LT(saved, 20'000);
 
     cluster.end_faults();
