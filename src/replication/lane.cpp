@@ -42,7 +42,7 @@ void Lane::sweep() {
     sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
     if (!lane_.map) return;
     uploads_.sweep();
-    lane_.peers.sweep(*lane_.map);
+    lane_.peers.sweep(*lane_.map, lane_.now);
     lane_.relays.sweep();
     for (Membership* membership : memberships_) {
         membership->sweep();

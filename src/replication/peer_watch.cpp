@@ -13,6 +13,7 @@ constexpr Duration longest_patience = 1s;
 constexpr Duration patience_with_a_live_box = 1s;
 constexpr Duration quiet_ping_interval = 1s;  // Keeps the link open, so that a ping that matters needs no handshake.
 constexpr int lateness_fade = 128;            // By this fraction in each sweep, so that it halves in two seconds.
+constexpr Duration stall_memory = 4s;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, 
         peer.heard_at = peer.echoed = now;
         peer.sent_at = peer.heartbeat_at = {};
         peer.gap = time_to_connect;
+        peer.stalled_lately = {};
         peer.owes = false;
     }
     for (const Endpoint endpoint : std::exchange(list, std::move(fresh))) of(endpoint).*is_listed = false;
@@ -176,11 +178,16 @@ bool PeerWatch::misses_any(Instant now) const {
 }
 
 // The middle partner decides, so that a sick one earns no patience and a noisy fleet does.
-void PeerWatch::sweep(const Map& map) {
+void PeerWatch::sweep(const Map& map, Instant now) {
     std::vector<Duration> latenesses;
     for (Peer& peer : peers_) {
         peer.lateness -= peer.lateness / lateness_fade;
-        peer.owes = peer.owes && map.boxes[peer.endpoint.box].serves();
+        peer.stalled_lately -= peer.stalled_lately * tuning_.sweep_interval.count() / stall_memory.count();
+        if (stall_of(peer, now) > LaneReport::worth_reporting) peer.stalled_lately += tuning_.sweep_interval;
+        if (!map.boxes[peer.endpoint.box].serves()) {
+            peer.owes = false;
+            peer.stalled_lately = {};
+        }
         if (peer.owes) overdue_.push_back(peer.endpoint);
         if (peer.is_partner) latenesses.push_back(peer.lateness);
     }
@@ -190,11 +197,16 @@ void PeerWatch::sweep(const Map& map) {
     patience_ = std::clamp(2 * *middle, tuning_.least_patience, longest_patience);
 }
 
+Duration PeerWatch::stall_of(const Peer& peer, Instant now) const {
+    if (peer.is_watched()) return now - deadline(peer, {});
+    return peer.owes ? now - peer.asked_at : Duration{};
+}
+
+// Stalls add up, or a link that passes a heartbeat now and then, and nothing else, would never be reported.
 void PeerWatch::add_to(LaneReport& report, Instant now) const {
     for (const Peer& peer : peers_) {
-        if (!peer.is_watched() && !peer.owes) continue;
-        const Duration length = now - (peer.is_watched() ? deadline(peer, {}) : peer.asked_at);
-        if (length > LaneReport::worth_reporting) note_stall(report.stalls, peer.endpoint.box, length);
+        if (const Duration length = stall_of(peer, now); length > LaneReport::worth_reporting)
+            note_stall(report.stalls, peer.endpoint.box, std::max(length, peer.stalled_lately));
     }
 }
 

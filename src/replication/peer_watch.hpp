@@ -45,7 +45,7 @@ public:
     [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }
 
     // Now and then. It learns how late partners tend to be, and forgives what boxes that do not serve owe.
-    void sweep(const Map& map);
+    void sweep(const Map& map, Instant now);
     void add_to(LaneReport& report, Instant now) const;
 
 private:
@@ -64,6 +64,7 @@ private:
         Instant pinged_at;
         Instant unanswered_since;  // The earliest ping that may be unanswered.
         Duration lateness{};       // The worst of late, fading.
+        Duration stalled_lately{};  // The sum of its stalls, fading.
         std::uint64_t map_version = 0;
 
         [[nodiscard]] bool is_watched() const { return is_partner || is_relay; }
@@ -76,6 +77,7 @@ private:
     [[nodiscard]] Duration gap_to(const Peer& peer) const;
     [[nodiscard]] Instant deadline(const Peer& peer, Duration patience) const;
     [[nodiscard]] Instant missed_at(const Peer& peer, Duration patience) const;
+    [[nodiscard]] Duration stall_of(const Peer& peer, Instant now) const;
     [[nodiscard]] Instant next_ping(const Peer& peer) const;
     void ping_if_due(Peer& peer, Instant now);
 
