@@ -3,7 +3,10 @@
 The simulator runs the cores, but not the threads, sockets, disks, etcd or gateways around them, and it shares its
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
-**In short.** No run has given a wrong answer. For 0.4.0, [three soaks of an hour and all 36 scenarios](#the-check-of-040) passed, with a longest wait of 3.24 s.
+**In short.** No run has given a wrong answer. [The first check of "any three of four"](#the-check-of-any-three-of-four) passed 49 of 53 scenarios at `96c298b`.
+**The other four broke the 5 s**, with a box that loses packets or at the start of an overload.
+
+For 0.4.0, [three soaks of an hour and all 36 scenarios](#the-check-of-040) passed, with a longest wait of 3.24 s.
 Both runs that had failed the 5 s before it now have cures: [kept seats](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly) and [lossy boxes](lossy-boxes.md).
 **Recovery from a blackout with a slow disk is still slow**, at up to 45 s in this check.
 
@@ -205,6 +208,77 @@ To see whether the new scenarios can fail, a bug was planted for each, in one ru
 
 Packing cannot be seen from outside, so `long_idle` relies on the 30 s of [idle-processes.md](idle-processes.md). Only `sick_boxes`
 and `rebuild` demand that no sound box is taken down.
+
+## The check of any three of four
+
+The promises were compared with the rules again, without reading `src/replication` or `src/cluster`. [The manual](../docs/checking.md#what-checks-each-promise)
+has the result. Two checks were missing: that a number which is used for a second input is never acknowledged, and that most clients do not wait for a slow box.
+Every client that sends clumsily now also reuses its number, which adds about two requests a second to all scenarios.
+
+### Scenarios that were restated
+
+Three scenarios failed at `d5ad2fc` only because they described the old mechanism. Their faults, durations and seeds are unchanged, and so is the 5 s.
+
+| Scenario | It demanded | It now demands | Why that is as strict |
+|---|---|---|---|
+| `lossy_box`, 20 and 30% | The lossy box is down after 30 s, and there is exactly one failover | No other box is taken down. The median acknowledgement in the 30 s is within 0.2 s. All copying comes to at most twice that box's share of the ballast | One failover copied its share away, and its return copied it back. It was taken out to spare clients TCP's 0.2 s for a lost packet, which is now checked directly |
+| `lossy_box`, 3% everywhere | No failover | No box's state changes | The same demand, put another way |
+| `slow_disks`, the 40 s at 0.7 s a sync | One or two failovers | The same three things as for a lossy box | Two failovers allowed four copies of its share |
+| `large_state` | With one backup dead and a slow copy, the status is not healthy | The same, on a cluster with `--spares 0` | With a spare there are still three copies. `no_wait_for_a_copy` covers that case, with nothing excused |
+
+What is no longer bounded is how often a sick box itself goes out and in. The slow disk did so five times in 40 s at `d5ad2fc`, and in three later runs the boxes copied
+78 to 87 MB where 102 to 122 were allowed. The lossy box caused 19 MB in one spell of eight, and none in the others.
+The first two scenarios also wait until every shard has its spare, before and after the fault, so that they count all the copying.
+
+### New scenarios, and whether they can fail
+
+Five were also played against 0.4.0, with the driver's few uses of new options removed. Figures are the longest wait in seconds, with seed 1.
+
+| Scenario | 0.4.0 | `96c298b` |
+|---|---|---|
+| `no_wait_for_a_copy` | **Failed**, 14.68 | 2.31 |
+| `throws` | **Failed**, 28.70 | 1.08 |
+| `long_computation` | **Failed**, 8.68 | 0.69 |
+| `return_with_disk` | **Failed**: it held 192 MB, and had been sent 40 by the time that the status was healthy | It held 256 MB and was sent 0.9. At `d59add8`, before increments, it **failed** with 31 |
+| `live_copies` | **Failed**: healthy, and new messages never arrived | Passed |
+| `three_boxes`, `four_boxes`, `no_spares` | | 0.09, 1.13, 1.24 |
+| `one_then_two`, `lagging_member`, `lost_zone` | | 2.25, 0.12, 1.36 |
+| `heavy_handlers` | | 2.26 |
+| `overloaded_rejoin` | | **Failed**, 5.24 |
+
+**Wrong guess:** that a minute of computing is enough to make a reload slow. `long_computation` first passed on 0.4.0, at 0.46 s. The driver's journal of 4 MB brings
+a snapshot so often that there is little to replay (reasoned), so that scenario now has the default 128 MB.
+
+**Wrong guess:** that restored live copies always start by themselves. At `d59add8` four shards stopped and said that their disks left a hole, which is allowed, and the scenario waited for ever.
+It now runs `tandem recover` as the status advises, and then demands every new message.
+
+### What failed
+
+The runs of `d5ad2fc` shared a 32-core machine at a load of 30 to 550. The others had eight-core virtual machines, with one to three runs on each, and the overloads alone.
+In no failed run was the driver held up for more than 2.1 s, and in most for under 0.7 s, so these are not put down to a starved machine.
+Each cell has the longest wait in seconds, for seed 1 unless others follow it. Bold ones failed.
+
+| Scenario | `d5ad2fc` | `d59add8` | `0b5b74e` | `0740014` | `96c298b` | `95eee74` |
+|---|---|---|---|---|---|---|
+| `overload` | **6.54** | **8.17** | **5.67** | 4.21 | **5.35**, 4.65 | 3.12, **6.32** |
+| `overloaded_rejoin` | | **5.54** | | 3.13 | **5.24** | **5.32** |
+| `long_sickness` | **6.37** | | **6.38** | | **6.37**, **5.17** | |
+| `lossy_joiner` | 1.77 | | | | **6.61** | 4.98 |
+| `two_sick` | **5.99** | | 1.57 | | 4.91, **6.96**, 4.49 | |
+| `lossy_link` | **8.90** | | 1.97 | | 1.18, 1.15, 1.66 | |
+| `slow_joiner` | **5.25** | | 1.42, and again 1.43 | | 2.14, 2.21 | |
+| `lossy_box` | 0.90 | **A sound box was taken down** | 1.44 | | 1.04, 1.06 | |
+
+- **The start of an overload stalls a few shards.** In the three records that were studied, the walkers of about two shards got no acknowledgement for the first 5 to 8 s of the flood. In two of them there was no fault at that time.
+  A few seconds later the C++ client's waits were back under 0.5 s. On the same machines 0.4.0 had 1.07 and 2.12 s, so this is new.
+- **A box that loses only large packets is never taken down.** In `long_sickness` messages between shards were freed only by the end of the fault, so that wait has no bound.
+  In `two_sick` with seed 2 a sound box was taken down twice in its place.
+- **A box that loses half of its packets goes late.** In `lossy_joiner` another died at the same moment, so shards needed the lossy one, and it was taken down after 6 s.
+  In `lossy_link` that took 9 s.
+- In `slow_joiner` a disk of 1.5 s a sync was taken down 5 s after it became slow, while another box was dead. That did not recur, and no cure was aimed at it that the check knows of.
+
+The other 31 scenarios that were played at `d5ad2fc` passed, and so did the other 49 at `96c298b`, where the longest waits were 4.91 s in `two_sick`, 3.18 in `steward_links` and 3.13 in `healed_cuts`.
+Eleven older scenarios also passed with `--spares 0` at `d59add8`, `two_sick`, `lossy_joiner` and `slow_joiner` among them, within 3.38 s. No soak has been run on the new protocol.
 
 ## The check of 0.4.0
 

@@ -4,6 +4,9 @@
 
 **In short.** No run in any round gave a wrong answer, and no audit found an acknowledged input lost.
 
+["Any three of four"](#any-three-of-four-on-seven-machines) kept all twelve rules in seven records of eight. The eighth, with no spares, waited 5.44 s from the restart after a blackout,
+where no limit is promised. Apart from blackouts the longest wait was 4.57 s.
+
 Version 0.4.0 [kept all twelve rules on seven machines](#version-040-on-seven-machines), through true losses of power, capped disks
 and packet loss, and took out no sound box. Its longest wait was 2.16 s, or 3.41 s from the restart after a blackout. Two runs of an earlier
 commit reached 3.22 and 4.74 s. The larger runs were not repeated for it or for 0.3.0. In their latest round, for 0.2.0:
@@ -22,6 +25,40 @@ network is a tunnel, with a round trip of 3 ms at best, which uses their own cor
 runs, and processors by up to a factor of two between machines. Clusters were made with `tandem init --nodes N --lanes 1 --box ...`
 and `tandem host`. Losing power drops unsynced writes. A **loss** cuts the machine off, and its power about 4 s later. Each figure is
 from one run.
+
+## Any three of four on seven machines
+
+Seven two-core machines each ran a box of two clusters, one with `--spares 1` and one with `--spares 0`, so that both met the same faults. A four-core machine ran
+`run.py load --pace 0.6` for each. From the second round on it added `--heavy`: 128 MB of state, a process that uses a quarter of a core, twenty throws every few seconds and 160 exits a second.
+When sampled under load, the busiest machines used 86 to 97% of their cores, so these waits are not the protocol's best. Here a loss cuts the power within a second of the links.
+
+**No record had a wrong answer, and every audit of the heavy load was exact.** Each cell has the longest wait in seconds with a spare, and then with none. That includes the HTTP
+drivers' timeout of 1 s. The C++ client's longest acknowledgement follows in brackets.
+
+| Fault | `d5ad2fc`, seed 5001, 400 s | `d59add8`, 5002, 260 s | `0b5b74e`, 5003, 330 s | `95eee74`, 5004, 200 s |
+|---|---|---|---|---|
+| None, while the load starts and its state is made | 0.09 (0.03); 0.08 (0.03) | 1.21 (0.32); 0.64 (0.64) | 0.77 (0.57); 0.57 (0.36) | **2.48** (1.88); 1.00 (1.00) |
+| One box loses power; in the third round another does 4 s later | 1.06 (0.05); 1.00 (0.19) | | 1.10 (0.17); 1.14 (0.57) | |
+| Loss of the first box; in the third round another's disk is capped at 10 operations a second, and in the fourth another loses 30% | | 1.17 (0.23); 1.28 (1.28) | 1.55 (0.70); 2.16 (1.94) | **3.68** (3.49); 2.53 (1.21) |
+| Loss of two at once; one or both return empty | 1.15 (0.31); 1.15 (0.35) | 2.45 (0.77); 2.34 (1.85) | | **4.57** (2.35); 2.66 (1.70) |
+| One loses power, and two more 3.5 s later, which return empty | 1.07 (0.31); 1.09 (0.17) | | | |
+| A pause of 12 to 15 s. In the first round another box loses 20%, and in the fourth another's disk is capped at 10 | 1.09 (0.45); 1.13 (0.19) | 1.56 (0.16); 1.98 (1.29) | 1.16 (0.22); 1.15 (0.18) | 2.12 (1.42); 1.62 (1.07) |
+| Two boxes pause for 8 s | | | 1.68 (1.22); 2.57 (1.57) | |
+| Two are cut off for 10 s, but clients reach them | 1.24 (1.00); 1.27 (0.36) | 1.53 (1.01); 2.58 (1.32) | 2.07 (0.52); 2.23 (1.20) | 1.71 (1.67); 1.72 (1.08) |
+| A one-way cut, while another box pauses, or in the third round loses power | 1.16 (0.30); 2.11 (0.40) | | 1.71 (1.30); 1.36 (0.58) | |
+| A disk is capped at 20, and another box loses power | 1.07 (0.36); 1.68 (1.32) | 1.46 (1.46); 1.22 (0.95) | | |
+| A box sends late and loses 20 to 30%; in the first round another's disk is capped at 10 | 1.15 (0.42); 1.11 (0.42) | | 0.44 (0.08); 1.08 (0.70) | |
+| Every box loses 3% | 2.10 (0.09); 1.23 (0.17) | | | |
+| All seven lose power, in the third round twice in a row; from the last start, until which they are excused | 0.93; 1.24 | 2.28; 1.70 | 2.35; 2.53 | 2.18; 1.82 |
+| The same, and two return with empty disks | 0.87; 1.27 | 3.33; 4.32 | 3.09; **5.44** | 2.50; 3.74 |
+| Acknowledged inputs | 71,357; 70,408 | 44,161; 42,888 | 54,528; 52,886 | 31,173; 31,239 |
+
+**The 5.44 s broke `pauses_are_short`**, as these runs are judged. The scenarios on one machine excuse a blackout until the status is healthy, and would have let it pass.
+
+**The last round was the slowest with a spare, and that is not explained.** Its 3.68 s ended 7 s after both faults had, and the status then showed one shard as stopped.
+Clients also waited 2.48 s before any fault. It is one run, on machines whose speed drifts, so it cannot say whether a commit or the machines were the cause.
+
+**A capped disk is still let back in too soon.** In the first round, one capped at 20 was taken out four times in 22 s.
 
 ## Version 0.4.0 on seven machines
 
