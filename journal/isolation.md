@@ -47,16 +47,27 @@ Instructions under callgrind in `runtime_benchmark`, for the node alone.
 
 | Load | Before | First version | With the hot path inline again |
 |---|---|---|---|
-| `events/1`: a message, a send and a watchdog | 4,758 M | 5,088 M | 5,029 M, of which 61 M is other work that landed between |
-| `grouped/16`: three events in a group for each input | 8,877 M | 10,674 M | 9,890 M, of which 368 M is other work |
+| `events/1`: a message, a send and a watchdog | 4,758 M | 5,088 M | 5,029 M, of which up to 61 M is other work that landed between |
+| `grouped/16`: three events in a group for each input | 8,877 M | 10,674 M | 9,890 M, of which up to 368 M is other work |
 
-So an event costs about 4% more instructions in the node, and 7% within a group, where each send also finds its author's group.
+So an event costs 4 to 6% more instructions in the node, and 7 to 11% within a group, where each send also finds its author's group. More inlining later took off 1 to 2%.
 The first version lost most to the compiler: one cold call of `Digests::record` stopped it being inlined anywhere.
 
 ## A wrong guess
 
 Letters within a group that outlast their run were first to go to the receiver's mail, which exists already. But inputs wait behind mail, so a process
 that loops by messaging itself would have stopped replying to clients. They wait with the sender instead.
+
+## Pacing
+
+The first version began a paced process's slice whenever 15 ms of logged time had passed. A node that had fallen behind then still gave it two thirds of a core, and one that
+turned slowly gave it a single slice however many periods had passed: in a story with a slow node a timer waited 5.5 s. Now only a Tick begins a slice in every period. Otherwise the
+process gets one for every two, with up to 250 ms of arrears.
+
+That left a wait at the start of a flood, on the shard of the slow process. The note that paces it takes effect at its own place in the log, behind all of the burst that the primary has
+taken by then. So the primary now logs at most 4,096 letters ahead of its node, and further parcels wait in memory, where notes and inputs pass them. In `overload`, confined to four busy
+cores, the longest wait went from 19.3 s to 3.6 s, in one run each. The price is that a shard takes at most 4,096 letters for each round trip to its node. Giving every process a slice at the start of
+a burst was the alternative (reasoned): it would have sent the messages of fast processes through their mail too, and their clients' inputs behind them.
 
 ## The journals of 0.4.0
 

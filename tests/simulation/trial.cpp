@@ -49,6 +49,7 @@ void vary_tuning(Options& options, Random& random) {
         lane.window_bytes = tight_window;
         lane.tail_that_slows = 2 * tight_window;
         lane.tail_that_stops = 4 * tight_window;
+        lane.window_letters = 8;
     }
     if (random.chance(0.3)) std::tie(lane.lag_that_slows, lane.lag_that_stops) = std::pair(50ms, 300ms);
     ClusterTuning& cluster = options.cluster_tuning;

@@ -115,9 +115,15 @@ void Primary::on(const from_node::Leading& leading) {
 
 void Primary::on(Endpoint from, const peer::Message& message) {
     Service* serving = service();
-    if (serving == nullptr) return defer(from, message);
-    SendNumber& highest = serving->highest_taken[message.from];
-    if (message.number <= highest) return confirm_highest(*serving, message.from);
+    if (serving == nullptr || !deferred_.empty() || serving->window.letters() >= lane_.tuning.window_letters) {
+        return defer(from, message);
+    }
+    take(*serving, message);
+}
+
+void Primary::take(Service& service, const peer::Message& message) {
+    SendNumber& highest = service.highest_taken[message.from];
+    if (message.number <= highest) return confirm_highest(service, message.from);
 
     // In both cases the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
@@ -130,8 +136,9 @@ void Primary::on(Endpoint from, const peer::Message& message) {
     highest = message.number;
     log(event::Message{message.from, message.number, message.payload});
     const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : replica_.log().last() + 1;
-    serving->gate.hold(cause, Gate::Confirmation{message.from, message.number});
+    service.gate.hold(cause, Gate::Confirmation{message.from, message.number});
     const std::uint64_t letters = Parcel::open(message.payload).count;
+    service.window.on_logged(replica_.log().last() + 1, letters);
     lane_.figures.messages_taken += letters;
     lane_.figures.events_logged += letters - 1;
 }
@@ -173,6 +180,16 @@ void Primary::on(const from_node::Executed& executed) {
     Service* serving = service();
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
+    serving->window.on_executed(executed.index);
+    while (!deferred_.empty() && serving->window.letters() < lane_.tuning.window_letters) {
+        TANDEM_RARE("a message waited for the node");
+        wire::Reader reader(deferred_.view());
+        reader.get<Endpoint>();
+        wire::read_frame<std::variant<peer::Message>>(reader,
+                                                      [&](const peer::Message& message) { take(*serving, message); });
+        deferred_.consume(deferred_.size() - reader.rest().size());
+        if (deferred_.empty()) deferred_ = Buffer();
+    }
 }
 
 void Primary::on(const from_node::Propose& propose) {

@@ -6,6 +6,7 @@
 
 #include "replication/channels/channels.hpp"
 #include "replication/log/gate.hpp"
+#include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
 
 namespace tandem {
@@ -54,6 +55,7 @@ private:
     struct Service {
         Channels channels;
         Gate gate;
+        LetterWindow window;
         boost::unordered_flat_map<ShardId, SendNumber> highest_taken;
     };
 
@@ -61,6 +63,7 @@ private:
     void log(const Event& event);
     template <class Frame>
     void defer(Endpoint from, const Frame& frame);
+    void take(Service& service, const peer::Message& message);
     void seal();
     Service* service();
     void confirm_highest(Service& service, ShardId sender);
@@ -80,7 +83,9 @@ private:
     bool has_served_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;
-    Buffer deferred_;  // Messages and requests that came before the service began, each behind its sender.
+    // Messages and requests that came before the service began, and messages that wait for the window. Each is behind
+    // its sender.
+    Buffer deferred_;
     WallTime wake_at_ = WallTime::max();
     std::string agenda_;
     WallTime alarm_at_ = WallTime::max();
