@@ -38,7 +38,6 @@ void Cuts::begin_entry(Turn& turn, const Entry& entry) {
     for (const Cut& cut : self.cuts_) {
         if (cut.phase == Phase::taken) wire::put(self.stamp_, cut.id);
     }
-    turn.workspace.postbag.stamp(self.stamp_.view());
 }
 
 void Cuts::take_those_named_in(ByteView events) {

@@ -31,6 +31,8 @@ public:
 
     // Before the entry's first event. It may destroy `shard.cuts`.
     static void begin_entry(Turn& turn, const Entry& entry);
+    // For the running entry's parcels.
+    [[nodiscard]] ByteView stamp() const { return stamp_.view(); }
     // With the entry's frames of output::Send.
     void end_entry(ByteView sends);
 

@@ -150,6 +150,16 @@ ByteView take_next_events(const ShardState& shard, ByteView& events) {
     return next;
 }
 
+void close_entry(Turn& turn) {
+    ShardState& shard = turn.shard;
+    Packing packing{turn.workspace.shard_count, shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes};
+    if (!shard.has_cuts) return shard.outbox.close_entry(packing, turn.outputs);
+    packing.stamp = shard.cuts->stamp();
+    const ByteView sends = shard.outbox.close_and_pack_entry(packing);
+    if (turn.outputs != nullptr) turn.outputs->append(sends);
+    shard.cuts->end_entry(sends);
+}
+
 }  // namespace
 
 std::string describe(const Turn& turn, const Mismatch& mismatch) {
@@ -173,7 +183,6 @@ void execute(Turn& turn, Entry entry) {
     if (!unpacked) throw malformed();
     entry.events = *unpacked;
     ShardState& shard = turn.shard;
-    turn.workspace.postbag.clear();  // An entry that failed leaves its letters behind.
     shard.position = entry.position;
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
@@ -195,11 +204,7 @@ void execute(Turn& turn, Entry entry) {
     }
     if (shard.in_format_2) format_2::end_entry(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);
-    const ByteView sends = shard.outbox.close_entry(turn.workspace.postbag,
-                                                    shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes);
-    if (turn.outputs != nullptr) turn.outputs->append(sends);
-    if (shard.has_cuts) shard.cuts->end_entry(sends);
-    turn.workspace.postbag.clear();
+    close_entry(turn);
 }
 
 }  // namespace tandem::runtime

@@ -33,7 +33,7 @@ template <class Letter>
     } else {
         if (weight_of(letter) > turn.allowance) return false;
         turn.allowance -= weight_of(letter);
-        turn.post(letter, shard_of_group(group, turn.workspace.shard_count));
+        turn.post(letter);
     }
     return true;
 }

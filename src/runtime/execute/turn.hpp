@@ -52,13 +52,11 @@ struct Turn {
 
     // Outside the bounds of the run, and out of order with the author's other letters. For those, see `send_letter`.
     template <class Letter>
-    void post(const Letter& letter, ShardId to) {
-        if (to == shard.id && shard.in_format_2) return wire::put_frame<letter::Any>(shard.local.letters, letter);
-        workspace.postbag.add(to, letter);
-    }
-    template <class Letter>
     void post(const Letter& letter) {
-        post(letter, shard_of(letter.to));
+        if (shard.in_format_2 && shard_of(letter.to) == shard.id) [[unlikely]] {
+            return wire::put_frame<letter::Any>(shard.local.letters, letter);
+        }
+        shard.outbox.add(letter);
     }
 
     template <class Answer>

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "runtime/execute/observer.hpp"
-#include "runtime/execute/postbag.hpp"
 #include "runtime/flow/pacing.hpp"
 #include "runtime/serve/held_state.hpp"
 
@@ -22,7 +21,6 @@ struct Workspace {
     Observer* observer = nullptr;
     Activity activity;
     Chores chores;
-    Postbag postbag;
     Buffer events;                 // Of the running entry, if they came compressed.
     Buffer encoded;                // An answer on its way out.
     Buffer reply;                  // The running handler's, to a client.

@@ -42,12 +42,54 @@ void charge_authors(DebtChanges& changes, ByteView letters, Debt each) {
     }
 }
 
-ByteView Outbox::close_entry(Postbag& postbag, std::size_t parcel_bytes) {
-    const std::size_t start = recent_.size();
+SendNumbers Outbox::spend_numbers() {
     const SendNumber after = std::max(last_number_, numbers_spent_);
     numbers_spent_ += limits::send_numbers_per_entry;
-    if (!postbag.empty()) last_number_ = postbag.pack(after, numbers_spent_, parcel_bytes, recent_);
+    return {after, numbers_spent_};
+}
+
+void Outbox::close_entry(const Packing& packing, Buffer* sends) {
+    const std::size_t bytes = loose_.size() - closed_bytes_;
+    if (bytes > packing.parcel_bytes || last_number_ > numbers_spent_) [[unlikely]] {
+        const ByteView packed = close_and_pack_entry(packing);  // Only that tells how many numbers it borrows.
+        if (sends != nullptr) sends->append(packed);
+        return;
+    }
+    const SendNumbers numbers = spend_numbers();
+    if (bytes == 0) return;
+    if (sends != nullptr) pack_letters(loose_.view().substr(closed_bytes_), packing, numbers, *sends);
+    loose_entries_.push_back({bytes, packing, numbers});
+    closed_bytes_ += bytes;
+    last_number_ = numbers.closing;
+}
+
+ByteView Outbox::close_and_pack_entry(const Packing& packing) {
+    take_loose_through(last_number_, /*wanted=*/true);
+    const std::size_t start = recent_.size();
+    const SendNumbers numbers = spend_numbers();
+    if (!loose_.empty()) last_number_ = pack_letters(loose_.view(), packing, numbers, recent_);
+    loose_shrinker_.consume(loose_, loose_.size());
     return recent_.view().substr(start);
+}
+
+void Outbox::take_loose_through(SendNumber number, bool wanted) {
+    std::size_t taken = 0;
+    for (; !loose_entries_.empty() && loose_entries_.front().numbers.closing <= number; loose_entries_.pop_front()) {
+        const auto& [bytes, packing, numbers] = loose_entries_.front();
+        if (wanted) pack_letters(loose_.view().substr(taken, bytes), packing, numbers, recent_);
+        taken += bytes;
+    }
+    closed_bytes_ -= taken;
+    loose_shrinker_.consume(loose_, taken);
+}
+
+void Outbox::append_recent(Buffer& sends) const {
+    sends.append(recent_.view());
+    ByteView letters = loose_.view();
+    for (const auto& [bytes, packing, numbers] : loose_entries_) {
+        pack_letters(letters.substr(0, bytes), packing, numbers, sends);
+        letters.remove_prefix(bytes);
+    }
 }
 
 DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now, Spill& spill) {
@@ -59,6 +101,7 @@ DebtChanges Outbox::confirm(const event::Confirmed& confirmed, WallTime now, Spi
         backlog.charge_overdue(now, changes, spill);
         at = backlog.overdue.empty() && backlog.later.empty() ? lagging_.erase(at) : std::next(at);
     }
+    take_loose_through(confirmed.through, /*wanted=*/!confirmed.lagging.empty());
     ByteView left = confirmed.through >= last_number_ && confirmed.lagging.empty() ? ByteView{} : recent_.view();
     for (wire::Reader frames(left); !left.empty(); left = frames.rest()) {
         frames.varint();  // The tag: all are sends.
@@ -102,13 +145,15 @@ void Outbox::append_unconfirmed(Buffer& outputs) const {
         backlog.overdue.for_each(append);
         backlog.later.for_each(append);
     }
-    outputs.append(recent_.view());
+    append_recent(outputs);
 }
 
 void Outbox::save(Buffer& out) const {
     wire::put(out, last_number_);
     wire::put(out, numbers_spent_);
-    wire::put(out, recent_.view());
+    Buffer recent;
+    append_recent(recent);
+    wire::put(out, recent.view());
     wire::put(out, lagging_.size());
     for (const auto& [to, backlog] : lagging_) {
         wire::put(out, to);

@@ -7,9 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "base/fifo.hpp"
 #include "base/shrinker.hpp"
 #include "protocol/node_frames.hpp"
-#include "runtime/execute/postbag.hpp"
+#include "runtime/state/letters.hpp"
+#include "runtime/state/packing.hpp"
 #include "runtime/state/ties.hpp"
 
 namespace tandem::runtime {
@@ -17,10 +19,18 @@ namespace tandem::runtime {
 // Changes to the debts of processes, by name.
 using DebtChanges = std::map<std::string, Debt, std::less<>>;
 
+// Letters are kept *loose*, as they were written, and packed into parcels only for whoever asks. Nearly all are
+// confirmed before anyone asks a backup, which then has never addressed, sorted or read them.
 class Outbox {
 public:
-    // Called at the end of every entry. Returns its output::Send frames, which are valid until the next change.
-    ByteView close_entry(Postbag& postbag, std::size_t parcel_bytes);
+    template <class Letter>
+    void add(const Letter& letter) {
+        wire::put_frame<letter::Any>(loose_, letter);
+    }
+    // One of these two ends every entry. The first is for a packing with no stamp, and appends the entry's
+    // output::Send frames to `sends` unless that is null. The second returns them, valid until the next change.
+    void close_entry(const Packing& packing, Buffer* sends);
+    ByteView close_and_pack_entry(const Packing& packing);
 
     // Numbers jump above all those of earlier epochs. A shard whose log has gone back in time, as after a restore, is
     // in a new epoch, so receivers cannot take its new letters for repeats.
@@ -31,7 +41,7 @@ public:
     [[nodiscard]] bool lags(ShardId to) const { return lagging_.contains(to); }
 
     // Where the next send will be written, for prefetching.
-    [[nodiscard]] const void* end() const { return recent_.view().end(); }
+    [[nodiscard]] const void* end() const { return loose_.view().end(); }
 
     // Appends every kept send as an output::Send frame, in order for each receiver.
     void append_unconfirmed(Buffer& outputs) const;
@@ -40,6 +50,12 @@ public:
     void load(wire::Reader& in, Spill& spill);
 
 private:
+    // It makes one parcel for each shard, and all have the closing number.
+    struct LooseEntry {
+        std::size_t bytes = 0;
+        Packing packing;
+        SendNumbers numbers;
+    };
     struct LaggingSend {
         SendNumber number = 0;
         WallTime since;
@@ -54,9 +70,18 @@ private:
         void make_first_overdue(Spill& spill);
     };
 
+    SendNumbers spend_numbers();
+    // Takes out the entries that are numbered up to `number`, and packs them into `recent_` if they are `wanted`.
+    void take_loose_through(SendNumber number, bool wanted);
+    void append_recent(Buffer& sends) const;
+
     SendNumber numbers_spent_ = 0;  // By the entries so far, whatever they sent.
     SendNumber last_number_ = 0;    // Above that only while an entry's borrowing has not been made up.
-    Buffer recent_;                 // output::Send frames that no confirmation has covered yet.
+    Buffer loose_;                  // Frames of letter::Any: those of `loose_entries_`, and then the running entry's.
+    std::size_t closed_bytes_ = 0;  // Of `loose_entries_`.
+    Fifo<LooseEntry> loose_entries_;
+    Shrinker loose_shrinker_;
+    Buffer recent_;  // output::Send frames that no confirmation has covered yet, and that are older than the loose.
     Shrinker shrinker_;
     // Moved aside so that one stopped shard does not keep everyone else's sends from being dropped.
     std::map<ShardId, Backlog> lagging_;
