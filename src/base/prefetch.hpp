@@ -15,6 +15,14 @@ inline void prefetch_line(std::uintptr_t address) {
     asm volatile("");
 }
 
+template <std::size_t Count>
+void prefetch_lines(const void* start) {
+#pragma GCC unroll 8
+    for (std::size_t line = 0; line < Count; ++line) {
+        prefetch_line(reinterpret_cast<std::uintptr_t>(start) + line * cache_line);
+    }
+}
+
 // Each cache line of these bytes.
 inline void prefetch_bytes(const void* start, std::size_t size = 1) {
     const auto address = reinterpret_cast<std::uintptr_t>(start);

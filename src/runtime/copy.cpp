@@ -109,6 +109,7 @@ void Copy::prefetch_head() const {
     prefetch_bytes(this, static_cast<const char*>(tables) - reinterpret_cast<const char*>(this));
     prefetch_bytes(&state_.taken);
     prefetch_bytes(&state_.processes);
+    state_.processes.prefetch_changes();
 }
 
 void Copy::report_as_primary(Buffer& out) {

@@ -14,7 +14,6 @@ public:
     Buffer& begin_entry(ShardId shard, Buffer& out);
     void executed(Generation generation, LogIndex index);
     void flush(Buffer& out);
-    [[nodiscard]] const void* outputs() const { return outputs_.view().data(); }  // For prefetching.
 
     template <class Frame>
     void put(Buffer& out, const Frame& frame) {

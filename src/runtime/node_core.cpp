@@ -5,7 +5,6 @@
 
 #include "base/rare.hpp"
 #include "runtime/copy.hpp"
-#include "runtime/execute/prefetcher.hpp"
 #include "runtime/snapshot/snapshotter.hpp"
 
 namespace tandem {
@@ -32,11 +31,8 @@ public:
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
         prefetch_bytes(this, sizeof *this);
-        ByteView rest = frames;
-        for (ByteView next = prefetch(rest); !next.empty(); next = prefetch(rest)) {
-            wire::for_each_frame<to_node::Any>(next, [&](const auto& order) { this->obey_or_queue(order, out); });
-            rest.remove_prefix(next.size());
-        }
+        const ByteView rest =
+            wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) { this->obey_or_queue(order, out); });
         reports_.flush(out);
         return frames.size() - rest.size();
     }
@@ -46,11 +42,9 @@ public:
         std::erase_if(waiting_, [&](ShardId shard) {
             Slot& slot = slots_[shard];
             const auto obey_order = [&](const auto& order) { this->obey(slot, order, out); };
-            while (!slot.backlog.empty() && has_share(slot)) {
-                const ByteView next = prefetch(slot.backlog.view());
-                wire::for_each_frame<to_node::Any>(next, obey_order);
-                slot.backlog.consume(next.size());
-            }
+            wire::Reader orders(slot.backlog.view());
+            while (!orders.done() && has_share(slot)) wire::read_frame<to_node::Any>(orders, obey_order);
+            slot.backlog.consume(slot.backlog.size() - orders.rest().size());
             if (slot.backlog.empty()) slot.backlog = Buffer();
             return slot.backlog.empty();
         });
@@ -73,29 +67,6 @@ private:
         Buffer backlog;           // Frames of to_node::Any.
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
     };
-
-    // Prefetches for the first few whole orders, and returns those.
-    [[nodiscard]] ByteView prefetch(ByteView frames) const {
-        runtime::Prefetcher prefetcher;
-        const auto add = [&](const to_node::Execute& execute) {
-            const auto entry = wire::Reader(execute.entry).get<Entry>();
-            const auto slot = slots_.find(entry.shard);
-            if (slot == slots_.end() || !slot->second.copy) return;
-            slot->second.copy->prefetch_head();
-            slot->second.copy->state().processes.prefetch_changes();
-            prefetcher.add(slot->second.copy->state(), entry.events);
-        };
-        wire::Reader reader(frames);
-        std::size_t whole = 0;
-        while (!reader.done() && !prefetcher.is_full() &&
-               wire::read_frame<to_node::Any>(reader, wire::Overloaded{add, [](const auto& /*other*/) {}})) {
-            whole = frames.size() - reader.rest().size();
-        }
-        prefetch_bytes(workspace_.encoded.view().data(), 2 * cache_line);
-        prefetch_bytes(reports_.outputs(), std::min(whole, 16 * cache_line));
-        prefetcher.run();
-        return frames.substr(0, whole);
-    }
 
     void obey_or_queue(const auto& order, Buffer& out) {
         const ShardId shard = shard_in(order);
@@ -125,6 +96,7 @@ private:
     }
     void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
         if (!slot.copy) return;
+        slot.copy->prefetch_head();
         const Instant began = now();
         // A malformed entry decodes as index zero, which the copy reports as out of order.
         slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);

@@ -7,7 +7,6 @@
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/format_2.hpp"
-#include "runtime/execute/prefetcher.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/serving.hpp"
@@ -139,17 +138,6 @@ void sweep(ShardState& shard) {
     shard.last_records.merge();
 }
 
-// The node prefetches only for the start of an entry. That is enough unless the entry is long and the shard is large.
-ByteView take_next_events(const ShardState& shard, ByteView& events) {
-    constexpr std::size_t fit_in_cache = 256;
-    if (events.size() < limits::kib || shard.processes.size() < fit_in_cache) return std::exchange(events, {});
-    Prefetcher prefetcher;
-    const ByteView next = prefetcher.add(shard, events);
-    prefetcher.run();
-    events.remove_prefix(next.size());
-    return next;
-}
-
 void close_entry(Turn& turn) {
     ShardState& shard = turn.shard;
     Packing packing{turn.workspace.shard_count, shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes};
@@ -198,10 +186,8 @@ void execute(Turn& turn, Entry entry) {
     if (shard.in_format_2) format_2::begin_entry(turn);
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     const std::size_t known = shard.processes.size();
-    for (ByteView events = entry.events; !events.empty();) {
-        if (!wire::for_each_frame<event::Any>(take_next_events(shard, events), EventRunner(turn)).empty())
-            throw malformed();
-    }
+    turn.workspace.prefetcher.begin(shard, entry.events);
+    if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) throw malformed();
     if (shard.in_format_2) format_2::end_entry(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);
     close_entry(turn);

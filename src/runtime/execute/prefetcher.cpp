@@ -1,13 +1,21 @@
 #include "runtime/execute/prefetcher.hpp"
 
+#include <span>
+
+#include "base/prefetch.hpp"
 #include "protocol/parcel.hpp"
 
 namespace tandem::runtime {
 namespace {
 
+// How many events ahead each link is asked for.
+constexpr std::size_t slot_lead = 16;
+constexpr std::size_t record_lead = 8;
+constexpr std::size_t state_lead = 4;
+
 // An event's sends take about as many bytes as the event itself, and its digest half as many.
 void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
-    constexpr std::size_t most = 1024;
+    constexpr std::size_t most = 512;  // The processor's own prefetcher follows on from there.
     const std::size_t bytes = std::min(event_bytes, most);
     prefetch_bytes(shard.tallies.data(), shard.tallies.size() * sizeof(Tally));
     prefetch_bytes(shard.digests.end(), bytes / 2);
@@ -15,47 +23,53 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     prefetch_bytes(shard.outbox.end(), bytes + 1);
 }
 
-void prefetch_parts(const Process& process) {
-    constexpr std::size_t most_of_a_state = 256;
-    if (process.instance) {
-        prefetch_bytes(process.instance.object(), std::min(process.instance.type().code.size, most_of_a_state));
-    }
-    prefetch_bytes(process.name.data());
-    if (process.timers) prefetch_bytes(process.timers.get(), sizeof(TimerSet));
+// A fixed number of lines, since a loop as long as the state would be mispredicted whenever the type changes.
+void prefetch_parts(const Process* process) {
+    if (process == nullptr) return;
+    prefetch_lines<4>(process->instance.object());
+    prefetch_lines<1>(process->name.data());
 }
 
 }  // namespace
 
-ByteView Prefetcher::add(const ShardState& shard, ByteView events) {
-    entries_.push_back({&shard, events.size()});
+void Prefetcher::begin(const ShardState& shard, ByteView events) {
+    constexpr std::size_t most_targets = 65'536;
+    const ProcessTable& processes = shard.processes;
+    targets_.clear();
+    next_ = 0;
     const auto aim_at = [&](ByteView payload) {
-        targets_.push_back({&shard.processes, hash64(addressee_of(payload))});
+        const std::uint64_t hash = hash64(addressee_of(payload));
+        if (targets_.size() < slot_lead) processes.prefetch_slot(hash);
+        targets_.push_back({hash});
     };
     const auto aim_at_each = [&](const event::Message& message) {
         const Parcel parcel = Parcel::open(message.payload);
         wire::Reader letters(parcel.letters);
         aim_at(letters.rest());
-        for (std::uint64_t seen = 1; seen < parcel.count && targets_.size() < capacity; ++seen) {
+        for (std::uint64_t seen = 1; seen < parcel.count && targets_.size() < most_targets; ++seen) {
             read_author(letters);
             aim_at(letters.rest());
         }
     };
     const wire::Overloaded on_event{aim_at_each, [&](const event::Request& request) { aim_at(request.payload); },
                                     [](const auto& /*other*/) {}};
-    wire::Reader reader(events);
-    while (!reader.done() && targets_.size() < capacity) wire::read_frame<event::Any>(reader, on_event);
-    return events.substr(0, events.size() - reader.rest().size());
+    for (wire::Reader reader(events); !reader.done() && targets_.size() < most_targets;) {
+        wire::read_frame<event::Any>(reader, on_event);
+    }
+
+    const auto first = [&](std::size_t count) { return std::span(targets_).first(std::min(count, targets_.size())); };
+    for (Target& target : first(record_lead)) target.slot = processes.prefetch_record(target.hash);
+    prefetch_ends(shard, events.size());
+    for (const Target& target : first(state_lead)) prefetch_parts(processes.awake_in(target.slot));
 }
 
-void Prefetcher::run() const {
-    for (const auto& [table, hash] : targets_) prefetch_bytes(table->first_slot(hash));
-    boost::container::static_vector<const Process*, capacity> processes;
-    for (const auto& [table, hash] : targets_) {
-        if (const Process* const process = table->guess(hash)) processes.push_back(process);
-    }
-    for (const Process* const process : processes) prefetch_bytes(process, sizeof(Process));
-    for (const auto& [shard, event_bytes] : entries_) prefetch_ends(*shard, event_bytes);
-    for (const Process* const process : processes) prefetch_parts(*process);
+void Prefetcher::advance(const ProcessTable& processes) {
+    const std::size_t left = targets_.size() - next_;
+    if (left <= state_lead) return;
+    Target* const coming = &targets_[next_++];
+    if (left > slot_lead) processes.prefetch_slot(coming[slot_lead].hash);
+    if (left > record_lead) coming[record_lead].slot = processes.prefetch_record(coming[record_lead].hash);
+    prefetch_parts(processes.awake_in(coming[state_lead].slot));
 }
 
 }  // namespace tandem::runtime

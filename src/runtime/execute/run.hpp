@@ -18,6 +18,7 @@ inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::siz
 
 // For a letter or request that takes up this many of the entry's bytes.
 inline void begin_logged_run(Turn& turn, std::size_t bytes) {
+    turn.workspace.prefetcher.advance(turn.shard.processes);
     begin_run(turn, turn.logged_runs++, limits::steps_per_event, bytes * turn.allowance_per_byte);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/execute/observer.hpp"
+#include "runtime/execute/prefetcher.hpp"
 #include "runtime/flow/pacing.hpp"
 #include "runtime/serve/held_state.hpp"
 
@@ -21,6 +22,7 @@ struct Workspace {
     Observer* observer = nullptr;
     Activity activity;
     Chores chores;
+    Prefetcher prefetcher;
     Buffer events;                 // Of the running entry, if they came compressed.
     Buffer encoded;                // An answer on its way out.
     Buffer reply;                  // The running handler's, to a client.

@@ -57,10 +57,16 @@ public:
         return all_[place].rests() ? nullptr : all_[place].process();
     }
 
-    // The steps of a lookup, for prefetching. `guess` reads no record, and so may be wrong.
-    [[nodiscard]] const void* first_slot(std::uint64_t hash) const { return &slots_[hash & mask()]; }
-    [[nodiscard]] const Process* guess(std::uint64_t hash) const {
-        const Record record = probe(hash, [](Record /*found*/) { return true; });
+    // The steps of a lookup, for prefetching. The second returns a slot, which may be the wrong one, or become so.
+    void prefetch_slot(std::uint64_t hash) const { prefetch_lines<1>(&slots_[hash & mask()]); }
+    [[nodiscard]] std::size_t prefetch_record(std::uint64_t hash) const {
+        std::size_t at = hash & mask();
+        while (!slots_[at].may_have(hash) && !slots_[at].is_free()) at = (at + 1) & mask();
+        prefetch_lines<sizeof(Process) / cache_line + 1>(slots_[at].record().process());
+        return at;
+    }
+    [[nodiscard]] const Process* awake_in(std::size_t slot) const {
+        const Record record = slots_[slot & mask()].record();
         return record.rests() ? nullptr : record.process();
     }
 
