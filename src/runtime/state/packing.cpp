@@ -40,7 +40,8 @@ void sort_by_shard(Letters& letters, std::uint32_t shard_count) {
 }
 
 // An output::Send, spelt out so that the letters are copied only once.
-void put_parcel(ByteView stamp, std::span<const Addressed> letters, std::size_t bytes, SendNumber number, Buffer& sends) {
+void put_parcel(ByteView stamp, std::span<const Addressed> letters, std::size_t bytes, SendNumber number,
+                Buffer& sends) {
     wire::put(sends, wire::tag_of<output::Any, output::Send>, letters[0].to, number,
               stamp.size() + Parcel::head_bytes(letters.size()) + bytes);
     sends.append(stamp);

@@ -177,7 +177,7 @@ private:
     void unindex(Record record);
     void tidy_rare(Process& process);
 
-    static constexpr std::size_t fewest_slots = 256;
+    static constexpr std::size_t fewest_slots = 128;
 
     std::vector<Record> all_;
     // Linear probing. A power of two of them, at most three quarters full.
