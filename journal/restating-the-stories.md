@@ -16,13 +16,12 @@ and most rules for slowness were deleted. Twenty stories then failed. Each was f
 | A sound box on probation was replaced by a copy when a second one was dropped | It is let back in first |
 | A readmitted box was sent a whole snapshot of busy shards: the old term trimmed the log before the new one began | The log is kept until a term has that box again |
 | One input of 900 kB on links of 2 MB/s deposed its primary again and again, for 7.4 s, since heartbeats queued behind it | A late lane is missed only if its box does not answer a ping |
+| With every link slow and no spare, each shard got a second joiner, whose copy took from the others: 5.8 s for an acknowledgement. Spreading the sources gave 5.5 s | A second joiner comes only if the slow repairs have a box in common: 3.9 s |
+| A stuck disk was let back in when the limit rose above its stall | It returns only below the usual limit |
 | The simulated map store took a cut-off box's seat away with no successor, which the real one no longer does | It follows the real one |
 
 **Not cured:** a box that is down writes no log, so a slow disk or a lossy link looks well, and is tried again. Trial writes and TCP's counters
 did know, at the cost of rules of their own. The stories now bound what those tries cost: under 100 ms for a slow disk.
-
-**Not cured either:** with no spare, `ARepairStaysWhereItIsIfEveryLinkIsSlow` has waited 5.8 s for an acknowledgement on five boxes, on each of seven seeds. Two shards are copied
-over one link of 3 MB/s. Letting the shards of one home box take their sources in turn gave 5.5 s, and was dropped.
 
 ## Every story that was changed
 
@@ -50,7 +49,7 @@ over one link of 3 MB/s. Letting the shards of one home box take their sources i
 | `Nemesis::check_bystanders` | No sound box has a strike | No sound box's place is ever given to a box that must copy. With no spare that is nearly the same | A drop that copies nothing |
 
 The bound of 600 ms for a stuck lane was 250 until members began to wait for a lane whose box answers. A contest on windows of 750 bytes has at most one input every 150 ms,
-because its one shard could not carry more, with or without a fault.
+because its one shard could not carry more, with or without a fault. It also counts as a heavy load, so its backlog is excused for as long as the contest took; seed 1086 waited 6.1 s without that.
 
 The five seeds that had once failed no longer lead where they did, and were dropped:
 

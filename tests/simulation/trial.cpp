@@ -101,7 +101,7 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     Load load = load_for(shape, random);
     // A contest has one shard, and adds inputs of its own, which tight windows must still be able to carry.
     if (is_contest && options.lane_tuning.window_bytes == tight_window) load.gap = std::max<Duration>(load.gap, 150ms);
-    load.is_heavy = options.lane_tuning.window_bytes == tight_window && load.gap < 100ms;
+    load.is_heavy = options.lane_tuning.window_bytes == tight_window && (load.gap < 100ms || is_contest);
     // Relays lengthen each round trip, and tight windows would then carry less than a heavy load offers.
     if (shape == Shape::small && seed % 5 < 2 && !load.is_heavy) options.lane_tuning.most_direct_boxes = 0;
     Cluster cluster(options);

@@ -113,9 +113,11 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         const agent_frame::Report* report = condition.report;
         Witness& witness = witnesses_[box];
         if (condition.fault != BoxFault::none) witness.at_fault = now;
+        // The limit moves with what others suffer, and its rising must not let back a disk that is still stuck.
+        const Duration limit = map.boxes[box].fault == BoxFault::stuck_disk ? tuning_.stall : stall_limit_;
         // A report from before the fault may be the last words of a host that has since been replaced.
         condition.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
-                         report->ready && own_stall(*report) < stall_limit_;
+                         report->ready && own_stall(*report) < limit;
         witness.well_since = condition.well ? std::min(witness.well_since, now) : far_ahead;
         // Only up to its last word, or a box that has died since would end its probation.
         condition.well_for = std::max(witness.received, witness.well_since) - witness.well_since;

@@ -61,7 +61,27 @@ void ShardPlanner::add_joiners(ShardId shard, Members& members, std::size_t want
     fill(shard, members, std::min(wanted, copies_per_shard), [&](BoxId id) { return fit_[id]; });
 }
 
+bool ShardPlanner::is_slow_to_repair(const ShardPlan& plan) const {
+    const std::size_t holders = holders_among(plan.members());
+    return holders > 0 && holders < copies_per_shard && age_of(plan.changed) > tuning_.slow_repair;
+}
+
+// Otherwise many links are slow, and further copies would only take from those that are under way.
+bool ShardPlanner::slow_repairs_share_a_box() const {
+    std::vector<std::size_t> shares(fit_.size());
+    std::size_t slow = 0;
+    for (const ShardPlan& plan : draft_.map().shards) {
+        if (!is_slow_to_repair(plan)) continue;
+        ++slow;
+        for (const Member& member : plan.members()) {
+            if (!member.has_held || member.box == plan.primary()) ++shares[member.box];
+        }
+    }
+    return std::ranges::count(shares, slow) > 0;
+}
+
 void ShardPlanner::mend_all(bool place_new) {
+    has_bottleneck_ = slow_repairs_share_a_box();
     for (ShardId shard = 0; shard < draft_.map().shards.size(); ++shard) {
         const ShardPlan& plan = draft_.map().shards[shard];
         const auto is_sound = [&](Member member) { return box(member.box).serves() && !restarted(member.box); };
@@ -104,8 +124,7 @@ Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
         return plan.members();
     }
     // The link to one joiner may be narrow, and acknowledgements wait for the quicker of two.
-    const bool is_slow = members == plan.members() && holders_among(members) < copies_per_shard &&
-                         holders_among(members) > 0 && age_of(plan.changed) > tuning_.slow_repair;
+    const bool is_slow = has_bottleneck_ && members == plan.members() && is_slow_to_repair(plan);
     add_joiners(shard, members, is_slow ? most_members : copies_per_shard);
     for (const Member& old : plan.members()) {
         if (members.size() < copies_per_shard && !has(members, old.box)) members.push_back(old);

@@ -30,6 +30,8 @@ private:
     [[nodiscard]] Members target_of(ShardId shard) const;
     [[nodiscard]] Members mended(ShardId shard, const ShardPlan& plan) const;
     [[nodiscard]] bool awaits_a_return(const ShardPlan& plan) const;
+    [[nodiscard]] bool is_slow_to_repair(const ShardPlan& plan) const;
+    [[nodiscard]] bool slow_repairs_share_a_box() const;
     template <class Suits>
     void fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const;
 
@@ -43,6 +45,7 @@ private:
     std::vector<bool> fit_;
     const ClusterTuning& tuning_;
     WallTime time_;
+    bool has_bottleneck_ = false;
 };
 
 }  // namespace tandem
