@@ -18,6 +18,8 @@ and most rules for slowness were deleted. Twenty stories then failed. Each was f
 | One input of 900 kB on links of 2 MB/s deposed its primary again and again, for 7.4 s, since heartbeats queued behind it | A late lane is missed only if its box does not answer a ping |
 | With every link slow and no spare, each shard got a second joiner, whose copy took from the others: 5.8 s for an acknowledgement. Spreading the sources gave 5.5 s | A second joiner comes only if the slow repairs have a box in common: 3.9 s |
 | A stuck disk was let back in when the limit rose above its stall | It returns only below the usual limit |
+| A coordinator that had not judged a box itself counted its probation from before the verdict | It begins with the map that takes the box down |
+| With every box slow, the stalls of links set a limit of 7 s for a stuck disk | They count half, as they do in the verdict |
 | The simulated map store took a cut-off box's seat away with no successor, which the real one no longer does | It follows the real one |
 
 **Not cured:** a box that is down writes no log, so a slow disk or a lossy link looks well, and is tried again. Trial writes and TCP's counters

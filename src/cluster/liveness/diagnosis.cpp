@@ -70,6 +70,8 @@ void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
         witness_of(box).is_down = map.boxes[box].state == BoxState::down;
         const bool known = before != nullptr && box < before->boxes.size();
         if (known && before->boxes[box].serves() && map.boxes[box].is_set_aside()) witness_of(box).set_aside = now;
+        // Its probation begins now, even if this box had seen nothing wrong with it.
+        if (known && before->boxes[box].serves() && !map.boxes[box].serves()) witness_of(box).well_since = far_ahead;
         // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
     }
@@ -187,7 +189,9 @@ Duration Diagnosis::usual_stall(Instant now) const {
 
 // Only two boxes are taken to be faulty, so the worst trouble that they cannot explain is what a sound box suffers.
 // After long that excuses only what most boxes have, since taking those down would leave nowhere to go.
-void Diagnosis::learn_stall_limit(const std::vector<Trouble>& troubles, Instant now) {
+void Diagnosis::learn_stall_limit(std::vector<Trouble> troubles, Instant now) {
+    // The limit is for one box, and a link suffers the stalls of two.
+    for (Trouble& each : troubles) each.length /= each.is_own() ? 1 : 2;
     const Duration unexplained = longest_unexplained(troubles, faulty_at_once);
     const Duration common = std::max(std::min(unexplained, tuning_.longest_stall / outlier_factor), usual_stall(now));
     while (!common_stalls_.empty() && common_stalls_.back().second <= common) common_stalls_.pop_back();

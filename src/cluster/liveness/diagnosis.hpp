@@ -60,7 +60,7 @@ private:
     [[nodiscard]] std::vector<Trouble> find_troubles(const Map& map, const std::vector<Condition>& conditions,
                                                      Instant now) const;
     [[nodiscard]] Duration usual_stall(Instant now) const;
-    void learn_stall_limit(const std::vector<Trouble>& troubles, Instant now);
+    void learn_stall_limit(std::vector<Trouble> troubles, Instant now);
     [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions,
                                             BoxFault to_cure) const;
     void judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
