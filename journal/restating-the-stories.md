@@ -89,3 +89,5 @@ Contests brought those within reach. The table has the seeds needed for five fin
 "A conflict truncates the log" has no switch. The journal only grows, so a cut loses nothing from the disk. Two imitations, cutting at an entry that is sent again and forgetting
 what was logged before a gap, failed none of 1,000 seeds. Nor can a conflict overwrite one slot, as there are none; `logs-compared-by-index` is its nearest relative.
 A host acts only on maps that carry its own incarnation, so `files-erased-while-listed` stands for erasing on a stale map.
+
+**`late-answer-counts` is not reliably found, and its test is disabled.** Five of 3,000 seeds found it at first, and none of 2,486 at `993bc8b`. It needs a contest of its own.
