@@ -184,10 +184,9 @@ void PeerWatch::sweep(const Map& map, Instant now) {
         peer.lateness -= peer.lateness / lateness_fade;
         peer.stalled_lately -= peer.stalled_lately * tuning_.sweep_interval.count() / stall_memory.count();
         if (stall_of(peer, now) > LaneReport::worth_reporting) peer.stalled_lately += tuning_.sweep_interval;
-        if (!map.boxes[peer.endpoint.box].serves()) {
-            peer.owes = false;
-            peer.stalled_lately = {};
-        }
+        const bool serves = map.boxes[peer.endpoint.box].serves();
+        peer.owes = peer.owes && serves;
+        if (!serves || !map.boxes[self_.box].serves()) peer.stalled_lately = {};
         if (peer.owes) overdue_.push_back(peer.endpoint);
         if (peer.is_partner) latenesses.push_back(peer.lateness);
     }
@@ -203,10 +202,14 @@ Duration PeerWatch::stall_of(const Peer& peer, Instant now) const {
 }
 
 // Stalls add up, or a link that passes a heartbeat now and then, and nothing else, would never be reported.
+// Between stalls a link is reported as briefly as can be, which takes no box down but shows which has most such links.
 void PeerWatch::add_to(LaneReport& report, Instant now) const {
     for (const Peer& peer : peers_) {
-        if (const Duration length = stall_of(peer, now); length > LaneReport::worth_reporting)
+        if (const Duration length = stall_of(peer, now); length > LaneReport::worth_reporting) {
             note_stall(report.stalls, peer.endpoint.box, std::max(length, peer.stalled_lately));
+        } else if (peer.stalled_lately > LaneReport::worth_reporting) {
+            note_stall(report.stalls, peer.endpoint.box, LaneReport::worth_reporting + 1ms);
+        }
     }
 }
 
