@@ -108,7 +108,8 @@ void add_usage(const Options& options, const Results& results, double messages_p
     figures["messages_per_core_second"] = std::llround(messages_per_second / std::max(cores.cluster(), 0.01));
     figures["memory_mib"] = course_of(&Usage::memory_bytes, results.usage);
     figures["largest_host_mib"] = course_of(&Usage::largest_host_bytes, results.usage);
-    figures["memory_bytes_per_copy"] = results.usage.back().memory_bytes / (3 * std::uint64_t{options.processes});
+    const std::uint64_t copies = std::min(3 + options.spares, int{options.boxes});
+    figures["memory_bytes_per_copy"] = results.usage.back().memory_bytes / (copies * options.processes);
     figures["disk_mib"] = course_of(&Usage::disk_bytes, results.usage);
 }
 

@@ -60,6 +60,7 @@ LocalCluster::Options Testbed::plan(const Options& options) {
                  .shards = options.shards,
                  .lanes = options.lanes,
                  .module = options.load == Load::grid ? grid_module() : grid_module().replace_filename("relay.so")};
+    plan.spec.spares = static_cast<std::uint8_t>(options.spares);
     if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;
     if (network_) {
         // With addresses of their own, the boxes would each be given the lanes of a whole machine.

@@ -49,7 +49,8 @@ void Timeline::compare_boxes(const Map& map, WallTime now) {
 
 void Timeline::compare_copies(const Map& map, WallTime now) {
     const bool whole = is_whole(map);
-    if (!whole && is_whole(*last_)) short_since_ = now;
+    // With spares a failover may leave three copies of everything, and is then repaired at once.
+    if ((!whole || map.failovers != last_->failovers) && is_whole(*last_)) short_since_ = now;
     if (!whole || !short_since_) return;
     add({.at = now, .kind = "repaired", .text = "every shard has three complete copies", .took = now - *short_since_});
     short_since_.reset();

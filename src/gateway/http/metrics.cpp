@@ -84,7 +84,8 @@ constexpr auto cluster_metrics = std::to_array<Metric>({
     {"clock_seconds", "/now_ms", "The cluster's clock, as Unix time."},
     {"etcd_quorum", "/etcd/quorum", "1 if etcd has a quorum."},
     {"shards_unanswered", "/shards/unanswered", "Shards that have answered nothing for three seconds."},
-    {"shards_moving", "/shards/moving", "Shards that are being copied to a fourth box."},
+    {"shards_moving", "/shards/moving", "Shards that are safe, and are being copied to another box."},
+    {"shards_without_spare", "/shards/without_spare", "Shards whose fourth member is missing or being filled."},
 });
 
 constexpr auto type_metrics = std::to_array<Metric>({
@@ -134,6 +135,8 @@ void add_cluster_figures(Exposition& out, const json::value& status) {
     // A counter that is not known yet is left out, since Prometheus would take too low a value for a reset.
     out.begin("failovers_total", "Times that a box has been taken down.");
     if (status.at("map_version") != 0) out.add(status.at("failovers").to_number<double>());
+    out.begin("takeovers_total", "Times that a backup has taken over from a primary that it could not hear.");
+    if (status.at("map_version") != 0) out.add(status.at("takeovers").to_number<double>());
     out.begin("shards", "Shards, by how they are doing.");
     for (const std::string_view state : {"safe", "degraded", "stopped", "lost"}) {
         out.add(status.at("shards").at(state).to_number<double>(), label("state", state));

@@ -22,6 +22,8 @@ std::string shards_in_words(const json::value& shards) {
     for (const char* state : {"degraded", "stopped", "lost", "moving"}) {
         if (count_at(shards, state) > 0) words += fmt::format(", {} {}", grouped(count_at(shards, state)), state);
     }
+    if (const std::uint64_t count = count_at(shards, "without_spare"); count > 0)
+        words += fmt::format(", {} without a spare", grouped(count));
     return words;
 }
 
