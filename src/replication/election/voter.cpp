@@ -69,10 +69,10 @@ int Voter::backoff() const {
     return 1 << std::max(0, recent_changes() - free_changes);
 }
 
-bool Voter::misses_primary(Duration /*patience*/) const {
+bool Voter::misses_primary(Duration patience) const {
     if (!leader_ || leader_ == lane_.self.box || lane_.plan_of(shard_).find(*leader_) == nullptr) return true;
     const bool has_lapsed = lane_.now >= std::max(believed_until_, lane_.awake_since + lane_.tuning.idle_probe_after);
-    return has_lapsed;
+    return has_lapsed || lane_.peers.misses(*leader_, lane_.now, patience);
 }
 
 }  // namespace tandem
