@@ -39,11 +39,17 @@ struct Process {
     [[nodiscard]] ByteView name() const { return wire::Reader(record).get<ByteView>(); }
 };
 
-// A scan has only these two.
+// A scan has only these three.
 struct State {
     ByteView process;
     ModuleHash module{};
     ByteView state;
+};
+
+// In place of State, if fields were named. The shard picks them, so that it need not keep or send the others.
+struct Fields {
+    ByteView process;
+    ByteView json;  // Empty if the state is malformed.
 };
 
 struct Mail {
@@ -52,7 +58,7 @@ struct Mail {
     ByteView message;
 };
 
-using Any = std::variant<Head, Tables, Letter, Key, Process, State, Mail>;
+using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail>;
 
 }  // namespace item
 

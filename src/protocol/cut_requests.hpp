@@ -19,7 +19,9 @@ struct CutContents {
     enum class Kind : std::uint8_t { backup, states, states_and_mail };
 
     Kind kind = Kind::backup;
-    std::string prefix;  // Not for a backup.
+    // These two are not for a backup.
+    std::string prefix;
+    std::vector<std::string> fields;  // Empty for whole states.
 
     [[nodiscard]] bool is_backup() const { return kind == Kind::backup; }
     [[nodiscard]] bool has_letters() const { return kind != Kind::states; }

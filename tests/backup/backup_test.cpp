@@ -134,12 +134,15 @@ TEST(Backup, ALaterOneAddsWhatChangedAndNoneThatIsDamagedOrUnfinishedIsRestored)
     EXPECT_THAT(restore(), fails_with("an unfinished backup"));
     fs::rename(scratch / "manifest", folder / "manifest");
 
-    // A backup mends what it cannot use again, and one that fails at its very last step changes nothing.
+    // A backup mends what it cannot use again. Those that fail at their last step harm nothing, and do not pile up.
     fs::remove(files_in(folder / "packs").front());
     back_up();
     tell_all(old, accounts, "third", "Deposit", R"({"amount":100})");
     fs::create_directories(folder / "manifest.new" / "in the way");
     EXPECT_THAT(old.tandem({"backup", "--to", folder}), fails_with("manifest"));
+    const std::size_t packs = files_in(folder / "packs").size();
+    EXPECT_THAT(old.tandem({"backup", "--to", folder}), fails_with("manifest"));
+    EXPECT_EQ(files_in(folder / "packs").size(), packs);
 
     ASSERT_THAT(restore(), prints("Restored"));
     const bank::Books books = scan(fresh.client()).value_or(bank::Books{});

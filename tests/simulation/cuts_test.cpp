@@ -66,6 +66,17 @@ struct Bank {
         return taken && taken->problem.empty() ? std::optional(id) : std::nullopt;
     }
 
+    // As if the gateway's word reached this shard long before the others.
+    bank::Books scan_that_begins_early_at(ShardId early) {
+        const CutId next{cuts + 1};
+        for (ShardId shard = 0; shard < cluster.options().shards; ++shard) {
+            EXPECT_TRUE(is_answered<answer::Done>(shard, request::OpenCut{next, {Kind::states_and_mail}}));
+        }
+        EXPECT_TRUE(is_answered<answer::Cut>(early, request::AdvanceCut{next, CutStep::take}));
+        cluster.run_for(1s);
+        return scan();
+    }
+
     // In pages of one unit, so that it takes long. Empty if the cut is lost.
     std::optional<Streams> read(std::optional<CutId> cut) {
         if (!cut) return std::nullopt;
@@ -155,6 +166,18 @@ TEST_P(Cuts, OneHoldsThroughTheDeathOfABoxAndAddsUp) {
     const bank::Books books = bank.scan();
     books.expect_balanced();
     EXPECT_THAT(books.mail, testing::Not(testing::IsEmpty()));
+}
+
+TEST_P(Cuts, AShardThatHearsOfOneLateHandlesNothingThatWasSentAfterIt) {
+    bank.scan_that_begins_early_at(0).expect_balanced();
+}
+
+TEST(LateCut, HasTheMailThatItsReceiverTookAndConfirmedAfterItsOwnCut) {
+    Bank bank(bank_options(5, 10, 1));
+    bank.tell_all(bank.client, bank::Pay{1, endless});
+    const bank::Books books = bank.scan_that_begins_early_at(bank.cluster.shard_of(bank::account_name(0)));
+    books.expect_balanced();
+    EXPECT_GT(books.mail.size(), 10 * accounts);
 }
 
 TEST_P(Cuts, UnderAnyFaultsOneAddsUpOrIsReportedLost) {

@@ -14,8 +14,8 @@ public:
     ScanLines& operator=(const ScanLines&) = delete;
     ~ScanLines() = default;
 
-    // On any thread. With no fields it writes whole states.
-    void write(const std::vector<std::string>& fields);
+    // On any thread.
+    void write();
 
     [[nodiscard]] ByteView text() const { return text_.view(); }
     [[nodiscard]] std::uint64_t states() const { return states_; }
@@ -23,13 +23,13 @@ public:
 
 private:
     struct Line {
-        item::Any item;
+        std::variant<item::State, item::Fields, item::Mail> item;
         const schema::Schema* schema = nullptr;
     };
 
-    schema::Problem write_state(const item::State& state, const schema::Schema& schema,
-                                const std::vector<std::string>& fields);
-    schema::Problem write_mail(const item::Mail& mail, const schema::Schema& schema);
+    schema::Problem write(const item::State& state, const schema::Schema* schema);
+    schema::Problem write(const item::Fields& fields, const schema::Schema* /*none*/);
+    schema::Problem write(const item::Mail& mail, const schema::Schema* schema);
 
     std::string items_;
     const schema::Schema* current_;

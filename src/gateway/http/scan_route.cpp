@@ -14,15 +14,14 @@ namespace tandem::gateway {
 namespace {
 
 constexpr std::size_t shards_at_once = 16;
-constexpr std::uint32_t page_bytes = 64U << 10U;
+constexpr std::uint32_t page_bytes = 512U << 10U;
 
 class Scan final : public Session, public Caller, public std::enable_shared_from_this<Scan> {
 public:
-    Scan(const Takeover& takeover, const Exchange& exchange, std::vector<std::string> fields)
+    Scan(const Takeover& takeover, const Exchange& exchange)
         : Session(takeover.connection),
           services_(exchange.services),
           token_(exchange.token),
-          fields_(std::move(fields)),
           chunked_(takeover.chunked) {
         connection().output().append(
             fmt::format("{}Content-Type: application/x-ndjson\r\nX-Accel-Buffering: no\r\nConnection: close\r\n{}\r\n",
@@ -87,8 +86,8 @@ private:
     }
 
     void convert(ShardId shard, const std::shared_ptr<ScanLines>& lines) {
-        services_.offload([&services = services_, weak = weak_from_this(), shard, lines, fields = fields_] {
-            lines->write(fields);
+        services_.offload([&services = services_, weak = weak_from_this(), shard, lines] {
+            lines->write();
             services.post([weak, shard, lines] {
                 if (const auto self = weak.lock(); self && self->is_open()) self->on_converted(shard, *lines);
             });
@@ -139,7 +138,6 @@ private:
 
     Services& services_;
     const Token token_;
-    const std::vector<std::string> fields_;
     const bool chunked_;
     const CutId cut_ = new_cut_id();
     bool is_taken_ = false;
@@ -168,13 +166,14 @@ void require_field(const schema::Schema* schema, std::string_view prefix, std::s
 void get_states(Exchange& exchange) {
     using Kind = CutContents::Kind;
     const Kind kind = exchange.target.flag("mail").value_or(false) ? Kind::states_and_mail : Kind::states;
-    const CutContents contents{kind, exchange.prefix()};
-    std::vector<std::string> fields;
+    CutContents contents{kind, exchange.prefix()};
     if (const std::string listed = exchange.target.text("fields").value_or(""); !listed.empty()) {
-        boost::split(fields, listed, [](char letter) { return letter == ','; });
+        boost::split(contents.fields, listed, [](char letter) { return letter == ','; });
     }
-    for (const std::string& field : fields) require_field(exchange.services.catalog.current(), contents.prefix, field);
-    std::make_shared<Scan>(exchange.reply.take_over(), exchange, std::move(fields))->start(contents);
+    for (const std::string& field : contents.fields) {
+        require_field(exchange.services.catalog.current(), contents.prefix, field);
+    }
+    std::make_shared<Scan>(exchange.reply.take_over(), exchange)->start(contents);
 }
 
 }  // namespace tandem::gateway

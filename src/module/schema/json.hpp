@@ -1,6 +1,8 @@
 // Between JSON and the field encoding. Each function appends to `out`, and leaves it as it was if there is a problem.
 #pragma once
 
+#include <span>
+
 #include "module/schema/schema.hpp"
 
 namespace tandem::schema {
@@ -17,6 +19,9 @@ namespace tandem::schema {
 // `value` has no fingerprint: it is a process's state or a message's body.
 [[nodiscard]] Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out,
                                     const Schema* current = nullptr);
+// Of a struct, only the fields that have these names.
+[[nodiscard]] Problem fields_to_json(const Schema& schema, TypeId type, ByteView value,
+                                     std::span<const std::string> names, Buffer& out, const Schema* current);
 // Writes {"type":"Reading","body":{...}}. A fingerprint that this schema does not know is a problem.
 [[nodiscard]] Problem message_to_json(const Schema& schema, ByteView message, Buffer& out,
                                       const Schema* current = nullptr);

@@ -47,6 +47,20 @@ public:
         require_finished(in_);
     }
 
+    void some_fields(TypeId id, std::span<const std::string> names) {
+        std::string_view separator;
+        write_raw(out_, '{');
+        for (const auto& part : schema_.type(id).parts) {
+            if (std::ranges::count(names, part.name) == 0) {
+                skip_value(schema_, part.type, Width::compact, in_, path_);
+            } else {
+                out_.append(std::exchange(separator, ","));
+                member(part);
+            }
+        }
+        write_raw(out_, '}');
+    }
+
 private:
     void value(TypeId id, Width width) {
         const Type& type = schema_.type(id);
@@ -103,13 +117,17 @@ private:
         write_raw(out_, '{');
         for (const auto& field : type.parts) {
             if (&field != type.parts.data()) write_raw(out_, ',');
-            append_json_string(field.name, out_);
-            write_raw(out_, ':');
-            path_.enter(field.name);
-            value(field.type, Width::compact);
-            path_.leave();
+            member(field);
         }
         write_raw(out_, '}');
+    }
+
+    void member(const description::Part& field) {
+        append_json_string(field.name, out_);
+        write_raw(out_, ':');
+        path_.enter(field.name);
+        value(field.type, Width::compact);
+        path_.leave();
     }
 
     void two_items(const Type& type) {
@@ -174,6 +192,13 @@ Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer&
     Path path(Origin::module);
     return attempt(schema.type(type).name, path, out,
                    [&] { JsonEncoder(schema, current, value, path, out).whole(type); });
+}
+
+Problem fields_to_json(const Schema& schema, TypeId type, ByteView value, std::span<const std::string> names,
+                       Buffer& out, const Schema* current) {
+    Path path(Origin::module);
+    return attempt(schema.type(type).name, path, out,
+                   [&] { JsonEncoder(schema, current, value, path, out).some_fields(type, names); });
 }
 
 Problem message_to_json(const Schema& schema, ByteView message, Buffer& out, const Schema* current) {

@@ -1,5 +1,6 @@
 #include "runtime/cut/image.hpp"
 
+#include "module/schema/json.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
@@ -7,7 +8,9 @@ namespace tandem::runtime {
 namespace {
 
 constexpr std::size_t most_kept_send_bytes = 256 * limits::mib;
-constexpr std::uint64_t units_per_page = 4096;  // So that a page which finds little takes no longer than a full one.
+// So that a page which yields little holds up its node no longer than a full one.
+constexpr std::uint64_t units_per_page = 4096;
+constexpr std::uint64_t scanned_bytes_per_page = 4 * limits::mib;
 // No key is this large. Its item names its process only while that is known, so two copies' items may differ.
 constexpr std::size_t largest_undivided_unit = 4 * limits::mib;
 
@@ -80,8 +83,11 @@ bool Image::skip_to(CutCursor cursor) {
 
 std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buffer& page) {
     Buffer fresh;
+    scanned_bytes_ = 0;
     for (CutCursor at = from; at.unit < summary_.units; at = {at.unit + 1, 0}) {
-        if (page.size() >= page_bytes || at.unit - from.unit == units_per_page) return at;
+        if (page.size() >= page_bytes || at.unit - from.unit == units_per_page ||
+            scanned_bytes_ >= scanned_bytes_per_page)
+            return at;
         const auto found = saved_.find(at.unit);
         fresh.clear();
         if (found == saved_.end()) write(at.unit, fresh);
@@ -95,7 +101,7 @@ std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buf
     return std::nullopt;
 }
 
-void Image::write(std::uint64_t unit, Buffer& out) const {
+void Image::write(std::uint64_t unit, Buffer& out) {
     if (unit == tables_unit) return write_tables(out);
     if (unit < first_process_unit_) return write_key(first_key_ + (unit - first_key_unit), out);
     shard_.processes.peek(unit - first_process_unit_, [&](const Process& process) {
@@ -119,12 +125,20 @@ void Image::write_key(KeyNumber key, Buffer& out) const {
     put_item(out, item::Key{shard_.processes.name_with_hash(shard_.keys.process_hash_of(key)), record.view()});
 }
 
-void Image::write_scanned(const Process& process, Buffer& out) const {
-    if (process.instance && process.name.starts_with(contents_.prefix)) {
-        Buffer state;
-        process.save_state(state);
-        put_item(out, item::State{process.name, process.instance.type().module, state.view()});
-    }
+void Image::write_state(const Process& process, Buffer& out) {
+    const ProcessType& type = process.instance.type();
+    state_.clear_after_burst();
+    process.save_state(state_);
+    scanned_bytes_ += state_.size();
+    if (contents_.fields.empty()) return put_item(out, item::State{process.name, type.module, state_.view()});
+    Buffer json;
+    std::ignore = fields_to_json(type.program->schema(), type.description->state, state_.view(), contents_.fields, json,
+                                 &shard_.program->schema());
+    put_item(out, item::Fields{process.name, json.view()});
+}
+
+void Image::write_scanned(const Process& process, Buffer& out) {
+    if (process.instance && process.name.starts_with(contents_.prefix)) write_state(process, out);
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {
         if (mail.cause == Cause::message) write_mail({mail.sender, process.name, mail.message}, out);

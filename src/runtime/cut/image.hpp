@@ -38,10 +38,11 @@ private:
     static constexpr std::uint64_t first_key_unit = 2;
 
     void save(std::uint64_t unit);
-    void write(std::uint64_t unit, Buffer& out) const;
+    void write(std::uint64_t unit, Buffer& out);
     void write_tables(Buffer& out) const;
     void write_key(KeyNumber key, Buffer& out) const;
-    void write_scanned(const Process& process, Buffer& out) const;
+    void write_scanned(const Process& process, Buffer& out);
+    void write_state(const Process& process, Buffer& out);
     void write_letters(ByteView letters, Buffer& out) const;
     void write_mail(const item::Mail& mail, Buffer& out) const;
 
@@ -54,6 +55,8 @@ private:
     std::uint64_t first_process_unit_ = 0;
     std::uint64_t first_wanted_ = 0;
     std::map<std::uint64_t, std::string> saved_;  // By unit.
+    Buffer state_;
+    std::uint64_t scanned_bytes_ = 0;  // Of whole states, for the page that is being read.
 };
 
 }  // namespace tandem::runtime

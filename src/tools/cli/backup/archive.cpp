@@ -115,7 +115,7 @@ os::File Archive::open_for_writing() const {
     os::create_folder(folder_);
     os::File lock = os::lock_folder(folder_);
     if (!fs::exists(folder_ / marker_name)) {
-        // `commit` deletes files, so the folder must be Tandem's own. A disk's root has lost+found.
+        // A backup deletes files, so the folder must be Tandem's own. A disk's root has lost+found.
         const auto is_foreign = [](const fs::directory_entry& entry) {
             return entry.path().filename() != "lost+found";
         };
@@ -126,6 +126,10 @@ os::File Archive::open_for_writing() const {
     }
     os::create_folder(folder_ / packs_name);
     os::create_folder(folder_ / modules_name);
+    // What unfinished backups have left would otherwise fill the disk, if that is why they failed.
+    if (const auto earlier = earlier_manifest(); earlier || !fs::exists(folder_ / manifest_name)) {
+        keep_only(earlier.value_or(Manifest{}));
+    }
     return lock;
 }
 
@@ -134,7 +138,10 @@ void Archive::commit(const Manifest& manifest) const {
     const std::string encoded = wire::encode(manifest);
     os::replace_file(folder_ / manifest_name,
                      wire::encode(ManifestFile{backup_format, encoded, wire::Fixed64{hash64(encoded, backup_format)}}));
+    keep_only(manifest);
+}
 
+void Archive::keep_only(const Manifest& manifest) const {
     std::set<wire::Fixed64> packs;
     for (const Extents& extents : manifest.shards) {
         for (const Extent& extent : extents) packs.insert(extent.pack);

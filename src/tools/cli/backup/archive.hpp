@@ -58,6 +58,7 @@ private:
     friend class ShardWriter;
 
     [[nodiscard]] std::filesystem::path pack_file(wire::Fixed64 pack) const;
+    void keep_only(const Manifest& manifest) const;
     // False if it is missing or damaged. `pack` is kept open from one call to the next.
     bool read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const;
     [[noreturn]] void fail(const std::filesystem::path& file) const;

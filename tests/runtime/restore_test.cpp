@@ -1,0 +1,92 @@
+// The rig checks its snapshots all along, so these also show that neither a cut nor a restore hides a change from them.
+#include <gtest/gtest.h>
+
+#include "protocol/cut_items.hpp"
+#include "runtime/rig.hpp"
+
+namespace tandem::rig {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ShardId shard = 1;
+constexpr CutId cut{7};
+
+answer::Any input_with_key(Rig& rig, std::string_view key, int nth = 0) {
+    return rig.ask(request::Input{name_on(shard, nth), producer_id(key), 0, encode_message(Script{})});
+}
+
+void take_cut(Rig& rig) {
+    ASSERT_TRUE(is<answer::Done>(rig.ask(shard, request::OpenCut{cut})));
+    ASSERT_TRUE(is<answer::Cut>(rig.ask(shard, request::AdvanceCut{cut, CutStep::take})));
+    ASSERT_TRUE(is<answer::Done>(rig.ask(shard, request::AdvanceCut{cut, CutStep::seal})));
+}
+
+void restore_cut(Rig& from, Rig& into) {
+    const auto page = std::get<answer::CutPage>(from.ask(shard, request::ReadCut{cut, {}, 1'000'000}));
+    ASSERT_FALSE(page.next);
+    ASSERT_TRUE(is<answer::Restoring>(into.ask(shard, request::Restore{RestoreStep::begin})));
+    for (std::size_t offset = 0; offset < page.bytes.size(); offset += 50) {
+        ASSERT_TRUE(is<answer::Done>(into.ask(shard, request::RestorePart{{}, offset, page.bytes.substr(offset, 50)})));
+    }
+    ASSERT_TRUE(is<answer::Restoring>(into.ask(shard, request::Restore{RestoreStep::finish})));
+}
+
+void release(Rig& rig) {
+    ASSERT_TRUE(is<answer::Restoring>(rig.ask(shard, request::Restore{RestoreStep::release})));
+}
+
+TEST(Restore, GivesTheProcessesAndKeysOfTheCutWhateverCameAndWentBeforeItWasRead) {
+    constexpr int processes = 100;
+    Rig old;
+    for (int nth = 0; nth < processes; ++nth) input_with_key(old, "before", nth);
+    take_cut(old);
+    for (int nth = 0; nth < processes; nth += 3) old.ask(request::Kill{name_on(shard, nth), old.fresh_key()});
+    for (int nth = 0; nth < 2 * processes; nth += 2) input_with_key(old, "after", nth);
+    old.fail_over();
+    Rig fresh;
+    restore_cut(old, fresh);
+    fresh.reload_backup(shard);
+    fresh.fail_over();
+    release(fresh);
+
+    EXPECT_EQ(std::get<answer::Processes>(fresh.ask(shard, request::List{.limit = 1})).matching, processes);
+    for (int nth = 0; nth < processes; ++nth) {
+        EXPECT_EQ(fresh.summary(name_on(shard, nth)).events, 1);
+        EXPECT_TRUE(is<answer::Duplicate>(input_with_key(fresh, "before", nth)));
+        EXPECT_TRUE(is<answer::Saved>(input_with_key(fresh, "after", nth)));
+    }
+    old.finish_snapshots();
+    fresh.finish_snapshots();
+    EXPECT_EQ(old.divergences.size() + fresh.divergences.size(), 0);
+}
+
+TEST(Restore, AKeyAgesNeitherInTheBackupNorWhileTheShardIsHeld) {
+    Rig old;
+    input_with_key(old, "key");
+    old.serve(23h);
+    take_cut(old);
+    Rig fresh;
+    fresh.jump(1000h);
+    restore_cut(old, fresh);
+    fresh.serve(2h);
+    EXPECT_TRUE(is<answer::Held>(input_with_key(fresh, "key")));
+    release(fresh);
+    fresh.serve(55min);
+    EXPECT_TRUE(is<answer::Duplicate>(input_with_key(fresh, "key")));
+    fresh.serve(10min);
+    EXPECT_TRUE(is<answer::Saved>(input_with_key(fresh, "key")));
+}
+
+TEST(Restore, EveryNameGoesToAShardThatOverlapsItsOldOne) {
+    for (const auto& [before, after] : {std::pair(40U, 7U), {7U, 40U}, {12U, 12U}, {1U, 250U}, {2000U, 3U}}) {
+        for (int number = 0; number < 10'000; ++number) {
+            const std::string name = "w/" + std::to_string(number);
+            ASSERT_TRUE(overlap({shard_of(name, before), before}, {shard_of(name, after), after})) << name;
+        }
+    }
+    EXPECT_FALSE(overlap({1, 4}, {1, 2}));
+}
+
+}  // namespace
+}  // namespace tandem::rig
