@@ -205,7 +205,7 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
 
 void receive_parcel(Turn& turn, ByteView parcel) {
     for (wire::Reader letters(Parcel::open(parcel).letters); !letters.done();) {
-        wire::read_frame<letter::Any>(letters, [&](const auto& letter) {
+        read_letter(letters, [&](const auto& letter) {
             begin_logged_run(turn, weight_of(letter));
             receive(turn, letter);
             finish_run(turn, letter.to);

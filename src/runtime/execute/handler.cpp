@@ -318,7 +318,7 @@ void try_saving_if_distrusted(const Process& process) {
     return status;
 }
 
-[[gnu::cold]] Handled undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved,
+[[gnu::cold]] void undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved,
                                    bool crashed) {
     const Buffer error = std::move(workspace.error);
     const std::string how = std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
@@ -329,7 +329,6 @@ void try_saving_if_distrusted(const Process& process) {
     process.instance.keep({&type, workspace.state.view()});
     workspace.reply.clear();
     workspace.refusal = crashed ? std::string(workspace.activity.crash_reason) : step.explain(how);
-    return {.undone = true};
 }
 
 }  // namespace
@@ -347,15 +346,19 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
         if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
     }
     abi::Status status = abi::Status::ok;
+    bool crashed = false;
     if (is_saved) [[unlikely]] {
         const std::optional<abi::Status> recovered = call_recoverably(workspace, process, context, event.message);
-        if (!recovered) return undo_or_fail(workspace, process, step, is_saved, true);
-        status = *recovered;
+        crashed = !recovered;
+        status = recovered.value_or(abi::Status::threw);
     } else {
         status = call_handler(workspace, process, context, event.message);
     }
-    if (status == abi::Status::threw) [[unlikely]]
-        return undo_or_fail(workspace, process, step, is_saved, false);
+    if (status == abi::Status::threw) [[unlikely]] {
+        undo_or_fail(workspace, process, step, is_saved, crashed);
+        handled = {.undone = true};
+        return handled;  // Always this one, so that it is not copied: the copy would wait for each field's store.
+    }
     call.finish();
     if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
     handled.malformed = status != abi::Status::ok;

@@ -90,11 +90,26 @@ inline ByteView addressee_of(ByteView frame) {
     return reader.get<ByteView>();
 }
 
+// As wire::read_frame, but a message, which nearly every letter is, stays in registers.
+template <class Handler>
+[[gnu::always_inline]] inline void read_letter(wire::Reader& letters, Handler&& handle) {
+    if (!letters.rest().starts_with(char{wire::tag_of<letter::Any, letter::Message>})) [[unlikely]] {
+        wire::Reader other = letters;
+        wire::read_frame<letter::Any>(other, handle);
+        letters = other;
+        return;
+    }
+    letters.bytes(1);
+    const ByteView to = letters.bytes(letters.varint());
+    const ByteView from = letters.bytes(letters.varint());
+    const ByteView message = letters.bytes(letters.varint());
+    if (letters.ok()) handle(letter::Message{to, from, message});
+}
+
 // Reads one letter, and returns the process that is answerable for its bytes. Empty for the runtime's own letters.
 inline ByteView read_author(wire::Reader& letters) {
     ByteView author;
-    wire::read_frame<letter::Any>(
-        letters, wire::Overloaded{[&](const letter::Message& message) { author = message.from; }, [](const auto&) {}});
+    read_letter(letters, wire::Overloaded{[&](const letter::Message& message) { author = message.from; }, [](const auto&) {}});
     return author;
 }
 

@@ -57,10 +57,9 @@ SendNumber pack_letters(ByteView letters, const Packing& packing, SendNumbers nu
     Letters addressed;
     for (wire::Reader reader(letters); !reader.done();) {
         const char* const start = reader.rest().data();
-        wire::read_frame<letter::Any>(reader, [&](const auto& letter) {
-            const auto size = static_cast<std::uint32_t>(reader.rest().data() - start);
-            addressed.push_back({shard_of(letter.to, packing.shard_count), size, start});
-        });
+        ShardId to = 0;
+        read_letter(reader, [&](const auto& letter) { to = shard_of(letter.to, packing.shard_count); });
+        addressed.push_back({to, static_cast<std::uint32_t>(reader.rest().data() - start), start});
     }
     sort_by_shard(addressed, packing.shard_count);
 
