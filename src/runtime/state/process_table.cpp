@@ -3,6 +3,15 @@
 #include "base/check.hpp"
 
 namespace tandem::runtime {
+namespace {
+
+// A lookup that goes past its first slot is mispredicted, so an index is kept sparse while that costs little memory.
+std::size_t most_records_in(std::size_t slots) {
+    constexpr std::size_t most_sparse_slots = 4096;
+    return slots / 8 * (slots < most_sparse_slots ? 3 : 6);
+}
+
+}  // namespace
 
 void ProcessTable::Record::destroy() const {
     if (rests()) {
@@ -43,7 +52,7 @@ Process& ProcessTable::add(std::string_view name) {
     const Record record = all_.emplace_back(new Process{.name = std::string(name)});
     record.place() = static_cast<std::uint32_t>(all_.size() - 1);
     toggle_in_checksum(record);
-    if (4 * all_.size() <= 3 * slots_.size()) {
+    if (all_.size() <= most_records_in(slots_.size())) {
         index(record);
     } else {
         index_all(2 * slots_.size());
