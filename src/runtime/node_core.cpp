@@ -31,6 +31,7 @@ public:
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
         prefetch_bytes(this, sizeof *this);
+        workspace_.prefetcher.on_waking();
         const ByteView rest =
             wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) { this->obey_or_queue(order, out); });
         reports_.flush(out);

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t slot_lead = 16;
 constexpr std::size_t record_lead = 8;
 constexpr std::size_t state_lead = 4;
+constexpr std::size_t vectors_lead = 2;
 
 // An event's sends take about as many bytes as the event itself, and its digest half as many.
 void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
@@ -23,11 +24,27 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     prefetch_bytes(shard.outbox.end(), bytes + 1);
 }
 
+constexpr std::size_t state_lines = 4;
+
 // A fixed number of lines, since a loop as long as the state would be mispredicted whenever the type changes.
 void prefetch_parts(const Process* process) {
     if (process == nullptr) return;
-    prefetch_lines<4>(process->instance.object());
+    prefetch_lines<state_lines>(process->instance.object());
     prefetch_lines<1>(process->name.data());
+}
+
+// Takes any two words of the state that could be the ends of a short std::vector for that. A wrong guess does no harm.
+void prefetch_short_vectors(const Process* process) {
+    constexpr std::uintptr_t longest = 1024;
+    constexpr std::uintptr_t lowest_address = std::uintptr_t{1} << 40U;
+    if (process == nullptr || process->instance.object() == nullptr) return;
+    const auto* const state = static_cast<const char*>(process->instance.object());
+    const std::size_t size = std::min(process->instance.type().code.size, state_lines * cache_line);
+    for (std::size_t at = 0; at + sizeof(std::vector<char>) <= size; at += sizeof(void*)) {
+        const auto begin = word_at<std::uintptr_t>(state + at);
+        const std::uintptr_t bytes = word_at<std::uintptr_t>(state + at + sizeof(void*)) - begin;
+        if (bytes - 1 < longest && begin >= lowest_address) prefetch_bytes(std::bit_cast<const void*>(begin), bytes);
+    }
 }
 
 }  // namespace
@@ -65,11 +82,15 @@ void Prefetcher::begin(const ShardState& shard, ByteView events) {
 
 void Prefetcher::advance(const ProcessTable& processes) {
     const std::size_t left = targets_.size() - next_;
-    if (left <= state_lead) return;
+    if (left <= vectors_lead) return;
     Target* const coming = &targets_[next_++];
     if (left > slot_lead) processes.prefetch_slot(coming[slot_lead].hash);
     if (left > record_lead) coming[record_lead].slot = processes.prefetch_record(coming[record_lead].hash);
-    prefetch_parts(processes.awake_in(coming[state_lead].slot));
+    if (left > state_lead) prefetch_parts(processes.awake_in(coming[state_lead].slot));
+    const std::size_t slot = coming[vectors_lead].slot;
+    if (warm_[slot % warm_.size()]) return;
+    warm_[slot % warm_.size()] = true;
+    prefetch_short_vectors(processes.awake_in(slot));
 }
 
 }  // namespace tandem::runtime
