@@ -42,6 +42,7 @@ public:
     [[nodiscard]] const ShardState& state() const { return state_; }
     [[nodiscard]] ShardState& state() { return state_; }
     [[nodiscard]] Generation generation() const { return generation_; }
+    [[nodiscard]] bool is_leading() const { return leading_; }
     [[nodiscard]] bool is_stopped() const { return stopped_; }
 
 private:

@@ -12,6 +12,8 @@ namespace {
 
 // Steps and entries that one shard may take before the others get their turn.
 constexpr std::int64_t fair_share = 256;
+// A backup that has the node to itself holds up nobody, so its usual replay need not be copied into a queue.
+constexpr std::int64_t lone_share = 4096;
 
 ShardId shard_in(const to_node::Execute& execute) {
     return wire::Reader(execute.entry).get<ShardId>();
@@ -79,7 +81,10 @@ private:
     }
 
     bool has_share(Slot& slot) const {
-        if (std::exchange(slot.round, round_) != round_) slot.share_left = fair_share;
+        if (std::exchange(slot.round, round_) != round_) {
+            const bool is_lone_backup = slots_.size() == 1 && slot.copy && !slot.copy->is_leading();
+            slot.share_left = is_lone_backup ? lone_share : fair_share;
+        }
         return slot.share_left > 0;
     }
 
