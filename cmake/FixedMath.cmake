@@ -11,11 +11,13 @@ foreach(function IN LISTS functions)
     list(APPEND wanted --require-defined=${function} --require-defined=${function}f)
 endforeach()
 
-# A partial link takes just these functions, and what they call, out of the C library.
+# A partial link takes just these functions, and what they call, out of the C library. They call memcpy, and the
+# module's own code must not get that one too: it is slow for a few bytes.
 add_custom_command(
     OUTPUT fixed_math.o
     COMMAND ${CMAKE_LINKER} --relocatable --unique --strip-debug -z noexecstack ${wanted} ${TANDEM_MUSL_ARCHIVE}
             -o fixed_math.o
+    COMMAND ${CMAKE_OBJCOPY} --localize-symbol=memcpy fixed_math.o
     DEPENDS ${TANDEM_MUSL_ARCHIVE}
     VERBATIM)
 add_library(tandem_math STATIC fixed_math.o)
