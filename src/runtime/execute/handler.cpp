@@ -319,7 +319,7 @@ void try_saving_if_distrusted(const Process& process) {
 }
 
 [[gnu::cold]] void undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved,
-                                   bool crashed) {
+                                bool crashed) {
     const Buffer error = std::move(workspace.error);
     const std::string how = std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
     if (!is_saved) step.fail(how);

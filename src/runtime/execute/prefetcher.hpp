@@ -26,7 +26,7 @@ private:
     };
 
     std::vector<Target> targets_;
-    std::size_t next_ = 0;  // To run.
+    std::size_t next_ = 0;    // To run.
     std::bitset<4096> warm_;  // By slot: the states that have been searched for vectors since the node woke.
 };
 

@@ -109,7 +109,8 @@ template <class Handler>
 // Reads one letter, and returns the process that is answerable for its bytes. Empty for the runtime's own letters.
 inline ByteView read_author(wire::Reader& letters) {
     ByteView author;
-    read_letter(letters, wire::Overloaded{[&](const letter::Message& message) { author = message.from; }, [](const auto&) {}});
+    read_letter(letters,
+                wire::Overloaded{[&](const letter::Message& message) { author = message.from; }, [](const auto&) {}});
     return author;
 }
 
