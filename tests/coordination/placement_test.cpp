@@ -38,6 +38,7 @@ TEST(Placement, BoundsTheLineUpsByTheScatterWidth) {
 
 TEST(Placement, SharesADeadBoxsCopiesAmongMany) {
     Map map = after_settling(after_deaths(placed_map(25, 4000), {7}));
+    for (const Health::OfBox& box : health_of(map).boxes) EXPECT_LE(box.primaries, 160 + 160 / 4);
     for (int round = 0; round < 400 && health_of(map).without_spare > 0; ++round)
         map = after_settling(after_moves(map, std::chrono::minutes(1)));
     EXPECT_EQ(health_of(map).without_spare, 0);

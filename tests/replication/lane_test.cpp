@@ -82,6 +82,28 @@ TEST(Commit, EntriesWaitForACongestedLinkAndThenGoUnasked) {
     EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
 }
 
+TEST(Commit, TwoMembersCommitNothing) {
+    Shard shard({0, 1, 2});
+    shard.cut_off = {2};
+    shard.line_up({0, 1});
+    EXPECT_THAT(answers_to(shard, "a", 2000), IsEmpty());
+
+    // A map fences nothing, so the earlier term may still commit, but only with its third disk.
+    const std::string on_disk = shard.boxes[2].disk.entries;
+    shard.cut_off = {};
+    shard.run(2000);
+    EXPECT_TRUE(shard.boxes[outsider].heard.empty() || shard.boxes[2].disk.entries != on_disk);
+}
+
+TEST(Commit, LostEntriesThatItNeedsAreSentAgain) {
+    Shard shard({0, 1, 2});
+    shard.cut_off = {2};
+    EXPECT_THAT(answers_to(shard, "a"), IsEmpty());
+    shard.cut_off = {};
+    shard.run();
+    EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
+}
+
 TEST(Commit, ALateMemberIsSentWhatItMissedAndNoCopy) {
     Shard shard;
     shard.cut_off = {2};

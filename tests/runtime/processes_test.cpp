@@ -80,11 +80,13 @@ TEST_F(Processes, AnEntrysLettersToOneShardTravelTogetherAndInOrder) {
 }
 
 TEST_F(Processes, AnEventThatSendsManyParcelsWorthLosesNothingOfItsOwnOrOfTheNext) {
-    rig.run(a, {{send_each, 15, b}, {add, 1, std::string(1'000'000, 'x')}});
+    rig.run(a, {{send_each, 40, b}, {add, 1, std::string(1'000'000, 'x')}});
     restart_from_snapshots();
-    for (int entry = 0; entry < 4; ++entry) rig.run(a, {{send, 0, b}, {add, 100}});
+    for (int entry = 0; entry < 4; ++entry) {  // Through others, since its own inputs are now pushed back.
+        ASSERT_TRUE(is<answer::Saved>(rig.run(name_on(2, entry), {{send, 0, a}, {send, 0, b}, {add, 100}})));
+    }
     rig.work_off();
-    EXPECT_EQ(rig.state(b).total, 415);
+    EXPECT_EQ(rig.state(b).total, 440);
 }
 
 TEST_F(Processes, OneThatMessagesItselfForEverStarvesNobody) {

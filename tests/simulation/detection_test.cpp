@@ -168,7 +168,8 @@ TEST_P(EitherWay, ASlowDiskCostsOnePauseAndIsTriedEverMoreSeldom) {
     for (const Duration per_sync : {350ms, 800ms}) {
         for (BoxId slow = 0; slow < 4; ++slow) {
             SCOPED_TRACE(fmt::format("b{}, {} s", slow, seconds(per_sync)));
-            Story story(boxes(5), {.cells = 40, .gap = 15ms});
+            const bool is_busy = per_sync == 800ms ? slow == 3 : slow < 3;  // The others are lighter, to save time.
+            Story story(boxes(5), is_busy ? busy : Load{.cells = 40, .gap = 15ms});
             Cluster& cluster = story.cluster;
             story.workload.start();
             cluster.host(slow)->slow_disk_down(per_sync);
@@ -177,10 +178,12 @@ TEST_P(EitherWay, ASlowDiskCostsOnePauseAndIsTriedEverMoreSeldom) {
             EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
             cluster.run_for(37500ms);
             EXPECT_LE(cluster.map().failovers, 7);
+            const std::uint64_t copied = cluster.bytes_copied();
             EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
             cluster.host(slow)->slow_disk_down({});
             EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[slow].serves(); }, 31s));
             EXPECT_LT(story.finish(), 100ms);
+            EXPECT_LE(copied, story.bytes_of_share(slow));
         }
     }
 }

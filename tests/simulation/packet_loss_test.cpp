@@ -21,9 +21,11 @@ TEST_P(EitherWay, ALossyBoxIsTriedEverMoreSeldomAndReturnsWhenItsLinksAreSound) 
     cluster.run_for(30s);
     EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(3));
     EXPECT_LE(cluster.map().failovers, 6);
+    const std::uint64_t copied = cluster.bytes_copied();
     cluster.network().heal_all();
     EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[3].serves(); }, 31s));
     story.finish();
+    EXPECT_LE(copied, story.bytes_of_share(3));
 }
 
 TEST_P(EitherWay, TwoLossyBoxesOfFourSeldomTakeEachOthersPlace) {
@@ -32,7 +34,7 @@ TEST_P(EitherWay, TwoLossyBoxesOfFourSeldomTakeEachOthersPlace) {
     story.promise_no_pause();
     for (const BoxId box : {2, 3}) story.cluster.network().set_weather(box, lossy);
     story.cluster.run_for(30s);
-    EXPECT_LE(story.cluster.map().failovers, 6);
+    EXPECT_LE(story.cluster.map().failovers, 4);
     if (has_spare()) {
         EXPECT_EQ(story.cluster.bytes_copied(), 0);
     }

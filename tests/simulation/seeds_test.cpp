@@ -23,6 +23,12 @@ TEST_P(Seeds, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, fixed_seeds, seeds_per_batch));
 
+// Each of these once failed for a fault of its own. A change in the product's timing may lead one elsewhere.
+TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
+    for (const std::uint64_t seed : {133155644, 140960574, 150008685, 160313038, 180019558})
+        EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
+}
+
 // The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.
 TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
     std::set<std::string> left = names_marked("TANDEM_RARE(");

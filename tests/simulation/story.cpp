@@ -37,4 +37,15 @@ Duration Story::finish() {
     return workload.finish();
 }
 
+std::uint64_t Story::bytes_of_share(BoxId box) {
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    cluster.crash(box);
+    cluster.machine(box).disk = {};
+    const std::uint64_t before = cluster.bytes_copied();
+    cluster.start(box);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    return cluster.bytes_copied() - before;
+}
+
 }  // namespace tandem::sim

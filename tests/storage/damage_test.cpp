@@ -77,13 +77,16 @@ TEST_F(DamageTest, AnOldSegmentIsNotScannedAgainUnlessItsSortedCopyIsDamaged) {
 }
 
 TEST_F(DamageTest, AnOldSegmentIsReadWithoutRoomToSortIt) {
-    append(1, 300'000);
-    settle();
+    for (int write = 0; write < 3; ++write) {
+        append(1, 150'000);
+        append(1, 150'000);
+        settle();
+    }
     store.reset();
     const FullDisk full(200'000);  // Enough for new segments.
     options.journal_bytes = 1;
     reopen();
-    EXPECT_EQ(indexes(1), range(1, 1));
+    EXPECT_EQ(indexes(1), range(1, 6));
     EXPECT_THAT(sorted_files(), testing::IsEmpty());
 }
 
