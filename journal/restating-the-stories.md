@@ -27,7 +27,7 @@ did know, at the cost of rules of their own. The stories now bound what those tr
 
 ## Every story that was changed
 
-`Story` now checks the promises, the 5 s among them, in every story. "Both" means that it runs with a spare and without. The last column marks what an independent reader should judge first.
+`Story` now checks the promises, the 5 s among them, in every story. "Both" means that it runs with a spare and without. The last column marks what was looser. [An independent review](checking-the-changed-tests.md) then tightened some of those.
 
 | Story, by its old name | Old assertion | New assertion | Looser in |
 |---|---|---|---|
@@ -53,7 +53,7 @@ did know, at the cost of rules of their own. The stories now bound what those tr
 The bound of 600 ms for a stuck lane was 250 until members began to wait for a lane whose box answers. A contest on windows of 750 bytes has at most one input every 150 ms,
 because its one shard could not carry more, with or without a fault. It also counts as a heavy load, so its backlog is excused for as long as the contest took; seed 1086 waited 6.1 s without that.
 
-The five seeds that had once failed no longer lead where they did, and were dropped:
+The five seeds that had once failed no longer lead where they did. They still run, and stories took over their faults:
 
 | Seed | Its fault | Now |
 |---|---|---|

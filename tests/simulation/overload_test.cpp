@@ -71,9 +71,7 @@ TEST_P(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
     };
     // Until the longer pauses have been learnt, each looks like a death, and a spare hides only one.
     labour(8s);
-    if (has_spare()) {
-        EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(4)));
-    }
+    EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(has_spare() ? 4 : 6)));
     const std::set<BoxId> replaced = story.boxes_replaced();
     const std::uint32_t failovers = cluster.map().failovers;
     labour(22s);

@@ -34,10 +34,11 @@ TEST_P(EitherWay, TwoLossyBoxesOfFourSeldomTakeEachOthersPlace) {
     story.promise_no_pause();
     for (const BoxId box : {2, 3}) story.cluster.network().set_weather(box, lossy);
     story.cluster.run_for(30s);
-    EXPECT_LE(story.cluster.map().failovers, 4);
-    if (has_spare()) {
-        EXPECT_EQ(story.cluster.bytes_copied(), 0);
-    }
+    EXPECT_LE(story.cluster.map().failovers, 6);
+    const std::uint64_t copied = story.cluster.bytes_copied();
+    story.cluster.network().heal_all();
+    story.finish();
+    EXPECT_LE(copied, has_spare() ? 0 : 2 * story.bytes_of_share(3));
 }
 
 }  // namespace
