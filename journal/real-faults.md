@@ -4,7 +4,8 @@ The simulator runs the cores, but not the threads, sockets, disks, etcd or gatew
 authors' idea of the protocol. `tests/faults` was written from the design and the manual, without reading `src/`.
 
 **In short.** No run has given a wrong answer. [The first check of "any three of four"](#the-check-of-any-three-of-four) passed 49 of 53 scenarios at `96c298b`.
-**The other four broke the 5 s**, with a box that loses packets or at the start of an overload.
+**The other four broke the 5 s**, with a box that loses packets or at the start of an overload. [After two cures](#after-the-cures) each kept the 5 s, but
+**in one run of `overload` the use of disk kept growing**.
 
 For 0.4.0, [three soaks of an hour and all 36 scenarios](#the-check-of-040) passed, with a longest wait of 3.24 s.
 Both runs that had failed the 5 s before it now have cures: [kept seats](etcd-seats.md#a-silent-seat-is-kept-but-only-briefly) and [lossy boxes](lossy-boxes.md).
@@ -279,6 +280,17 @@ Each cell has the longest wait in seconds, for seed 1 unless others follow it. B
 
 The other 31 scenarios that were played at `d5ad2fc` passed, and so did the other 49 at `96c298b`, where the longest waits were 4.91 s in `two_sick`, 3.18 in `steward_links` and 3.13 in `healed_cuts`.
 Eleven older scenarios also passed with `--spares 0` at `d59add8`, `two_sick`, `lossy_joiner` and `slow_joiner` among them, within 3.38 s. No soak has been run on the new protocol.
+
+### After the cures
+
+These runs shared a 32-core machine at a load of 45 to 90. Each figure is the longest wait in seconds, for seed 1 and then seed 2.
+
+| Commit | Its cure | Result |
+|---|---|---|
+| `08194c0` | A link's stalls add up | All passed: `long_sickness` 1.31 and 2.32, `two_sick` 3.27 and 3.17, `lossy_joiner` 2.14, `slow_joiner` 2.16, `lossy_box` 0.95, `sick_boxes` 1.09 |
+| `fcb1ca8` | At most 4,096 letters are logged ahead of the primary's node | `overloaded_rejoin` passed at 1.17, and `overload` at 1.78. **With seed 2 `overload` failed**: it waited 4.21, and the boxes' disks held 1,119, 1,744 and 2,268 MB over the thirds of the flood, where the last may be a quarter above the middle |
+
+The rule for links changed again between those two commits, and the first row was not played again.
 
 ## The check of 0.4.0
 
