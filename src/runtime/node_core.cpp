@@ -34,6 +34,7 @@ public:
         ++round_;
         prefetch_bytes(this, sizeof *this);
         workspace_.prefetcher.on_waking();
+        if (slots_.size() > 1) prefetch_short_entries(frames);
         const ByteView rest =
             wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) { this->obey_or_queue(order, out); });
         reports_.flush(out);
@@ -70,6 +71,20 @@ private:
         Buffer backlog;           // Frames of to_node::Any.
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
     };
+
+    // An entry of a few events is over before anything asked for within it could arrive, so these go together.
+    void prefetch_short_entries(ByteView frames) {
+        constexpr std::size_t most_bytes = 2048;
+        const auto aim = [&](const to_node::Execute& execute) {
+            const auto entry = wire::Reader(execute.entry).get<Entry>();
+            const auto slot = slots_.find(entry.shard);
+            if (slot == slots_.end() || !slot->second.copy) return;
+            slot->second.copy->prefetch_head();
+            workspace_.prefetcher.aim(slot->second.copy->state(), entry.events);
+        };
+        wire::for_each_frame<to_node::Any>(frames.substr(0, most_bytes), wire::Overloaded{aim, [](const auto&) {}});
+        workspace_.prefetcher.fetch_all();
+    }
 
     void obey_or_queue(const auto& order, Buffer& out) {
         const ShardId shard = shard_in(order);

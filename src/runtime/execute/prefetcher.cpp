@@ -31,6 +31,7 @@ void prefetch_parts(const Process* process) {
     if (process == nullptr) return;
     prefetch_lines<state_lines>(process->instance.object());
     prefetch_lines<1>(process->name.data());
+    prefetch_lines<2>(process->timers ? static_cast<const void*>(process->timers.get()) : process);
 }
 
 // Takes any two words of the state that could be the ends of a short std::vector for that. A wrong guess does no harm.
@@ -49,15 +50,19 @@ void prefetch_short_vectors(const Process* process) {
 
 }  // namespace
 
-void Prefetcher::begin(const ShardState& shard, ByteView events) {
-    constexpr std::size_t most_targets = 65'536;
-    const ProcessTable& processes = shard.processes;
+void Prefetcher::on_waking() {
     targets_.clear();
     next_ = 0;
+    warm_.reset();
+}
+
+void Prefetcher::aim(const ShardState& shard, ByteView events) {
+    constexpr std::size_t most_targets = 65'536;
+    const ProcessTable& processes = shard.processes;
     const auto aim_at = [&](ByteView payload) {
         const std::uint64_t hash = hash64(addressee_of(payload));
         if (targets_.size() < slot_lead) processes.prefetch_slot(hash);
-        targets_.push_back({hash});
+        targets_.push_back({&processes, hash});
     };
     const auto aim_at_each = [&](const event::Message& message) {
         const Parcel parcel = Parcel::open(message.payload);
@@ -73,11 +78,20 @@ void Prefetcher::begin(const ShardState& shard, ByteView events) {
     for (wire::Reader reader(events); !reader.done() && targets_.size() < most_targets;) {
         wire::read_frame<event::Any>(reader, on_event);
     }
-
-    const auto first = [&](std::size_t count) { return std::span(targets_).first(std::min(count, targets_.size())); };
-    for (Target& target : first(record_lead)) target.slot = processes.prefetch_record(target.hash);
     prefetch_ends(shard, events.size());
-    for (const Target& target : first(state_lead)) prefetch_parts(processes.awake_in(target.slot));
+}
+
+void Prefetcher::fetch_first(std::size_t records, std::size_t states) {
+    const auto first = [&](std::size_t count) { return std::span(targets_).first(std::min(count, targets_.size())); };
+    for (Target& target : first(records)) target.slot = target.table->prefetch_record(target.hash);
+    for (const Target& target : first(states)) prefetch_parts(target.table->awake_in(target.slot));
+}
+
+void Prefetcher::begin(const ShardState& shard, ByteView events) {
+    targets_.clear();
+    next_ = 0;
+    aim(shard, events);
+    fetch_first(record_lead, state_lead);
 }
 
 void Prefetcher::advance(const ProcessTable& processes) {

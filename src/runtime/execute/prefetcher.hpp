@@ -13,17 +13,23 @@ namespace tandem::runtime {
 
 class Prefetcher {
 public:
-    void on_waking() { warm_.reset(); }
-    // Notes whom the events are for, and starts on the first few.
+    void on_waking();
+    // For short entries, before any of them runs: notes whom the events of each are for, and then fetches all those.
+    void aim(const ShardState& shard, ByteView events);
+    void fetch_all() { fetch_first(targets_.size(), targets_.size()); }
+
+    // For the entry that is about to run. Then call `advance` before each letter and request.
     void begin(const ShardState& shard, ByteView events);
-    // Call before each letter and request.
     void advance(const ProcessTable& processes);
 
 private:
     struct Target {
+        const ProcessTable* table = nullptr;
         std::uint64_t hash = 0;
         std::size_t slot = 0;  // Not the record, which an earlier event may free.
     };
+
+    void fetch_first(std::size_t records, std::size_t states);
 
     std::vector<Target> targets_;
     std::size_t next_ = 0;    // To run.

@@ -180,7 +180,7 @@ private:
     static constexpr std::size_t fewest_slots = 128;
 
     std::vector<Record> all_;
-    // Linear probing. A power of two of them, at most three quarters full.
+    // Linear probing. A power of two of them, at most three quarters full, and less while they are few.
     boost::container::small_vector<Slot, fewest_slots> slots_{fewest_slots};
     PlaceSet changes_;
     Resting::Habits habits_;
