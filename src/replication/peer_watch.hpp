@@ -62,8 +62,8 @@ private:
         Instant echoed;  // The latest of this lane's stamps that it has echoed.
         Instant asked_at;
         Instant pinged_at;
-        Instant unanswered_since;  // The earliest ping that may be unanswered.
-        Duration lateness{};       // The worst of late, fading.
+        Instant unanswered_since;   // The earliest ping that may be unanswered.
+        Duration lateness{};        // The worst of late, fading.
         Duration stalled_lately{};  // The sum of its stalls, fading.
         std::uint64_t map_version = 0;
 
