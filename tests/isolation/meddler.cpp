@@ -24,7 +24,8 @@ const std::vector<Counter> counters(3);
 const auto behind_pointer = std::make_unique<std::map<int, int>>();
 const auto aligned = std::make_unique<AlignedCounter>();
 const auto large = std::make_unique<std::vector<int>>(1'000'000);
-int* const from_calloc = static_cast<int*>(std::realloc(std::calloc(1, sizeof(int)), 100 * sizeof(int)));
+const std::unique_ptr<int, void (*)(void*)> from_calloc(
+    static_cast<int*>(std::realloc(std::calloc(1, sizeof(int)), 100 * sizeof(int))), std::free);
 
 const auto shared_tariffs = std::make_shared<const std::map<std::string, int>>(std::map<std::string, int>{{"day", 30}});
 const std::locale with_commas(std::locale(std::locale::classic(), new Commas), new std::ctype<char>);
@@ -86,7 +87,7 @@ struct Meddler {
         if (what == "calloc") result = std::to_string(++*from_calloc);
         if (what == "static") result = std::to_string(++behind_static());
         if (what == "large") std::ranges::fill(*large, 1);
-        if (what == "free") std::free(from_calloc);
+        if (what == "free") std::free(from_calloc.get());
         if (what == "constants") result = use_constants();
         if (what == "look") result = look_around();
         for (std::vector<std::string> hoard; what == "hoard";) hoard.emplace_back(1U << 20U, 'x');
