@@ -14,6 +14,7 @@ constexpr std::size_t coordinator_count = faulty_at_once + 1;
 constexpr std::size_t changes_per_swap = 8;
 constexpr std::size_t changes_remembered = 64;
 constexpr std::size_t tries_remembered = 64;
+constexpr Duration swap_gap_for_each_box{500};
 constexpr Duration plan_gap = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -201,7 +202,10 @@ Instant Coordinator::earliest_swap(const Draft& draft, std::size_t rank, Instant
     work_since_ = std::min(work_since_, now);
     const Instant turn = work_since_ + static_cast<int>(rank) * tuning.stand_in;
     if (draft.map().failovers > (attempt_ ? attempt_->failovers : draft.base().failovers)) return turn;
-    if (!attempt_) return std::max(turn, swapped_ + tuning.swap_gap);
+    // Every box must fetch, read and save each map, and a larger cluster has both a larger map and more to record.
+    const Duration gap =
+        std::clamp(swap_gap_for_each_box * std::ssize(roster_.boxes()), tuning.swap_gap, tuning.report);
+    if (!attempt_) return std::max(turn, swapped_ + gap);
     // An election is over within a second. A store that takes longer is down, and need not be pressed.
     return attempt_->last + (now - attempt_->first < tuning.out_of_touch ? tuning.swap_retry : tuning.report);
 }
