@@ -19,8 +19,10 @@ public:
     };
 
     void note_cycle(std::uint64_t wakeups, Duration cpu_time) {
+        const std::uint64_t beyond_few = wakeups - std::min(wakeups, few_wakeups);
+        const Duration earned = rest_per_wakeup * (wakeups + 2 * beyond_few);
         // Both are bounded, so that one burst, such as a new map, does not slow the cycles after it.
-        rest_ += (std::min<Duration>(rest_per_wakeup * wakeups, 2 * longest_rest) - rest_) / 8;
+        rest_ += (std::min(earned, 2 * longest_rest) - rest_) / 8;
         work_ += (std::min(cpu_time, period_) - work_) / 16;
         // A cycle of twice the length takes about 1.6 times the work, so the two bounds leave a margin between them.
         if (period_ == beat && work_ > beat * 6 / 10) {
@@ -47,6 +49,8 @@ public:
 
 private:
     static constexpr Duration rest_per_wakeup{80};
+    // Further ones count three times. A lane with many peers would otherwise settle at a packet for each message.
+    static constexpr std::uint64_t few_wakeups = 8;
     static constexpr Duration shortest_rest{250};
     static constexpr Duration longest_rest{2000};
     static constexpr Duration beat{9000};

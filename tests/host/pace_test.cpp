@@ -24,6 +24,14 @@ TEST(Pace, AnIdleLaneNeverWaitsEvenAfterABurst) {
     EXPECT_EQ(pace.rest(), 0us);
 }
 
+TEST(Pace, ALaneThatWritesToManyPeersKeepsTheBeat) {
+    Pace pace;
+    run_cycles(pace, 6, 200us);
+    EXPECT_LT(pace.rest(), 500us);
+    run_cycles(pace, 18, 500us);  // The row and the column of a hundred boxes.
+    EXPECT_TRUE(pace.keeps_the_beat());
+}
+
 TEST(Pace, AStrainedLaneHalvesItsBeatUntilTheStrainEnds) {
     Pace pace;
     run_cycles(pace, 80, 3ms);
