@@ -190,7 +190,6 @@ struct Relayed {
     std::uint32_t run = 0;     // Drawn at random when `from` starts.
     std::uint64_t number = 0;  // It rises with each frame of that run.
     std::uint8_t relays = 0;   // How many it has passed.
-    bool is_crowded = false;   // `from` asks to be reached through relays.
     ByteView frame;
 };
 

@@ -37,8 +37,6 @@ struct Tuning {
     std::size_t copy_bytes_per_ms = 400'000;   // What a lane's copies aim at together, however long the round trip.
     std::size_t copies_at_once = 4;            // Paces repair: snapshots that one lane fetches at a time.
     std::size_t most_direct_boxes = 48;        // A larger cluster relays its messages through a grid.
-    // Unless this is zero, only a lane that takes so many frames a second uses the grid, and is reached through it.
-    std::size_t frames_that_crowd = 0;
 };
 
 }  // namespace tandem

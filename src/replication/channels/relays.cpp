@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 
 constexpr std::uint8_t most_relays = 2;
 constexpr int silent_factor = 4;  // A detour cures a cut, but only costs time if the box itself is slow.
-constexpr Duration crowded_for = 5s;
-constexpr Duration counted_for = 250ms;
 constexpr Duration avoided_for = 1s;
 constexpr Duration patience_with_most = 1s;
 
@@ -22,8 +20,6 @@ constexpr Duration patience_with_most = 1s;
 std::vector<Endpoint> Relays::follow_map() {
     const Map& map = *lane_.map;
     senders_.resize(map.boxes.size() * map.lanes);
-    crowded_until_.resize(map.boxes.size());
-    is_crowded_.resize(map.boxes.size());
     grid_ = Grid(map, lane_.self.box);
     watched_.clear();
     if (grid_.boxes().size() <= lane_.tuning.most_direct_boxes) {
@@ -49,7 +45,7 @@ std::vector<Endpoint> Relays::follow_map() {
 }
 
 void Relays::send_encoded(Endpoint to) {
-    pass_on({lane_.self, to, run_, ++last_number_, 0, is_crowded_[lane_.self.box], encoded_.view()});
+    pass_on({lane_.self, to, run_, ++last_number_, 0, encoded_.view()});
 }
 
 bool Relays::take(const peer::Relayed& relayed) {
@@ -65,8 +61,6 @@ bool Relays::take(const peer::Relayed& relayed) {
     Sender& sender = senders_[std::size_t{relayed.from.box} * lane_.map->lanes + relayed.from.lane];
     if (relayed.run == sender.run && relayed.number <= sender.highest) return false;
     sender = {relayed.run, relayed.number};
-    ++taken_;
-    if (relayed.is_crowded) crowded_until_[relayed.from.box] = lane_.now + crowded_for;
     return true;
 }
 
@@ -87,7 +81,7 @@ void Relays::sweep() {
     if (!are_in_use()) return;
     forget_old_frames();
     note_late_neighbours();
-    bool has_changed = note_crowds();
+    bool has_changed = false;
     for (const BoxId box : watched_) has_changed |= std::exchange(fitness_[box], fitness_of(box)) != fitness_of(box);
     if (has_changed) choose_next_hops();
 }
@@ -120,26 +114,12 @@ void Relays::note_late_neighbours() {
     }
 }
 
-// True if a box has begun or ceased to be crowded.
-bool Relays::note_crowds() {
-    if (lane_.tuning.frames_that_crowd == 0) return false;
-    if (const Duration length = lane_.now - counted_since_; length >= counted_for) {
-        if (std::exchange(taken_, 0) * Duration(1s) > lane_.tuning.frames_that_crowd * length)
-            crowded_until_[lane_.self.box] = lane_.now + crowded_for;
-        counted_since_ = lane_.now;
-    }
-    const std::vector<bool> before = is_crowded_;
-    for (const BoxId box : grid_.boxes()) is_crowded_[box] = lane_.now < crowded_until_[box];
-    return is_crowded_ != before;
-}
-
 Relays::Fitness Relays::fitness_of(BoxId box) const {
     if (lane_.now < neighbours_[box].silent_until) return Fitness::unusable;
     return lane_.now < neighbours_[box].late_until ? Fitness::late : Fitness::sound;
 }
 
 BoxId Relays::choose_next_hop(BoxId to) const {
-    if (lane_.tuning.frames_that_crowd != 0 && !is_crowded_[to] && !is_crowded_[lane_.self.box]) return to;
     const std::vector<BoxId> ways = grid_.ways_to(to);
     if (ways.empty()) return to;
     if (ways.front() == to && (fitness_[to] != Fitness::unusable || !lane_.map->boxes[to].serves())) return to;

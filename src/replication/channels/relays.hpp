@@ -52,7 +52,6 @@ private:
     [[nodiscard]] Endpoint next_hop(const peer::Relayed& relayed) const;
     void forget_old_frames();
     void note_late_neighbours();
-    bool note_crowds();
     [[nodiscard]] Fitness fitness_of(BoxId box) const;
     [[nodiscard]] BoxId choose_next_hop(BoxId to) const;
     void choose_next_hops();
@@ -62,13 +61,9 @@ private:
     std::vector<BoxId> watched_;
     std::vector<Neighbour> neighbours_;  // By box, like the next two.
     std::vector<Fitness> fitness_;
-    std::vector<BoxId> next_hops_;        // Empty in a small cluster.
-    std::vector<Sender> senders_;         // By box and lane.
-    std::deque<Batch> sent_;              // One for each sweep. Never empty while relays are in use.
-    std::vector<Instant> crowded_until_;  // By box, like the next.
-    std::vector<bool> is_crowded_;
-    std::size_t taken_ = 0;
-    Instant counted_since_;
+    std::vector<BoxId> next_hops_;  // Empty in a small cluster.
+    std::vector<Sender> senders_;   // By box and lane.
+    std::deque<Batch> sent_;        // One for each sweep. Never empty while relays are in use.
     Buffer encoded_;
     std::uint32_t run_ = 0;
     std::uint64_t last_number_ = 0;
