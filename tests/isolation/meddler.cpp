@@ -24,8 +24,9 @@ const std::vector<Counter> counters(3);
 const auto behind_pointer = std::make_unique<std::map<int, int>>();
 const auto aligned = std::make_unique<AlignedCounter>();
 const auto large = std::make_unique<std::vector<int>>(1'000'000);
-const std::unique_ptr<int, void (*)(void*)> from_calloc(
-    static_cast<int*>(std::realloc(std::calloc(1, sizeof(int)), 100 * sizeof(int))), std::free);
+const std::unique_ptr<int, void (*)(void*)> from_calloc(static_cast<int*>(std::realloc(std::calloc(1, sizeof(int)),
+                                                                                       100 * sizeof(int))),
+                                                        std::free);
 
 const auto shared_tariffs = std::make_shared<const std::map<std::string, int>>(std::map<std::string, int>{{"day", 30}});
 const std::locale with_commas(std::locale(std::locale::classic(), new Commas), new std::ctype<char>);
