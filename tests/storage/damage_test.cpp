@@ -77,6 +77,7 @@ TEST_F(DamageTest, AnOldSegmentIsNotScannedAgainUnlessItsSortedCopyIsDamaged) {
 }
 
 TEST_F(DamageTest, AnOldSegmentIsReadWithoutRoomToSortIt) {
+    stopped.insert(1);  // Or it would be asked for a snapshot, which would take the entries' place.
     for (int write = 0; write < 3; ++write) {
         append(1, 150'000);
         append(1, 150'000);
