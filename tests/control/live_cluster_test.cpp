@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/os/file.hpp"
+#include "support/eventually_answered.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -18,17 +19,6 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 using testing::SizeIs;
-
-// A host that has just been started does not listen yet.
-bool eventually_answered(const std::function<bool()>& condition) {
-    return eventually([&] {
-        try {
-            return condition();
-        } catch (const rest::Unreachable&) {
-            return false;
-        }
-    });
-}
 
 template <std::size_t Boxes>
 class LiveCluster : public testing::Test {

@@ -5,7 +5,7 @@
 #include "io/storage/scan.hpp"
 #include "storage/bad_sector.hpp"
 #include "storage/store_fixture.hpp"
-#include "support/eventually.hpp"
+#include "support/eventually_answered.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::storage {
@@ -39,7 +39,7 @@ TEST(Damage, AShardStopsIfItsOnlyDiskHasLostTheEndOfItsJournal) {
     cut_off_last_write(lane_of(cluster, last_holder));
     cluster.start_all();
 
-    EXPECT_TRUE(eventually(
+    EXPECT_TRUE(support::eventually_answered(
         [&] { return serialize(cluster.status().at("alerts")).find("shard 0 is stopped") != std::string::npos; }));
     EXPECT_FALSE(cluster.status().at("healthy").as_bool());
 }
