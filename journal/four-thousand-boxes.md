@@ -8,6 +8,9 @@ costs measured elsewhere. The load assumed is one node and one lane a box, and 5
 half-second pause goes first, and then the council's thread. On paper the steady data path survives, at a higher
 price. But [the one try](separate-machines.md) of 400 loaded boxes, on too few machines, failed as they all dialled each other.
 
+**Since then**, 400 separate machines have carried the full load ([relays.md](relays.md)). That work mends points 2 and 6 below, and part of point 3. At 4,000 boxes a lane
+would have 126 neighbours, and so about 14,000 packets a second at today's beat (reasoned). That is where direct links failed among 400, so such a fleet would need a longer beat or a third hop.
+
 ## The control plane's own work
 
 A small program called the production functions on a healthy map of each size. The figures are the thread's processor
@@ -38,14 +41,14 @@ time in milliseconds on a busy 32-core EPYC virtual machine, at `-O2`: medians o
    makes that 1.1 cores, on that same thread, just when it is needed. A roll call takes 44 ms to send and 22 ms to read
    a majority, whose answers count for only 90 ms, and it is repeated every 40 ms. A box that enters the council must
    first shake hands with 4,000 others, on one thread. *Remedy:* call the roll on a fixed sample, such as etcd's seats,
-   and report only news, with neighbours vouching for the quiet.
+   and report only news, with neighbours vouching for the quiet. *Mended:* the roll is a sample, and quiet reports thin out to one in 2 s.
 3. **Every change is everyone's.** The map is sent whole, and each box syncs it before it acts on it: 580 MB over the
    cluster for each version, and up to 50 versions a second while shards move. It spreads by seven hops, each with a
    heartbeat, a fetch, a decode and, after a death, new rings: roughly 50 to 100 ms. Meanwhile a lane holds back all
    frames from peers with newer epochs, so bystanders pause as well. With one failure for each box in a year, that
    happens eleven times a day, besides every restart. etcd keeps its last 5,000 entries, which is at least 725 MB for
    each seat; its limit of 1.5 MiB on a request is not reached. *Remedy:* send differences, and hold back only the frames
-   of shards whose epoch changed.
+   of shards whose epoch changed. *Partly mended:* a large cluster changes its map four times a second at most, apart from failovers.
 4. **Three slow boxes are normal.** The jury takes more than two slow boxes for a shared cause and waits 3 s. Among 4,000
    that is the usual state, so a stuck disk would be hidden in over 3 s, not 1 s. Its patience also starts again whenever
    any box comes or goes. *Mended:* [patience](patience.md) is now in proportion to the third worst stall. Three boxes that
@@ -64,7 +67,7 @@ time in milliseconds on a busy 32-core EPYC virtual machine, at `-O2`: medians o
    So most of this cost has arrived by 400. Answers to pings add up to 6,000 packets a second at 4,000. Links are never
    closed for being idle, so each lane holds 4,000 TLS connections: up to 1.1 GB at the 273 KB measured for each end, and a
    restarted box must make them all again. *Remedy:* forward through one of 63 groups, which costs a hop and leaves 126
-   links. Measured, the rise from 25 to 100 boxes did not show: 0.27 cores a box at both, though the wait grew.
+   links. Measured, the rise from 25 to 100 boxes did not show: 0.27 cores a box at both, though the wait grew. *Mended:* [relays](relays.md).
 7. **Operating.** `tandem status` and each open dashboard ask every box; `tandem ps` asks every shard. Each box's file
    lists all boxes (24 kB at 400), so `tandem init` writes 0.9 GB. Restarting boxes one at a time, at 10 s each, takes
    eleven hours. Box ids have 16 bits and are never reused, and removed boxes stay in the map and in heartbeats. With
