@@ -1,5 +1,7 @@
 # Commit on every member, with the map kept outside
 
+This describes 0.4.0. [Another design](any-three-of-four.md) has replaced it.
+
 **Problem.** An acknowledged input must survive the loss of any two of its three boxes at once.
 
 | Option | Verdict (reasoned) |

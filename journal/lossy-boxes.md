@@ -1,5 +1,7 @@
 # A box that loses packets is known by TCP's count
 
+This describes 0.4.0. [Another design](busy-or-dead.md) has replaced it.
+
 **Problem.** A box that lost a fifth or more of its packets stayed in. Its heartbeats mostly arrived in time, and its stalls were excused for
 2 s, because it was [copying](patience.md). [Rerouting](slow-copies.md) took its copies away a few shards at a time, so a repair beside it
 took 2 to 3 s and sometimes more. One run had waited 5.21 s.

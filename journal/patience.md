@@ -1,5 +1,7 @@
 # Patience: failing over only where it helps
 
+This describes 0.4.0. [Another design](busy-or-dead.md) has replaced it.
+
 **Problem.** Sound boxes were taken down for being slow, and each such failover started more copying on boxes that were
 already busy. On [separate machines](separate-machines.md) one loss became a chain of twelve, with waits of 42 s, and an
 overloaded cluster of 400 took down 184. A [200 MB process](real-faults.md#the-check-repeated) was handed on 24 times.

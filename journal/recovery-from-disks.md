@@ -39,7 +39,7 @@ shipped to two and written again, although the joiners then got a snapshot that 
 
 | Option | Verdict |
 |---|---|
-| Count the whole recovered log as committed | Spin refutes it (`RECOVERY_SHIPS_NOTHING`): an entry that one disk alone held is let out, and two more losses leave a hole |
+| Count the whole recovered log as committed | The Spin model of 0.4.0 refutes it: an entry that one disk alone held is let out, and two more losses leave a hole |
 | Hold all outputs until three copies are complete | Reasoned. It must outlive a change of primary, so it needs a flag in the map |
 | **Count as committed what two other disks could also rebuild** | Chosen. Keepers keep their files until three copies are complete, so this is as safe as any repair. Only the last few entries are shipped |
 

@@ -84,7 +84,8 @@ Contests brought those within reach. The table has the seeds needed for five fin
 | `any-two-answers-do` | 73 | `refused-primary-waits`, a bug of progress | Three in 1,000 |
 | `restart-fences-too-little` | 187 | `late-answer-counts` | One in 1,000 |
 
-`promise-does-not-bind` and `snapshot-clears-the-log` break an invariant, which ends the run.
+`promise-does-not-bind` and `snapshot-clears-the-log` break an invariant, which ends the run. Later, none of 2,486 seeds found `late-answer-counts`,
+so that switch gave way to a stepped test, `Commit.AnAnswerFromAnEndedTermCountsForNothing`.
 
 "A conflict truncates the log" has no switch. The journal only grows, so a cut loses nothing from the disk. Two imitations, cutting at an entry that is sent again and forgetting
 what was logged before a gap, failed none of 1,000 seeds. Nor can a conflict overwrite one slot, as there are none; `logs-compared-by-index` is its nearest relative.

@@ -1,5 +1,7 @@
 # A repair that crawls is given to two other boxes
 
+This describes 0.4.0. [Another design](busy-or-dead.md) has replaced it.
+
 **Problem.** [Acknowledgements wait for the third copy](repair-holds-acknowledgements.md), but only commits were watched. A box that
 lost a fifth of its packets still passed small frames in time, while its copies took seconds. An hour's soak met that once (5.6 s). A
 scenario aimed at it, `lossy_joiner`, failed 7 of 8 runs of 0.2.0, with waits of 6.1 to 9.0 s. A disk with syncs of 0.03 to 0.35 s did the same.

@@ -22,6 +22,3 @@ foreach(bug IN LISTS bugs)
              COMMAND tandem-simulate --plant ${bug} --from 0 --failures 1 --threads 1 --seconds 600)
     set_tests_properties(planted.${bug} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ (failed|crashed)" TIMEOUT 900)
 endforeach()
-
-# The seeds find this one too seldom for a test. See journal/restating-the-stories.md.
-set_tests_properties(planted.late-answer-counts PROPERTIES DISABLED ON)

@@ -61,8 +61,7 @@ void Replicator::ship(Follower& follower) {
 Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, bool unbroken) {
     const auto follower = std::ranges::find(followers_, from, &Follower::box);
     // A backup may answer long after the term has ended. That answer proves nothing now.
-    const bool is_stale = term != term_ && !TANDEM_PLANTED("late-answer-counts");
-    if (is_stale || follower == followers_.end() || held > replica_.log().last()) {
+    if (term != term_ || follower == followers_.end() || held > replica_.log().last()) {
         ++lane_.figures.frames_dropped;
         return nullptr;
     }
