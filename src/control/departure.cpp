@@ -12,6 +12,7 @@ constexpr std::size_t mass_departure = 3;  // Of those neighbours.
 constexpr Duration notice = 100ms;         // For hearing whether they were told to stop at the same moment.
 
 constexpr Duration seat_patience = 5s;
+constexpr Duration map_patience = 2s;  // A drain outlasts an election in etcd.
 
 }  // namespace
 
@@ -27,7 +28,8 @@ std::vector<BoxId> Departure::begin(const MapPtr& map, Instant now, Duration lim
 }
 
 Departure::Next Departure::next(const Facts& facts, Instant now) {
-    if (now >= deadline_ || !drain_can_help(facts)) return Next::leave;
+    if (facts.map_can_change) needs_map_by_ = now + map_patience;
+    if (now >= std::min(deadline_, needs_map_by_) || !drain_can_help(facts)) return Next::leave;
     const Box& self = facts.map->boxes[self_];
     if (self.state == BoxState::drained) {
         deadline_ = std::min(deadline_, now + seat_patience);
@@ -40,7 +42,7 @@ Departure::Next Departure::next(const Facts& facts, Instant now) {
 }
 
 bool Departure::drain_can_help(const Facts& facts) const {
-    if (!facts.map || !facts.map_can_change) return false;
+    if (!facts.map) return false;
     const std::vector<Box>& boxes = facts.map->boxes;
     if (self_ >= boxes.size() || boxes[self_].incarnation != facts.incarnation) return false;
     std::size_t staying = 0;

@@ -35,6 +35,7 @@ private:
     std::map<BoxId, std::uint64_t> leaving_;  // With the incarnation that said so.
     Instant ask_at_;
     Instant deadline_;
+    Instant needs_map_by_;
     bool asked_ = false;
 };
 

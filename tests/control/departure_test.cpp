@@ -54,6 +54,13 @@ TEST_F(DepartureTest, LeavesAtOnceWhenTooFewBoxesWouldStay) {
     EXPECT_EQ(after(0s), Next::leave);
 }
 
+TEST_F(DepartureTest, ADrainOutlastsAShortLossOfEtcd) {
+    ASSERT_EQ(after(1s), Next::ask_for_drain);
+    facts.map_can_change = false;
+    EXPECT_EQ(after(1s), Next::wait);
+    EXPECT_EQ(after(1s), Next::leave);
+}
+
 TEST_F(DepartureTest, LeavesAtOnceWhenTheMapCannotChange) {
     facts.map_can_change = false;
     EXPECT_EQ(after(0s), Next::leave);

@@ -153,7 +153,11 @@ std::optional<Step> Steward::retire() const {
 std::optional<Step> Steward::hand_over() const {
     const auto own = std::ranges::find(roster_.seats, roster_.steward, &Seat::box);
     if (own == roster_.seats.end()) return std::nullopt;
-    const auto is_better = [&](const Seat& seat) { return works(seat) && drawbacks(seat) < drawbacks(*own); };
+    // A seat that is still starting can lead, but its host would not know, and there would be no steward.
+    const auto is_better = [&](const Seat& seat) {
+        return works(seat) && peer(seat.box).standing.value_or(Standing{}).seat == SeatState::serving &&
+               drawbacks(seat) < drawbacks(*own);
+    };
     const auto heir = std::ranges::find_if(roster_.seats, is_better);
     if (heir == roster_.seats.end()) return std::nullopt;
     return Step{.kind = Step::Kind::hand_over, .seat = *heir};
