@@ -34,6 +34,7 @@ inline constexpr std::uint64_t send_numbers_per_entry = 16;
 // A slow process gets two thirds of a core at most, so that a copy that has fallen behind can catch up.
 inline constexpr Duration slice_time = std::chrono::milliseconds(10);
 inline constexpr Duration slice_period = std::chrono::milliseconds(15);
+inline constexpr Duration timer_overtakes_mail_after = std::chrono::seconds(1);
 inline constexpr Duration slice_arrears = std::chrono::milliseconds(250);
 
 inline constexpr Duration output_age = std::chrono::minutes(5);

@@ -162,6 +162,18 @@ TEST_F(Pressure, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
     EXPECT_EQ(rig.state(a).total, 550);
 }
 
+TEST_F(Pressure, ATimerThatIsASecondLateOvertakesTheMailOfASlowProcess) {
+    constexpr std::int64_t by_timer = 1'000'000;
+    rig.run(b, {{send_each, 50, a}, {toil, 1000}, {add, 1}});
+    rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}});
+    rig.run(a, {{after, 10}, {add, by_timer}});
+    rig.pass(900ms);
+    EXPECT_LT(rig.state(a).total, by_timer);
+    rig.pass(300ms);
+    EXPECT_GT(rig.state(a).total, by_timer);
+    EXPECT_LT(rig.state(a).total, by_timer + 3050);
+}
+
 TEST_F(Pressure, OneThatFloodsItselfLevelsOff) {
     rig.run(a, {{spin, 2, std::string(100'000, 'x')}});
     rig.pass(1s);

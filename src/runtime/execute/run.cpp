@@ -31,8 +31,16 @@ bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     return true;
 }
 
+// A process whose mail never runs out would otherwise get no timer at all.
+bool has_starved_timer(const Process& process, WallTime now) {
+    const std::optional<TimerKey> earliest = process.timers ? process.timers->earliest() : std::nullopt;
+    return earliest && earliest->due <= now - limits::timer_overtakes_mail_after && !process.pressed &&
+           !process.is_parked() && process.ties && process.ties->slice != 0;
+}
+
 bool fire_timer(Turn& turn, Process& process) {
-    if (turn.budget <= 0 || !process.has_timer_to_fire(turn.shard.now)) return false;
+    const WallTime now = turn.shard.now;
+    if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(process, now))) return false;
     --turn.budget;
     fire_earliest_timer(turn, process);
     return true;
