@@ -15,12 +15,13 @@ namespace {
 constexpr std::size_t store_seats = 5;
 
 // How many more of its boxes can fail before no claim can hear enough of every line-up. Negative if that is so now.
-// A box that has restarted does not count until it is complete again, since its disk may be an old one.
+// A box that has restarted does not count until a later term is safe, since its disk may be an old one.
 int slack_of(const Map& map, const ShardPlan& plan) {
     int slack = static_cast<int>(faulty_at_once);
     for (const LineUp& line_up : plan.line_ups) {
         const auto missing = std::ranges::count_if(line_up.members, [&](const Member& member) {
-            return !map.boxes[member.box].serves() || (member.has_held && !member.complete);
+            const bool may_have_restarted = member.has_held && !member.complete && line_up.since < plan.epoch;
+            return !map.boxes[member.box].serves() || may_have_restarted;
         });
         slack = std::min(slack, static_cast<int>(faulty_at_once) - static_cast<int>(missing));
     }
