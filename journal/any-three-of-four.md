@@ -17,7 +17,18 @@ acknowledgements about 2 s. A wrong suspicion cost the same, and on [400 machine
 A commit on three of four meets any two of the four, so a claim needs only two promises. That is why a shard goes on with two members dead,
 as soon as it has a joiner to commit with.
 
-@FIGURES@
+## Who unseats a silent primary
+
+Both forms were run alternately at full size, with one silent kill in each run, on a quiet 32-core machine. The chosen form is `303f5b9`.
+
+| Form | Longest wait, ms | Clients had moved after | Every shard answered after | Cores | Memory |
+|---|---|---|---|---|---|
+| Only the map | 254, 262, 252 | 44 to 53 | 218 to 230 | 14.1 to 15.2 | 24.7 GiB |
+| **Backups take over** | 163, 130, 129 | 52 to 55 | 88 to 96 | 13.7 to 14.3 | 24.6 GiB |
+| The same with `--spares 0`, once, on a machine that lost some time to others | 2,461 | 49 | 229 | 13.8 | 19.9 GiB |
+
+The map's form waits 180 ms for its verdict, which could be shortened, but every wrong verdict then costs a swap and a box's whole share. Under
+[a fleet's delays](fleet-delays.md) it was also the worse. In the run of 163 ms the last console took 116 ms to leave the dead box.
 
 ## Where the rules differ from their first wording
 
@@ -39,6 +50,9 @@ The first wording had line-ups that name each member's disk and incarnation, log
 | A primary that claimed again in a new epoch, and a backup with a higher claim, each waited for the other's promise | A claimant refuses a lower claim, so the primary learns of the higher one |
 | A member that had installed a snapshot reported less than it held | What it holds starts at the snapshot |
 | A source that had lost its copy answered a joiner "not yet" for ever | The joiner moves to the next source |
+
+Real clusters found one more. At a shard's birth all four members claimed within 45 ms of each other, so over half the shards began on the wrong box and were
+handed home a second later. That unsettled several tests, and once handed a shard to a copy that was about to differ. The others now give the home box a second.
 
 We had guessed that the first full-size run would be no worse than 0.4.0's. A kill cost 1.2 s, and a rejoin as much. The protocol was right, but
 [busy lanes were taken for dead](busy-or-dead.md), and their shards were chased from box to box.

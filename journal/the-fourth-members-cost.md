@@ -35,7 +35,7 @@ Each row adds to the one before it.
 | 100 shards | 15.4 | Not taken. The gain is within the noise, and a cluster could grow less |
 
 We had expected compression to be pure waste, as the bare program has none. It pays for itself on the disk. So the primary now compresses each entry once (`2f18c90`), where each of four boxes
-had compressed its journal's writes, and the links carry about half the bytes too. With those changes the load took 14.0 to 15.0 cores, with a p99 of 49 to 54 ms.
+had compressed its journal's writes, and the links carry about half the bytes too. With those changes the load took 14.0 to 15.0 cores, with a p99 of 49 to 54 ms. [The nodes](lean-nodes.md) were made leaner after that.
 
 ## What was not tried
 

@@ -139,7 +139,13 @@ void Lane::on_map(MapPtr map) {
     place_shards(before.get());
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
     lane_.has_election = true;
-    for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) dispatch(from, frames.view());
+    for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) {
+        if (is_known(from)) dispatch(from, frames.view());
+    }
+}
+
+bool Lane::is_known(Endpoint peer) const {
+    return lane_.map && peer.box < lane_.map->boxes.size() && peer.lane < lane_.map->lanes;
 }
 
 void Lane::place_shards(const Map* before) {
@@ -209,7 +215,10 @@ void Lane::start_fetches() {
 }
 
 void Lane::on_packet(Endpoint from, ByteView packet, Traffic traffic) {
-    if (!lane_.map || from.box >= lane_.map->boxes.size() || from.lane >= lane_.map->lanes) return;
+    // Other boxes may hear first that this one is up, and begin to relay through it.
+    if (!lane_.map && awaiting_map_[from].size() + packet.size() <= lane_.tuning.window_bytes)
+        awaiting_map_[from].append(packet);
+    if (!is_known(from)) return;
     if (traffic == Traffic::log) lane_.peers.on_packet(from, lane_.now);
     dispatch(from, packet);
 }

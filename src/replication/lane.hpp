@@ -55,6 +55,7 @@ public:
 private:
     Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }
     Membership* touch(ShardId shard);
+    [[nodiscard]] bool is_known(Endpoint peer) const;
     void place_shards(const Map* before);
     NodeId node_for(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);

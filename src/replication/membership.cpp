@@ -148,7 +148,10 @@ Duration Membership::wait_before_claiming() const {
         lane_.map->boxes[self].state != BoxState::up)
         turns += most_members;
     const bool is_behind = !could_lead() || replica.log().last_position().term < plan().led;
-    return turns * lane_.tuning.claim_stagger + (is_behind ? lane_.tuning.idle_probe_after : Duration{});
+    // Nobody waits for a shard that is not born yet, and any other first primary would have to hand it home.
+    const bool awaits_home = plan().led == Term{} && replica.log().last() == LogIndex{} && self != plan().home;
+    return turns * lane_.tuning.claim_stagger + (is_behind ? lane_.tuning.idle_probe_after : Duration{}) +
+           (awaits_home ? lane_.tuning.settle : Duration{});
 }
 
 void Membership::tend_primary() {

@@ -115,7 +115,7 @@ TEST_F(Commands, AParkedProcessIsShownThenSkipped) {
 
 TEST_F(Commands, DeployKeepsStateMendsAParkedProcessAndRollsBack) {
     for (const int amount : {10, -1}) ASSERT_THAT(add("tally/a", amount), prints("saved"));
-    ASSERT_THAT(cluster.tandem({"deploy", DOUBLING_MODULE}), prints("All 20 shards have switched"));
+    ASSERT_THAT(cluster.tandem({"deploy", DOUBLING_MODULE}), prints("All 40 shards have switched"));
     EXPECT_THAT(cluster.tandem({"resume", "tally/a"}), prints());
     EXPECT_EQ(cluster.state("tally/a"), json::parse(R"({"total":8,"note":"","doubled":1})"));
 

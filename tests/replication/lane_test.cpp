@@ -57,6 +57,26 @@ TEST(Commit, NothingLeavesWhileOnlyTwoDisksHaveTheEntry) {
     }
 }
 
+TEST(Commit, AnAnswerFromAnEndedTermCountsForNothing) {
+    Shard shard;
+    const Term ended = shard.boxes[0].lane->term_led(0).value();
+    shard.line_up({0, 1, 2, 3});
+    shard.run();
+    shard.boxes[2].disk_stuck = shard.boxes[3].disk_stuck = true;
+    answers_to(shard, "a");
+    const auto acknowledge_all = [&](Term term) {
+        Buffer packet;
+        for (LogIndex held = LogIndex{} + 1; held < LogIndex{} + 10; held = held + 1)
+            wire::put_frame<peer::Any>(packet, peer::Ack{0, term, held, true});
+        shard.boxes[0].inbox.emplace_back(2, packet.view());
+        shard.run(20);
+    };
+    acknowledge_all(ended);
+    EXPECT_THAT(shard.boxes[outsider].heard, IsEmpty());
+    acknowledge_all(shard.boxes[0].lane->term_led(0).value());
+    EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
+}
+
 TEST(Commit, AnOpenEntryGathersEventsAndReachesNobody) {
     Shard shard;
     shard.boxes[0].entries = Lane::Entries::leave_open;

@@ -47,7 +47,8 @@ std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& repli
     }
     if (lane.now < lane.hand_home_at) return std::nullopt;
     return best_of(lane, replica, replicator, [&](const Follower& follower) {
-        return follower.box == lane.plan_of(replica.shard()).home && lane.now - follower.steady_since >= settle;
+        return follower.box == lane.plan_of(replica.shard()).home && !follower.differs &&
+               lane.now - follower.steady_since >= settle;
     });
 }
 
