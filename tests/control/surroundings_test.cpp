@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/os/file.hpp"
+#include "support/eventually_answered.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -110,6 +111,7 @@ TEST_F(Surroundings, BoxesThatWereAddedButNeverStartedAreNotNeeded) {
     expect_service();
     black_out();
     cluster.start_all();
+    ASSERT_TRUE(eventually_answered([&] { return cluster.status().is_object(); }));
     expect_service();
     EXPECT_THAT(cluster.tandem({"box", "remove", "b9"}), prints("Removed"));
 }
