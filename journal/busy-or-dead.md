@@ -33,12 +33,36 @@ We considered reporting the age of the oldest unconfirmed message instead. That 
 
 In `two_sick` the sound end of a link was sometimes blamed, as only one of the sick box's links was stalled at that moment. A link is now reported between its stalls too.
 
+## What came back
+
+[A review](checking-the-changed-tests.md) found that stories about slow boxes demanded less than in 0.4.0. The right column is of 24 seeds, or 8 for the slow disk, with a spare and without.
+The scenarios of `tests/faults` were not run for it.
+
+| Story | Before | Change | After |
+|---|---|---|---|
+| Every box turns slow | Up to five sound boxes replaced | A silence waits 0.8 s more while the lanes of three boxes stall | None taken down in 47 runs of 48, and one in the other |
+| A stuck disk among those | Found in 6 s | The limit is twice the common stall and up to 0.5 s, where it was three times | 5.5 s. An earlier version of this change missed 4 s in 4 runs of 48 |
+| A copy stalls its taker | Three or four takers | After one box is set aside, a taker that no commit needs is excused, and so are the reports that trail its stall | One taken down |
+| A slow disk | Six failovers; back in 31 s | The box writes its map again and again, and its probation waits while that takes over 0.25 s | One; back in 2 s |
+| A lossy box | Two or three failovers; back in 31 s | Probation waits while half of its links miss four echoes, and begins at 2 s | One; back in 5 s |
+| Two lossy boxes of four | Five failovers | The same | Four at most |
+
+A failed trial only holds up probation, and only for two minutes. At first a slow trial write counted as a stall, and then the box was not let in even when it was the third that was needed.
+With a probation of 0.5 s, and more than half of the links late, the lossy box still came back in 12 runs of 16.
+
+Two other measures of overload failed. The rise of the stall limit delayed real deaths just after a start of 45 boxes, on one seed.
+The median box's stall, with no memory, let sound boxes go in all 48 runs.
+
+**Wrong guess:** that the sound boxes went for their stalls, and needed a longer limit where a verdict costs a copy. In the two runs that we traced, every one of them was `silent`.
+
+**Not cured:** with no spare, a lane that is busy for 1.8 s is still replaced. Reports do not tell a busy lane from a stuck one, and a stuck one must be hidden within a second.
+
 ## What is left
 
 | Where | Rules |
 |---|---|
 | A lane | A partner is missed when it is late and its box answers no ping. It is missed after a second if the box does answer. Patience follows the middle partner's lateness. A lane's own stalls count against nobody. A link's stalls add up. A shard that keeps changing primaries doubles its waits |
-| The coordinator, on silence | Several neighbours accuse a box. Nobody has heard of it. The verdict waits longer on a noisy fleet. A majority must have reported first |
-| The coordinator, on stalls | A disk or lane is over the limit, or a link over twice that. The limit is three times what two faulty boxes cannot explain, with a cap. A silence or a return explains earlier stalls. The end with more stalled links is blamed. Three boxes are always kept. A box that takes a copy is spared once two have been set aside. Probation doubles |
+| The coordinator, on silence | Several neighbours accuse a box. Nobody has heard of it. The verdict waits longer on a noisy or slow fleet. A majority must have reported first |
+| The coordinator, on stalls | A disk or lane is over the limit, or a link over twice that. The limit is two to three times what two faulty boxes cannot explain, with a cap. A silence or a return explains earlier stalls. The end with more stalled links is blamed. Three boxes are always kept. A box that takes a copy is spared once two have been set aside, or one if no commit needs it. Probation doubles, and waits for a trial of the disk or the links |
 
-That is 17 rules and about 30 constants. They take 835 lines, where the files that they replaced had 989, so the gain is in cases far more than in length.
+That is about 20 rules and 30 constants. Before the changes of the last section they took 835 lines, where the files that they replaced had 989, so the gain is in cases far more than in length.

@@ -8,16 +8,13 @@ Where it was not, the old demand was put back and run. The scenarios of `tests/f
 
 ## Still looser than 0.4.0
 
-The system does not meet these old demands. Figures are of the simulator at `993bc8b` or `303f5b9`, on the three seeds that CI runs unless more are named.
+The system does not meet these old demands. It failed more of them [until it was changed](busy-or-dead.md#what-came-back). Figures from before that are of the simulator at `993bc8b` or `303f5b9`, on the three seeds that CI runs unless more are named.
 
 | Story | 0.4.0 demanded | What happens | The bound now |
 |---|---|---|---|
-| Every box turns slow | No box is taken down | With no spare, three to five sound boxes are replaced. With one, none is on six seeds of eight, and two are on the others | Six, or four with a spare |
-| A stuck disk among those | Found in 4 s | Missed on all three seeds with a spare, and on four of eight without | 6 s |
+| A stuck disk while every box is slow | Found in 4 s | It sometimes takes longer: 5 s on one seed that CI runs | 5.5 s |
 | A lane is busy for 1.8 s, with no spare | The box stays | It is replaced, and 200 kB are copied. Clients wait under 1 s, where they waited the 1.8 s | No bound on bytes |
-| A copy stalls whoever takes it | One taker, or two if disks stall | Three, or four with no spare | Those numbers |
-| A slow disk, or a lossy box | One failover; back 2 s or 5 s after it is well | Six failovers in 40 s for the disk, and two or three in 30 s for the loss | Seven and six, and back in 31 s. Copying is bounded below |
-| Two lossy boxes of four, with no spare | Four failovers | Five on one seed | Six. Copying is bounded below |
+| A copy stalls whoever takes it | No taker is taken down, or one if disks stall | One in either case. With no spare a second joiner makes three takers | One taken down; two takers, or three with no spare |
 | Reads that wait on a slow disk after a blackout | 16 | Not measured. A host now reads each of its shards at its start | 16 more than its shards, which hardly tests that recoveries take turns |
 
 ## Made strict again
@@ -27,7 +24,6 @@ The system does not meet these old demands. Figures are of the simulator at `993
 | The slow disk | Two thirds of its load, and any bound on copying | The four old cases have the old load. No more is copied than the box's share once, as for one failover: at most 70% of that was |
 | The lossy box | Any bound on copying | The same bound: at most 57% of it was |
 | Two lossy boxes, with no spare | Any bound on copying | Two shares |
-| Every box slow, with no spare | Any bound on replacements | Six, which only keeps it from getting worse |
 | The five seeds that had once failed | They were dropped | They run |
 | `Commit.TwoMembersCommitNothing`, and lost entries that a commit needs | Both were dropped | Both are back |
 | The placement after a death | The bound of 200 primaries on a box | It is back |

@@ -22,8 +22,8 @@ and most rules for slowness were deleted. Twenty stories then failed. Each was f
 | With every box slow, the stalls of links set a limit of 7 s for a stuck disk | They count half, as they do in the verdict |
 | The simulated map store took a cut-off box's seat away with no successor, which the real one no longer does | It follows the real one |
 
-**Not cured:** a box that is down writes no log, so a slow disk or a lossy link looks well, and is tried again. Trial writes and TCP's counters
-did know, at the cost of rules of their own. The stories now bound what those tries cost: under 100 ms for a slow disk.
+**Not cured then,** but [since](busy-or-dead.md#what-came-back): a box that is down writes no log, so a slow disk or a lossy link looks well, and is tried again. Trial writes and TCP's counters
+did know, at the cost of rules of their own. The stories bounded what those tries cost: under 100 ms for a slow disk.
 
 ## Every story that was changed
 

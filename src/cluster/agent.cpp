@@ -90,11 +90,12 @@ private:
         const MapPtr& map = maps_.newest();
         return map && config_.self < map->boxes.size() ? &map->boxes[config_.self] : nullptr;
     }
-    // With no shards it has no stalls either, so it must try every link to show that the trouble is over.
-    [[nodiscard]] bool must_probe() const {
+    [[nodiscard]] bool is_down_for(BoxFault fault) const {
         const Box* own = own_entry();
-        return own != nullptr && own->state == BoxState::down && own->fault == BoxFault::unreachable;
+        return own != nullptr && own->state == BoxState::down && own->fault == fault;
     }
+    // With no shards it has no stalls either, so it must try every link to show that the trouble is over.
+    [[nodiscard]] bool must_probe() const { return is_down_for(BoxFault::unreachable); }
 
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
     [[nodiscard]] bool knows_the_time(Instant now) const {
@@ -115,6 +116,7 @@ private:
         const Duration gap = config_.tuning.heartbeat;
         next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
         detector_.weigh_lateness(neighbours());
+        if (is_down_for(BoxFault::stuck_disk)) maps_.try_disk(now);
         const agent_frame::News news = roster_.digest(now);
         for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
         const auto answering =
@@ -149,6 +151,7 @@ private:
         agent_frame::Report seen{.recorded = own->incarnation,
                                  .in_touch = roster_.in_touch(now),
                                  .ready = knows_the_time(now) && (!must_probe() || reaches_all(now)),
+                                 .fails_trial = fails_trial(now),
                                  .disk_stall = maps_.journal_stall(now)};
         for (const BoxId box : neighbours()) {
             const Instant deadline = detector_.deadline(box);
@@ -159,6 +162,19 @@ private:
             }
         }
         wake_ = std::min(wake_, reporter_.tick(std::move(seen), coordinators_, now));
+    }
+
+    bool fails_trial(Instant now) {
+        if (is_down_for(BoxFault::stuck_disk)) return maps_.write_time(now) > config_.tuning.stall / 2;
+        if (!must_probe()) return false;
+        std::size_t heard = 0;
+        std::size_t late = 0;
+        for (const BoxId box : neighbours()) {
+            if (!roster_.hears_of(box, now)) continue;
+            ++heard;
+            if (detector_.is_late(box, now)) ++late;
+        }
+        return late > 0 && 2 * late >= heard;
     }
 
     bool reaches_all(Instant now) {

@@ -15,7 +15,7 @@ struct ClusterTuning {
 
     Duration heartbeat = Ms(40);
     Duration silence = Ms(180);            // Until an observer accuses a box. Longer on a link that has been noisy.
-    Duration silence_if_noisy = Ms(1000);  // Until a box is dropped while many come and go, if shards have spares.
+    Duration silence_if_noisy = Ms(1000);  // Until a box is dropped while many stall, or come and go with spares.
     Duration out_of_touch = Ms(1000);      // Until a box that nobody has heard of counts as absent.
     Duration report = Ms(250);             // Between a box's reports, unless it has news.
     Duration stall = Ms(500);              // Until a disk, a lane or a link that does not move counts against its box.

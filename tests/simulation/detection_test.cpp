@@ -163,8 +163,7 @@ TEST_P(EitherWay, EachFaultOfOneBoxIsHidden) {
     }
 }
 
-// A box that is down writes nothing, so only trying it shows whether its disk is still slow.
-TEST_P(EitherWay, ASlowDiskCostsOnePauseAndIsTriedEverMoreSeldom) {
+TEST_P(EitherWay, ASlowDiskCostsOnePauseAndStaysOutUntilItIsQuickAgain) {
     for (const Duration per_sync : {350ms, 800ms}) {
         for (BoxId slow = 0; slow < 4; ++slow) {
             SCOPED_TRACE(fmt::format("b{}, {} s", slow, seconds(per_sync)));
@@ -177,11 +176,12 @@ TEST_P(EitherWay, ASlowDiskCostsOnePauseAndIsTriedEverMoreSeldom) {
             if (!has_spare()) story.workload.history().excuse({}, cluster.world().now());
             EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
             cluster.run_for(37500ms);
-            EXPECT_LE(cluster.map().failovers, 7);
+            EXPECT_EQ(cluster.map().failovers, 1);
+            EXPECT_FALSE(cluster.map().boxes[slow].serves());
             const std::uint64_t copied = cluster.bytes_copied();
             EXPECT_THAT(story.boxes_ever_down(), ElementsAre(slow));
             cluster.host(slow)->slow_disk_down({});
-            EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[slow].serves(); }, 31s));
+            EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[slow].serves(); }, 2s));
             EXPECT_LT(story.finish(), 100ms);
             EXPECT_LE(copied, story.bytes_of_share(slow));
         }
@@ -250,9 +250,8 @@ TEST(Detection, ASlowDiskThatIsOutComesBackIfTooFewAreLeft) {
     ASSERT_THAT(story.boxes_ever_down(), ElementsAre(3));
     cluster.power_off(1);
     EXPECT_TRUE(cluster.run_until([&] { return cluster.healthy(); }));
-    const std::uint32_t failovers = cluster.map().failovers;
     cluster.run_for(10s);
-    EXPECT_EQ(cluster.map().failovers, failovers);
+    EXPECT_EQ(cluster.map().failovers, 2);
     cluster.start(1);
     EXPECT_TRUE(cluster.run_until([&] { return !cluster.map().boxes[3].serves(); }, 20s));
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(1, 3));

@@ -59,7 +59,7 @@ TEST_P(EitherWay, ALaneThatRunsForLongIsHiddenAndASpareSavesItsCopies) {
     EXPECT_LT(story.finish(), has_spare() ? 600ms : 1s);
 }
 
-TEST_P(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
+TEST_P(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
     story.promise_no_pause();
     const auto labour = [&](Duration length) {
         for (Duration done{}; done < length; done += 100ms) {
@@ -69,18 +69,12 @@ TEST_P(Overload, EveryBoxBeingSlowIsLearntButAStuckDiskAmongThemIsFound) {
             cluster.run_for(100ms);
         }
     };
-    // Until the longer pauses have been learnt, each looks like a death, and a spare hides only one.
-    labour(8s);
-    EXPECT_THAT(story.boxes_replaced(), SizeIs(testing::Le(has_spare() ? 4 : 6)));
-    const std::set<BoxId> replaced = story.boxes_replaced();
-    const std::uint32_t failovers = cluster.map().failovers;
-    labour(22s);
-    EXPECT_EQ(story.boxes_replaced(), replaced);
-    EXPECT_EQ(cluster.map().failovers, failovers);
+    labour(30s);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
     cluster.set_disk_stuck(7, true);
-    labour(6s);
+    labour(5500ms);
     EXPECT_EQ(cluster.map().boxes[7].fault, BoxFault::stuck_disk);
-    EXPECT_EQ(std::ranges::count_if(cluster.map().boxes, &Box::is_set_aside), 1);
+    EXPECT_THAT(story.boxes_ever_down(), ElementsAre(7));
     story.finish();
 }
 
@@ -123,7 +117,7 @@ TEST_P(Overload, ThreeDisksThatStickForGoodAreRemovedInTheEnd) {
     EXPECT_THAT(story.boxes_ever_down(), ElementsAre(3, 6, 9));
 }
 
-TEST_P(EitherWay, ACopyThatStallsItsTakerIsHandedOnTwiceAtMost) {
+TEST_P(EitherWay, ACopyThatStallsItsTakerIsHandedOnOnlyOnce) {
     for (const bool is_disk : {false, true}) {
         Options options = boxes(12);
         options.shards = 1;
@@ -138,8 +132,8 @@ TEST_P(EitherWay, ACopyThatStallsItsTakerIsHandedOnTwiceAtMost) {
             cluster.set_disk_stuck(box, true);
             cluster.world().after(8s, [&cluster, box] { cluster.set_disk_stuck(box, false); });
         });
-        EXPECT_THAT(story.boxes_ever_down(), SizeIs(testing::Le(takers + 1)));
-        EXPECT_THAT(takers, testing::AllOf(testing::Ge(1), testing::Le(has_spare() ? 3 : 4)));
+        EXPECT_THAT(story.boxes_ever_down(), SizeIs(testing::Le(2)));
+        EXPECT_THAT(takers, testing::AllOf(testing::Ge(1), testing::Le(has_spare() ? 2 : 3)));
         EXPECT_TRUE(cluster.healthy());
     }
 }

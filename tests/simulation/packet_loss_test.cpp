@@ -1,4 +1,4 @@
-// A box that loses packets is tried ever more seldom.
+// A box that loses packets is taken out and kept out, unless the cluster cannot do without it.
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -13,17 +13,18 @@ Options slow_to_accuse(Options options) {
     return options;
 }
 
-TEST_P(EitherWay, ALossyBoxIsTriedEverMoreSeldomAndReturnsWhenItsLinksAreSound) {
+TEST_P(EitherWay, ALossyBoxGoesOnceAndReturnsWhenItsLinksAreSound) {
     Story story(slow_to_accuse(boxes(5)), {.cells = 40, .gap = 20ms});
     Cluster& cluster = story.cluster;
     story.workload.start();
     cluster.network().set_weather(3, lossy);
     cluster.run_for(30s);
     EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(3));
-    EXPECT_LE(cluster.map().failovers, 6);
+    EXPECT_FALSE(cluster.map().boxes[3].serves());
+    EXPECT_EQ(cluster.map().failovers, 1);
     const std::uint64_t copied = cluster.bytes_copied();
     cluster.network().heal_all();
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[3].serves(); }, 31s));
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[3].serves(); }, 5s));
     story.finish();
     EXPECT_LE(copied, story.bytes_of_share(3));
 }
@@ -34,7 +35,7 @@ TEST_P(EitherWay, TwoLossyBoxesOfFourSeldomTakeEachOthersPlace) {
     story.promise_no_pause();
     for (const BoxId box : {2, 3}) story.cluster.network().set_weather(box, lossy);
     story.cluster.run_for(30s);
-    EXPECT_LE(story.cluster.map().failovers, 6);
+    EXPECT_LE(story.cluster.map().failovers, 4);
     const std::uint64_t copied = story.cluster.bytes_copied();
     story.cluster.network().heal_all();
     story.finish();

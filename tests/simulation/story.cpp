@@ -38,13 +38,14 @@ Duration Story::finish() {
 }
 
 std::uint64_t Story::bytes_of_share(BoxId box) {
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    const auto holds_its_share = [&] { return cluster.map().boxes[box].serves() && cluster.at_rest(); };
+    EXPECT_TRUE(cluster.run_until(holds_its_share));
     cluster.crash(box);
     cluster.machine(box).disk = {};
     const std::uint64_t before = cluster.bytes_copied();
     cluster.start(box);
     cluster.run_for(1s);
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    EXPECT_TRUE(cluster.run_until(holds_its_share));
     return cluster.bytes_copied() - before;
 }
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr int noise_fade = 128;  // By this fraction for each heartbeat, so that it halves in a few seconds.
 constexpr int lateness_factor = 3;
+constexpr int echoes_missed = 4;
 
 Duration faded(Duration length) {
     return length - length / noise_fade;
@@ -81,6 +82,10 @@ Instant Detector::deadline(BoxId box) {
     // An echo waits for the other box's next heartbeat, and a delay in either direction holds it up.
     const Instant heard = std::min(link.heard, link.echoed + 2 * tuning_.heartbeat);
     return heard + std::max({tuning_.silence, link.noise * 4 / 3, common_limit_});
+}
+
+bool Detector::is_late(BoxId box, Instant now) {
+    return now - link_to(box).echoed > echoes_missed * tuning_.heartbeat;
 }
 
 bool Detector::answers(BoxId box, Instant now) {

@@ -28,6 +28,8 @@ public:
     // When the box is to be accused unless it is heard again. Far ahead if it has never been heard.
     [[nodiscard]] Instant deadline(BoxId box);
     [[nodiscard]] bool answers(BoxId box, Instant now);
+    // Whether several echoes in a row are overdue, as while a lost packet waits to be sent again.
+    [[nodiscard]] bool is_late(BoxId box, Instant now);
 
 private:
     struct Link {

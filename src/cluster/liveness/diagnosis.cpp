@@ -13,7 +13,6 @@ constexpr std::size_t fewest_accusers = 2;
 constexpr std::size_t enough_accusers = faulty_at_once + 1;
 constexpr int reports_missed = 3;
 constexpr std::size_t longest_roll = 49;
-constexpr int outlier_factor = 3;
 constexpr std::chrono::seconds stalls_remembered{2};
 
 Duration own_stall(const agent_frame::Report& report) {
@@ -30,6 +29,15 @@ bool takes_a_copy(const Map& map, BoxId box) {
     return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
         const Member* member = plan.find(box);
         return member != nullptr && !member->has_held;
+    });
+}
+
+// Whether a shard that it holds would have too few holders without it.
+bool is_relied_on(const Map& map, BoxId box) {
+    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
+        const Member* member = plan.find(box);
+        return member != nullptr && member->has_held &&
+               std::cmp_less_equal(std::ranges::count(plan.members(), true, &Member::has_held), copies_per_shard);
     });
 }
 
@@ -56,9 +64,12 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     if (report.incarnation != last.incarnation || !has_reported_lately(witness, now)) {
         witness.well_since = far_ahead;
     }
+    // Only for so long, since every disk or link of the cluster may be as bad.
+    if (report.fails_trial && now - witness.set_aside < tuning_.forgiveness) witness.well_since = far_ahead;
     const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
+    if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
     witness.report = std::move(report);
     witness.received = now;
     return news;
@@ -101,12 +112,15 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         const Witness& witness = witnesses_[box];
         if (has_reported_lately(witness, now)) conditions[box].report = &witness.report;
     }
-    const Duration delay = map.spares > 0 && is_noisy(map) ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
+    // Boxes that are short of processor time pause too, and such a pause explains none of their stalls.
+    const bool is_slow = is_overloaded(map, now);
+    const Duration delay =
+        is_slow || (map.spares > 0 && is_noisy(map)) ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
     for (const BoxId box : roster_.boxes()) {
         Witness& witness = witnesses_[box];
         witness.silent_since = is_silent(box, map, conditions, now) ? std::min(witness.silent_since, now) : far_ahead;
         if (witness.silent_since == far_ahead) continue;
-        witness.was_silent = now;
+        if (!is_slow || now - witness.silent_since >= delay) witness.was_silent = now;
         if (witness.is_down || now - witness.silent_since >= delay) conditions[box].fault = BoxFault::silent;
     }
     judge_stalls(map, conditions, now);
@@ -125,6 +139,13 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         condition.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
     }
     return conditions;
+}
+
+bool Diagnosis::is_overloaded(const Map& map, Instant now) const {
+    const auto stalls = [&](BoxId box) {
+        return map.boxes[box].serves() && now - witnesses_[box].lane_stalled < stalls_remembered;
+    };
+    return std::cmp_greater(std::ranges::count_if(roster_.boxes(), stalls), faulty_at_once);
 }
 
 bool Diagnosis::is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions, Instant now) const {
@@ -192,12 +213,15 @@ Duration Diagnosis::usual_stall(Instant now) const {
 void Diagnosis::learn_stall_limit(std::vector<Trouble> troubles, Instant now) {
     // The limit is for one box, and a link suffers the stalls of two.
     for (Trouble& each : troubles) each.length /= each.is_own() ? 1 : 2;
+    // Short stalls vary more, for their length, than long ones.
+    const auto well_above = [&](Duration stall) { return 2 * stall + std::min(stall, tuning_.stall); };
     const Duration unexplained = longest_unexplained(troubles, faulty_at_once);
-    const Duration common = std::max(std::min(unexplained, tuning_.longest_stall / outlier_factor), usual_stall(now));
-    while (!common_stalls_.empty() && common_stalls_.back().second <= common) common_stalls_.pop_back();
-    common_stalls_.emplace_back(now, common);
-    while (now - common_stalls_.front().first > stalls_remembered) common_stalls_.pop_front();
-    stall_limit_ = std::max(outlier_factor * common_stalls_.front().second, tuning_.stall);
+    const Duration limit =
+        std::max(std::min(well_above(unexplained), tuning_.longest_stall), well_above(usual_stall(now)));
+    while (!recent_limits_.empty() && recent_limits_.back().second <= limit) recent_limits_.pop_back();
+    recent_limits_.emplace_back(now, limit);
+    while (now - recent_limits_.front().first > stalls_remembered) recent_limits_.pop_front();
+    stall_limit_ = std::max(recent_limits_.front().second, tuning_.stall);
 }
 
 // One that is on probation is let in as soon as it is needed, but is no cure for the fault that it had itself.
@@ -209,14 +233,29 @@ std::size_t Diagnosis::boxes_at_hand(const Map& map, const std::vector<Condition
     }));
 }
 
+// A copy that stalls its taker would otherwise be handed from box to box, and take each one down.
+// A stall that may hold clients up is excused only once more boxes have failed than a short pause is promised for.
+void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, Instant now) {
+    const auto set_aside_lately = std::ranges::count_if(
+        roster_.boxes(), [&](BoxId box) { return now - witnesses_[box].set_aside < tuning_.longest_stall; });
+    if (set_aside_lately == 0) return;
+    for (const Trouble& each : troubles) {
+        if (!takes_a_copy(map, each.awaited)) continue;
+        const bool is_harmless = each.is_own() && each.length >= stall_limit_ && !is_relied_on(map, each.awaited);
+        if (is_harmless || std::cmp_greater_equal(set_aside_lately, faulty_at_once))
+            witnesses_[each.awaited].excused = now;
+    }
+    // Reports tell of a stall for a while after it has ended. No copy excuses one that does not end.
+    for (Trouble& each : troubles) {
+        if (each.is_own() && each.length >= tuning_.longest_stall) continue;
+        each.length = std::min(each.length, now - witnesses_[each.awaited].excused);
+    }
+}
+
 void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
     std::vector<Trouble> troubles = find_troubles(map, conditions, now);
     learn_stall_limit(troubles, now);
-    // A copy that stalls its taker would otherwise be handed from box to box, and take each one down.
-    const auto set_aside_lately = std::ranges::count_if(
-        roster_.boxes(), [&](BoxId box) { return now - witnesses_[box].set_aside < tuning_.longest_stall; });
-    if (std::cmp_greater_equal(set_aside_lately, faulty_at_once))
-        std::erase_if(troubles, [&](const Trouble& each) { return takes_a_copy(map, each.awaited); });
+    excuse_takers(map, troubles, now);
     for (std::size_t taken = 0; taken < faulty_at_once; ++taken) {
         // A link gets twice as long, so that a box's word on itself, which says which end is at fault, comes first.
         const auto excess = [&](const Trouble& each) { return each.length - (each.is_own() ? 1 : 2) * stall_limit_; };

@@ -48,13 +48,16 @@ private:
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
+        Instant lane_stalled = long_ago;
         Instant set_aside = long_ago;
+        Instant excused = long_ago;  // When a stall of it was last put down to a copy.
         Instant returned = long_ago;
         bool is_down = false;
     };
 
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool has_reported_lately(const Witness& witness, Instant now) const;
+    [[nodiscard]] bool is_overloaded(const Map& map, Instant now) const;
     [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions,
                                  Instant now) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const Map& map, const std::vector<Condition>& conditions,
@@ -63,12 +66,13 @@ private:
     void learn_stall_limit(std::vector<Trouble> troubles, Instant now);
     [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions,
                                             BoxFault to_cure) const;
+    void excuse_takers(const Map& map, std::vector<Trouble>& troubles, Instant now);
     void judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
 
     ClusterTuning tuning_;
     const Roster& roster_;
     std::vector<Witness> witnesses_;
-    std::deque<std::pair<Instant, Duration>> common_stalls_;  // Of sound boxes: ever newer and ever shorter.
+    std::deque<std::pair<Instant, Duration>> recent_limits_;  // Ever newer and ever shorter.
     Duration stall_limit_ = tuning_.stall;
     Instant calm_since_ = long_ago;
     Instant boxes_changed_at_ = long_ago;

@@ -30,7 +30,8 @@ void Reporter::excuse(Duration own_stall, Instant now) {
 Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
     const ClusterTuning& tuning = config_.tuning;
     const bool news = seen.accused != last_.accused || seen.in_touch != last_.in_touch || seen.ready != last_.ready ||
-                      seen.recorded != last_.recorded || coordinators != coordinators_;
+                      seen.fails_trial != last_.fails_trial || seen.recorded != last_.recorded ||
+                      coordinators != coordinators_;
     if (news) return {};
     if (new_petitions_) return tuning.swap_gap / 4;
     const Duration limit = tuning.stall / 4;

@@ -26,6 +26,7 @@ void MapHolder::journal_newest(Instant now) {
 
 void MapHolder::on_journaled(Instant now) {
     TANDEM_CHECK(journaling_ != nullptr);
+    last_write_took_ = write_age(now);
     const MapPtr map = std::exchange(journaling_, nullptr);
     const bool is_new = std::exchange(journaled_, map->version) != map->version;
     if (is_new && config_.self < map->boxes.size()) {

@@ -19,12 +19,21 @@ public:
     // count, since a blackout founds it anew from the disks. Among fewer than five boxes, two will do after a few
     // seconds, or no box could be added in place of a stuck one.
     [[nodiscard]] bool is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const;
-    [[nodiscard]] Duration journal_stall(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
+    // A trial write alone holds nothing up.
+    [[nodiscard]] Duration journal_stall(Instant now) const {
+        return journaled_ == version() ? Duration{} : write_age(now);
+    }
+    // How long the last write took, or the one in flight has taken if that is longer.
+    [[nodiscard]] Duration write_time(Instant now) const { return std::max(last_write_took_, write_age(now)); }
 
     // True if it is now the newest.
     bool offer(MapPtr map, ByteView bytes, Instant now);
     void on_journaled(Instant now);
     void on_journaled_at(BoxId box, std::uint64_t version) { journaled_at_[box] = version; }
+    // Writes the map again, so that `write_time` shows how quick the disk is.
+    void try_disk(Instant now) {
+        if (!journaling_) journal_newest(now);
+    }
     void fence(std::uint32_t founding) { founding_ = founding; }
 
     void push_to(BoxId box) { post_.send(box, agent_frame::PushMap{version(), *bytes_}); }
@@ -32,6 +41,7 @@ public:
     void on_version_seen(BoxId at, std::uint64_t version, Instant now);
 
 private:
+    [[nodiscard]] Duration write_age(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
     void journal_newest(Instant now);
 
     AgentConfig config_;
@@ -43,6 +53,7 @@ private:
     std::uint64_t journaled_ = 0;
     boost::container::flat_map<BoxId, std::uint64_t> journaled_at_;  // By the other boxes' heartbeats.
     Instant journal_began_;
+    Duration last_write_took_{};
     Instant fetched_ = long_ago;
     std::uint32_t founding_ = 0;
 };

@@ -70,7 +70,8 @@ private:
     [[nodiscard]] Duration probation(BoxId id) const {
         const bool was_absent = box(id).fault <= BoxFault::restarted;
         if (was_absent && box(id).strikes <= 1) return {};
-        const unsigned doublings = std::min(box(id).strikes, most_strikes) + (was_absent ? 0U : 1U);
+        unsigned doublings = std::min(box(id).strikes, most_strikes) + (was_absent ? 0U : 1U);
+        if (box(id).fault == BoxFault::unreachable) doublings += 2;  // A lossy link has lucky seconds.
         return std::min(tuning_.longest_probation, tuning_.probation * (1U << doublings) / 2);
     }
 
