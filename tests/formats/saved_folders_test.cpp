@@ -47,10 +47,10 @@ protected:
     LocalCluster& cluster() { return *cluster_; }
     rest::Client& client() { return *client_; }
     json::value inspect(const std::string& name) { return client().get(rest::process_path(name)); }
-    json::value post(const std::string& name, std::int64_t seq) {
+    json::value post(const std::string& name, std::int64_t seq, std::int64_t amount) {
         return client().ask({"POST",
                              rest::process_path(name) + "/inputs/Post",
-                             R"({"amount":1})",
+                             serialize(json::object{{"amount", amount}}),
                              {{"Tandem-Producer", "clerk"}, {"Tandem-Seq", std::to_string(seq)}}});
     }
 
@@ -63,10 +63,10 @@ protected:
             const json::value record = rest::parse_json(reader.next(patience).value().data);
             ASSERT_EQ(record.at("body").at("total"), number * (number + 1) / 2);
         }
-        const json::value repeat = post(name, inputs);
+        const json::value repeat = post(name, inputs, inputs);
         EXPECT_EQ(repeat.at("status"), "duplicate");
         EXPECT_EQ(repeat.at("reply").at("total"), total);
-        EXPECT_EQ(post(name, inputs + 1).at("reply").at("total"), total + 1);
+        EXPECT_EQ(post(name, inputs + 1, 1).at("reply").at("total"), total + 1);
     }
 
     // Until then primaries move, and a repeat that meets a move is answered `saved`.
@@ -132,7 +132,7 @@ TEST_P(SavedFolders, OpenWhole) {
     for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(2), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(2, 3), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tandem::support
