@@ -16,6 +16,11 @@ endforeach()
 list(TRANSFORM bugs REPLACE ".*\"" "")
 list(REMOVE_DUPLICATES bugs)
 
+# These test the checkers, so the sanitizers have nothing to add.
+if(TANDEM_SANITIZE)
+    return()
+endif()
+
 # Each test ends at the first seed that finds its bug.
 foreach(bug IN LISTS bugs)
     add_test(NAME planted.${bug}
