@@ -65,29 +65,12 @@ public:
     }
 
 private:
-    friend class BorrowedBuffer;
-
     void make_room(std::size_t count);
 
     char* storage_ = nullptr;
     char* begin_ = nullptr;
     char* end_ = nullptr;
     char* limit_ = nullptr;
-};
-
-// A buffer in memory that is not its own. It must not outgrow that.
-class BorrowedBuffer {
-public:
-    BorrowedBuffer(char* memory, std::size_t capacity) {
-        buffer_.storage_ = buffer_.begin_ = buffer_.end_ = memory;
-        buffer_.limit_ = memory + capacity;
-    }
-    ~BorrowedBuffer() { buffer_.storage_ = nullptr; }
-
-    Buffer& buffer() { return buffer_; }
-
-private:
-    Buffer buffer_;
 };
 
 }  // namespace tandem
