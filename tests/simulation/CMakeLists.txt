@@ -9,6 +9,11 @@ target_link_libraries(tandem-simulate PRIVATE tandem_planted tandem_trials)
 tandem_test(simulation tandem_trials)
 target_sources(simulation_test PRIVATE story.cpp)
 
+# The sanitizers see every story once, which is enough for them.
+if(TANDEM_SANITIZE)
+    return()
+endif()
+
 # So that no story passes on its own seed alone. The large ones, and those that draw many seeds themselves, are left out.
 foreach(seed 1 2)
     foreach(part RANGE 3)
