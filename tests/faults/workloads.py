@@ -154,7 +154,7 @@ def large_state(stage: Stage) -> None:
     pressure = Pressure(stage)
     pressure.hoard(200)
     holders = stage.holders("sink/0")
-    source, strangers = [holders[0].index], stage.others(*holders)
+    source, strangers = [holders[0].index, holders[2].index], stage.others(*holders)
     with stage.excused(), dead(stage, holders[1]):  # Acknowledgements wait for the copy, which is slow on purpose.
         with stage.network.dropping(links(source, strangers), faster_than(30)):
             time.sleep(3)
