@@ -74,3 +74,9 @@ had been a reader's gateway, and subscribing again had counted as changing 41 pr
 
 Base and increment then come from different copies, so the tables carry a checksum of which process is at which place, and of which keys there are. A copy that fails it,
 or was ever found to differ, is sent a whole snapshot.
+
+## Due snapshots once starved the journal's trimming
+
+Snapshots that were only due were at first counted against the journal's budget for snapshots. Under the scenario `overload`, one slow shard saved more
+than the journal wrote, so no other shard was ever asked, and the disks went from 1.1 to 2.3 GB in 45 s without levelling off. A run on a faster machine
+had passed, and we took the failure for a slow start until a second one showed it. Now only a save that frees the oldest segment is counted.

@@ -28,6 +28,8 @@ protected:
             position.index = position.index + 1;
             for (ShardId shard = 0; shard < active_shards; ++shard) retention.note_entry(shard, position);
             retention.note_written(write_bytes);
+            if (unasked_bytes != 0 && write % 10 == 0)
+                retention.end_save(0, retention.begin_save(0, unasked_bytes), position);
             const int asks = answer_asks();
             std::erase_if(segments, [&](Serial segment) { return retention.release(segment); });
             lap = {lap.asks + asks, std::max(lap.most_asks_at_once, asks),
@@ -50,8 +52,14 @@ protected:
     Serial serial = 0;
     Position position{Term{1}, {}};
     std::uint64_t snapshot_bytes = 10;
+    std::uint64_t unasked_bytes = 0;  // What shard 0 saves after every tenth write.
     std::set<ShardId> ignore_once;
 };
+
+TEST_F(RetentionTest, AShardThatSavesAgainAndAgainKeepsNoOtherFromItsTurn) {
+    unasked_bytes = 20 * write_bytes;
+    for (int count = 0; count < 6; ++count) EXPECT_LE(run_lap(shards).most_segments, 20) << count;
+}
 
 TEST_F(RetentionTest, EachShardIsAskedAboutOnceALapAndNeverInABurst) {
     for (int count = 0; count < 6; ++count) {

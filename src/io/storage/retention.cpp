@@ -41,9 +41,13 @@ Retention::Stamp Retention::begin_save(ShardId shard, std::uint64_t bytes) {
     ++saving.saves_in_flight;
     const auto cost = static_cast<Clock>(3 * bytes / 2);
     const Clock paid_at = std::max(paid_at_, now_) + cost;
-    // Saves that were not asked for take the place of others. But they go on while no journal is written, so what they
-    // run up is bounded.
-    paid_at_ = saving.last_asked ? paid_at : std::max(paid_at_, std::min(paid_at, now_ + cost + target_ / 4));
+    if (saving.last_asked) {
+        paid_at_ = paid_at;
+    } else if (!segments_.empty() && needs(shard, segments_.begin()->first)) {
+        // Such a save takes the place of one that is asked for. Any other must not, or a shard that saves again and
+        // again would keep the rest from their turns. They go on while no journal is written, so their debt is bounded.
+        paid_at_ = std::max(paid_at_, std::min(paid_at, now_ + cost + target_ / 4));
+    }
     return ++stamp_;
 }
 
