@@ -108,7 +108,8 @@ private:
                 "--module", [&spec](const std::string& file) { spec.module = file; },
                 "The code to start with; by default the grid example")
             ->type_name("FILE");
-        command.add_option("--shards", spec.shards, "Fixed for life; by default one for every four nodes, and 40 or more")
+        command
+            .add_option("--shards", spec.shards, "Fixed for life; by default one for every four nodes, and 40 or more")
             ->check(CLI::Range(1U, most_shards));
         command
             .add_option("--lanes", spec.lanes, "Threads of each host, fixed for life; by default by nodes and cores")
