@@ -182,7 +182,8 @@ std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<
         const Instant explained = std::max({trouble.is_own() ? long_ago : calm_since_, waiting.was_silent,
                                             waiting.returned, awaited.was_silent, awaited.returned});
         trouble.length = std::min(trouble.length, now - explained);
-        trouble.may_blame_waiter = now - awaited.received < trouble.length;
+        // If this box is the one that waits, its own links may be why the other's reports do not come.
+        trouble.may_blame_waiter = trouble.waiting == roster_.self() || now - awaited.received < trouble.length;
         if (trouble.length > LaneReport::worth_reporting) troubles.push_back(trouble);
     };
     for (const BoxId box : roster_.boxes()) {
