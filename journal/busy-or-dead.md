@@ -33,6 +33,11 @@ We considered reporting the age of the oldest unconfirmed message instead. That 
 
 In `two_sick` the sound end of a link was sometimes blamed, as only one of the sick box's links was stalled at that moment. A link is now reported between its stalls too.
 
+A box that loses only large packets shows nothing until a second fault makes it send some, and then one link stalls first, with no sign of which end is at fault.
+In `long_sickness` the sound end was taken down. That left three boxes, so the sick one stayed in until the other's probation was over, and a client waited 6.23 s.
+Letting any box that is down for a link stand in for another made two lossy boxes take turns, with up to 17 failovers where a story allows 4. So a box stands in only for
+the other end of its own link, and only if no second link had pointed at it.
+
 ## What came back
 
 [A review](checking-the-changed-tests.md) found that stories about slow boxes demanded less than in 0.4.0. The right column is of 24 seeds, or 8 for the slow disk, with a spare and without.

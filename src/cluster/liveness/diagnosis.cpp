@@ -225,11 +225,14 @@ void Diagnosis::learn_stall_limit(std::vector<Trouble> troubles, Instant now) {
     stall_limit_ = std::max(recent_limits_.front().second, tuning_.stall);
 }
 
-// One that is on probation is let in as soon as it is needed, but is no cure for the fault that it had itself.
-std::size_t Diagnosis::boxes_at_hand(const Map& map, const std::vector<Condition>& conditions, BoxFault to_cure) const {
+// One that is on probation is let in as soon as it is needed, but is no cure for the fault that it had itself,
+// unless it may have been blamed in place of this culprit.
+std::size_t Diagnosis::boxes_at_hand(const Map& map, const std::vector<Condition>& conditions, BoxFault to_cure,
+                                     BoxId culprit) const {
     return static_cast<std::size_t>(std::ranges::count_if(roster_.boxes(), [&](BoxId box) {
-        const bool waits = witnesses_[box].is_down && conditions[box].report != nullptr &&
-                           witnesses_[box].well_since != far_ahead && map.boxes[box].fault != to_cure;
+        const Witness& witness = witnesses_[box];
+        const bool waits = witness.is_down && conditions[box].report != nullptr && witness.well_since != far_ahead &&
+                           (map.boxes[box].fault != to_cure || witness.other_end == culprit);
         return conditions[box].fault == BoxFault::none && (map.boxes[box].serves() || waits);
     }));
 }
@@ -265,9 +268,15 @@ void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions,
         });
         if (worst == troubles.end() || excess(*worst) < Duration{}) return;
         const Trouble trouble = *worst;
-        // A slow box is better than too few.
-        if (boxes_at_hand(map, conditions, trouble.fault) <= copies_per_shard) return;
         const BoxId culprit = likelier_culprit(trouble, troubles, map);
+        // A slow box is better than too few.
+        if (boxes_at_hand(map, conditions, trouble.fault, culprit) <= copies_per_shard) return;
+        const BoxId other = culprit == trouble.waiting ? trouble.awaited : trouble.waiting;
+        const auto involves_a_third = [&](const Trouble& each) {
+            return each.involves(culprit) && !each.involves(other);
+        };
+        const bool is_in_doubt = !trouble.is_own() && std::ranges::none_of(troubles, involves_a_third);
+        witnesses_[culprit].other_end = is_in_doubt ? std::optional(other) : std::nullopt;
         const std::string pair =
             fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
         conditions[culprit].fault = trouble.fault;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "cluster/frames.hpp"
@@ -53,6 +54,7 @@ private:
         Instant excused = long_ago;  // When a stall of it was last put down to a copy.
         Instant returned = long_ago;
         bool is_down = false;
+        std::optional<BoxId> other_end;  // Of the link for which it was last blamed, if no other link was stalled.
     };
 
     Witness& witness_of(BoxId box);
@@ -64,8 +66,8 @@ private:
                                                      Instant now) const;
     [[nodiscard]] Duration usual_stall(Instant now) const;
     void learn_stall_limit(std::vector<Trouble> troubles, Instant now);
-    [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions,
-                                            BoxFault to_cure) const;
+    [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions, BoxFault to_cure,
+                                            BoxId culprit) const;
     void excuse_takers(const Map& map, std::vector<Trouble>& troubles, Instant now);
     void judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
 
