@@ -94,6 +94,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 
 - [What the benchmark measures, and how](benchmark-design.md)
 - [The baseline, and what changed since](baseline.md)
+- [The figures of 0.2.0 to 0.4.0](figures-before-0.5.0.md)
 - [Paying for the fourth member](the-fourth-members-cost.md)
 - [What a node needs for one event, and what it takes](lean-nodes.md)
 - [The cost of an event is cache misses, and then pages](event-path.md)

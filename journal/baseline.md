@@ -56,7 +56,7 @@ progress lines show waits of 1.5 s and 63 GiB. The boxes' logs have 75 lines of 
 failover, that is about three needless ones.
 
 At `9f6b268` the third try finished, with no needless failover and a longest wait of 0.67 s, but memory grew from 19.5 to 30 GiB.
-That was in a slow hour: p99 was 58 ms, on 19.1 cores. [Performance](../docs/performance.md) has the run of 0.3.0. What made the difference is in
+That was in a slow hour: p99 was 58 ms, on 19.1 cores. [The earlier figures](figures-before-0.5.0.md) have the run of 0.3.0. What made the difference is in
 [copying-state.md](copying-state.md) and [patience.md](patience.md).
 
 ## 0.2.0 and 0.3.0
@@ -82,3 +82,25 @@ The first full-size kill of 0.4.0 cost 1.76 s, on 21.6 cores, with no time stole
 
 In the same slow hour, one run at 5 M/s with a kill fell 30 s behind and was ended. A run of 20 kills at `2746f83`, with a quarter of the machine's
 time stolen, was ended after the third: waits reached 7.5 s, one sound box was taken out as `silent`, and a returned box did not get its share within 60 s.
+
+## 0.4.0 and 0.5.0
+
+`e863c47` and `3e79f4f` ran in turn on one 32-core EPYC, with `tandem bench --full --fault kill --seconds 9`. Times are in milliseconds. Each run passed its checks,
+and none took down a sound box. 0.5.0 keeps four copies, and 0.4.0 three.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Stolen, % | 2.1, 2.2, 2.4 | 1.0, 1.2, 1.3 |
+| Longest wait | 316, 281, 279 | 129, 161, 129 |
+| Repair | 1,987, 1,968, 1,378 | 191, 193, 168 |
+| Bystanders' p99 | 125, 127, 168 | 54, 72, 58 |
+| Steady p99 | 55, 57, 57 | 53, 63, 65 |
+| Cores without the fault | 16.6, 16.8, 16.3 | 14.6, 14.2, 13.9 |
+| Memory, GiB | 19.0 | 24.5 to 24.7 |
+| Relay with `--window 524288`, once: million a second; for each core-second | 10.1; 415,000 | 11.2; 518,000 |
+
+So a kill costs half as much, on fewer cores, and the steady p99 is no better.
+
+**Short runs flattered us again.** At `949c780`, twenty kills after the trim cost up to 5.1 s, with a steady p99 of 606 ms and twelve needless failovers, and
+memory grew from 27 to 44 GiB ([each kill](../docs/performance.md#twenty-kills-at-full-size)). That is far worse than the long runs of
+[0.3.0 and 0.4.0](figures-before-0.5.0.md), though those ran on other machines of the same kind.
