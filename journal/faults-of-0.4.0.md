@@ -91,7 +91,7 @@ only if it is the fault itself. Unit tests and tests of the client libraries con
 ## Two tests that pass on 0.4.0
 
 `ModuleFiles.AModuleThatNothingNeeds...` deletes the first module from every data folder, and starts a wiped box. But a founder with an empty disk reads the first
-module from its configuration, so the file is never missed. The test should lose a module that was deployed later.
+module from its configuration, so the file is never missed. It has since been changed to lose a module that was deployed later, and in that form was not run against 0.4.0.
 
 `Streams.ABurstFromOneEventReachesReadersAtEveryBox` shows that the new way of fetching a burst loses nothing. It does not bound memory.
 

@@ -55,17 +55,19 @@ TEST_F(ModuleFiles, ANodeMapsNoCodeFromTheDataFolderWhichMayBeMountedNoexec) {
 }
 
 TEST_F(ModuleFiles, AModuleThatNothingNeedsMayBeLostEverywhere) {
-    const std::string first = running_module();
+    // Not the first module, which a founder can read again from its configuration.
     ASSERT_TRUE(call("POST", "/v1/deploy", os::read_file(TALLY2_MODULE)).ok());
-    expect_totals(2);
+    const std::string replaced = running_module();
+    ASSERT_TRUE(call("POST", "/v1/deploy", os::read_file(TALLY1_MODULE)).ok());
+    expect_totals(1);
 
-    // A box that comes back empty starts from snapshots, which hold nothing of the first module.
+    // A box that comes back empty starts from snapshots, which hold nothing of the replaced module.
     cluster.wipe(2);
-    for (const BoxId box : {0, 1}) std::filesystem::remove(file_on(box, first));
+    for (const BoxId box : {0, 1}) ASSERT_TRUE(std::filesystem::remove(file_on(box, replaced)));
     cluster.start(2);
     cluster.wait_healthy();
     gateway = 2;
-    EXPECT_EQ(add(1, R"({"amount":1})", "0").json().at_pointer("/reply/total"), 4);
+    EXPECT_EQ(add(1, R"({"amount":1})", "0").json().at_pointer("/reply/total"), 2);
 }
 
 }  // namespace
