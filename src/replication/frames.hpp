@@ -69,6 +69,7 @@ struct Status {
     LogIndex committed{};
     LogIndex executed{};
     Readiness readiness = Readiness::opening;
+    bool is_lane_loading = false;
     std::optional<Step> fault;
     std::optional<Difference> difference;
     std::optional<Instant> missed;  // The stamp of a probe that told of an entry which it lacks.

@@ -44,6 +44,10 @@ void Lane::sweep() {
     uploads_.sweep();
     lane_.peers.sweep(*lane_.map, lane_.now);
     lane_.relays.sweep();
+    lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, [](const Membership* membership) {
+                           const peer::Readiness readiness = membership->replica.readiness();
+                           return readiness == peer::Readiness::opening || readiness == peer::Readiness::behind;
+                       });
     for (Membership* membership : memberships_) {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());

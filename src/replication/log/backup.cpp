@@ -107,6 +107,7 @@ void Backup::report_status(std::optional<Instant> missed) {
                             .committed = log.committed(),
                             .executed = std::min(replica_.executed(), log.committed()),
                             .readiness = reported_,
+                            .is_lane_loading = lane_.is_loading,
                             .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
                             .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
                             .missed = missed});
