@@ -121,14 +121,18 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
     }
     // Boxes that are short of processor time pause too, and such a pause explains none of their stalls.
     const bool is_slow = is_overloaded(map, now);
-    const Duration delay =
-        is_slow || (map.spares > 0 && is_noisy(map)) ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
+    const bool many_return = map.spares > 0 && is_noisy(map);
     for (const BoxId box : roster_.boxes()) {
         Witness& witness = witnesses_[box];
         witness.silent_since = is_silent(box, map, conditions, now) ? std::min(witness.silent_since, now) : far_ahead;
         if (witness.silent_since == far_ahead) continue;
-        if (!is_slow || now - witness.silent_since >= delay) witness.was_silent = now;
-        if (witness.is_down || now - witness.silent_since >= delay) conditions[box].fault = BoxFault::silent;
+        // Nothing waits for the verdict on a box that every shard can do without.
+        const bool can_wait = is_slow || (many_return && !is_relied_on(map, box));
+        const Duration delay = can_wait ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
+        // A silence that gets no verdict explains no stall, or a lossy box would never be taken down for either.
+        if (!witness.is_down && now - witness.silent_since < delay) continue;
+        witness.was_silent = now;
+        conditions[box].fault = BoxFault::silent;
     }
     judge_stalls(map, conditions, now);
     for (const BoxId box : roster_.boxes()) {
@@ -269,7 +273,9 @@ void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions,
     // it.
     for (const BoxId box : roster_.boxes()) {
         const bool is_loading = now - witnesses_[box].restarted < tuning_.longest_stall;
-        if (is_loading && !leads_a_shard(map, box) && !is_relied_on(map, box)) forget_troubles_of(box, troubles);
+        if (!is_loading || leads_a_shard(map, box) || is_relied_on(map, box)) continue;
+        std::erase_if(troubles,
+                      [&](const Trouble& each) { return each.involves(box) && each.fault != BoxFault::stuck_disk; });
     }
     learn_stall_limit(troubles, now);
     excuse_takers(map, troubles, now);
