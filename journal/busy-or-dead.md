@@ -62,6 +62,17 @@ The median box's stall, with no memory, let sound boxes go in all 48 runs.
 
 **Not cured:** with no spare, a lane that is busy for 1.8 s is still replaced. Reports do not tell a busy lane from a stuck one, and a stuck one must be hidden within a second.
 
+## What longer runs found
+
+| Finding | Cause | Change |
+|---|---|---|
+| Twenty kills at full size, after the journals had been trimmed, took 12 sound boxes down. Short runs had taken none | A restarted lane copies its 40 shards' logs into memory, in turns of 0.1 to 0.75 s. It was taken down for that, let in, and taken down again | `47969b8`: such a box is left alone for 15 s unless a shard relies on it, and is handed no shard until its whole lane has loaded |
+| `two_sick` broke the 5 s in five runs of eight with a spare, and in none of three without | Read from the code: on a noisy fleet every verdict on a silence waited 0.8 s, and each shorter silence excused the box's stalls. A box that lost half its packets met neither limit | `42fcc9a`: the verdict waits only for a box that no shard relies on, and a silence with no verdict excuses nothing |
+
+We had measured only short runs until then, and wrongly took them for the steady state. The long turns themselves remain: a lane should load its journal in pieces, as a node
+saves a snapshot. So does the blame for a link that loses only large packets. Letting the other end stand in did not cure that, and a wait of 6.3 s was seen afterwards.
+A probe with large packets, as 0.4.0 had, could tell which end is at fault.
+
 ## What is left
 
 | Where | Rules |
