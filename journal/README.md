@@ -115,4 +115,5 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Real faults, judged from the clients' record](real-faults.md)
 - [Containment, tried on real boxes](containment.md)
 - [Checking the tests that changed for 0.5.0](checking-the-changed-tests.md)
+- [The last check of 0.5.0](checking-0.5.0.md)
 - [The faults of 0.4.0, and the tests that show them closed](faults-of-0.4.0.md)

@@ -1,0 +1,142 @@
+# The last check of 0.5.0
+
+Clients wrote down all that they sent and received while boxes failed under load, and [the twelve rules](../docs/checking.md) judged each record.
+No test's limits were changed, and every run is counted here, whether it passed or not.
+
+**In short.** No run gave a wrong answer or lost an acknowledged input. **The 5 s bound on a pause does not always hold** when two of five boxes
+fail at once and one of them is only lossy or slow. At `92a9cb9` 9 runs of 76 broke it, with waits of up to 7.56 s. 0.4.0 kept it in five runs of the same scenarios, so this is a step back.
+
+## Promises
+
+The numbers are those of [the promises](../docs/promises.md). Every rule judged every run.
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| 1. Messages arrive once and in order | Each message's send and arrival are in the outputs, and a sink keeps an account | Held |
+| 2. An input is applied once, and survives the loss of two boxes and their disks | Every acknowledged input is sought in the outputs, also after true losses of power with two disks wiped | Held |
+| 3. Clients see one execution, and a replaced primary has no effect | Each step's digest follows from the one before, and replies and reads must match it. One box was paused for 15 s | Held |
+| 4. A read is never stale | Each read is compared with all that any client had seen before it began | Held |
+| 5. A stream is in order, or names its gaps | 35 readers or more in each run, and `slow_reader` | Held |
+| 6. A timer fires once and never early | Each timer is in the outputs; `clocks` and `long_idle` | Held, by `now()` |
+| 7. No pause is over 5 s | Every wait for an acknowledgement, a read, a step or a record | **[Broken](#where-the-5-s-was-broken)** with a lossy or slow box beside a second fault. Held for deaths, pauses and cuts |
+| 7. The copies return with no operator | The status must be healthy after each fault, and later faults destroy two copies | Held |
+| 8. A minority that is cut off is silent | `partitions`, `lost_zone`, and a cut of two machines of seven that clients could still reach | Held |
+| 9. Worse faults cost only time | `blackouts`, `bad_disks`, `bad_boots`, and blackouts of seven machines with two disks wiped | Held |
+| 10. Overload drops nothing, and a stopped reader holds up nobody | `overload`, `overloaded_rejoin`, `bursts`, `slow_reader` | Held. Disk use [needed a cure](#other-failures) |
+| 11. A confirmed change survives a blackout | `confirmed_changes` | Held, for tokens |
+| [A deploy](../docs/deploying.md) keeps every state, through deaths | `deploys` and the soaks, between two layouts of one state | Held |
+| [After a failure](../docs/failures.md), a box is sent what it missed, a slow one is taken down, and `recover` goes on without lost boxes | `return_with_disk`, `sick_boxes`, `slow_disks`, `recover` | Held for one fault at a time. Beside a second fault, the wrong box was sometimes taken down, or the right one late |
+| [A backup](../docs/backup.md) is one cut, and restores whole | [Seven restores](#backups) compared with the record | Held |
+
+## Scenarios and soaks
+
+Each run had a virtual machine of eight cores to itself, except that some at the first two commits ran in pairs. The machines' speeds vary.
+
+| Commit | Played | Passed | Failed | Longest wait, s |
+|---|---|---|---|---|
+| `3e79f4f` | The scenarios most at risk, and two soaks of 5 minutes | 36 | 5 | 6.43 |
+| `27546dd` | Those with sick boxes or overload, and three soaks of 2 to 10 minutes | 15 | 2 | 7.20 |
+| `949c780` | All 53 scenarios, four also with `--spares 0`, three soaks of 10 minutes, and further seeds | 73 | 5 | 7.67 |
+| `92a9cb9` | The same, and a soak of 5 minutes | 67 | 9 | 7.56 |
+
+The four are `crashes`, `blackouts`, `partitions` and `two_sick`, and they always passed without a spare. The runs at `949c780` and `92a9cb9` each judged over 2.2 million inputs and 8.8 million steps.
+With seed 1, all 53 scenarios passed at `949c780`, and all but `lossy_joiner` at `92a9cb9`. **One seed was not enough**: most failures came with others.
+Apart from the scenarios in the next table, the longest waits at `92a9cb9` were 4.89 s in `overload` with seed 2, and 3.16 s in `steward_links`.
+
+## Where the 5 s was broken
+
+Each figure is one run's longest wait in seconds, and a bold one failed. A seed repeats the faults but not their timing, so some were played several times.
+0.4.0 ran with its own version of the scenarios, and its seed 5 was cut short with no verdict.
+
+| Scenario, seed | 0.4.0 | `3e79f4f` | `27546dd` | `949c780` | `92a9cb9` |
+|---|---|---|---|---|---|
+| `two_sick`, 1 | | | 3.93 | 2.95 | 3.74 |
+| `two_sick`, 2 | 2.11 | **6.43** | **7.20** | 3.12, **6.84**, **7.67** | 3.37, **5.48**, **7.56** |
+| `two_sick`, 3 | | | | 2.68 | 4.13 |
+| `two_sick`, 4 | 2.23 | | | 4.90, **7.24** | **5.18** |
+| `two_sick`, 5 | | | | 1.63, 2.46 | **7.20** |
+| `two_sick`, 6 | 3.57 | | | **5.87**, **5.98** | **6.84** |
+| `two_sick`, 1, with no spare | | 2.55 | | 2.03 | 2.57 |
+| `long_sickness`, 2 | 1.69 | 3.69 | **5.16** | 3.33 | 2.74, 3.36, **6.24** |
+| `long_sickness`, 3 | 2.29 | | | 3.00 | **6.28** |
+| `long_sickness`, the worst of 1, 4, 5 and 6 that were played | | 1.48 | 1.35 | 3.14 | 2.79 |
+| `lossy_joiner`, 1 | | 2.43 | 2.12 | 2.09, 2.12 | **5.17** |
+| Soak, 11 | | **5.17** | 1.27 | | 2.11, **5.28** |
+| Soaks, other seeds | | 3.16 | 3.16, 3.24 | 2.24, 2.25, 3.16 | 3.20, 4.26 |
+
+The boxes' logs show three patterns. In many of these runs another box had returned less than a second before the faults.
+
+| Pattern | Example at `92a9cb9` |
+|---|---|
+| A box that loses half its packets is taken down late, or never | In `two_sick` 6, a box with a stuck disk went after 0.5 s, and the lossy one stayed in |
+| A box loses only large packets, and the sound end of its link is blamed | In `long_sickness` 3, two sound boxes went in turn, and the sick one stayed in |
+| A slow disk is noticed late | In `two_sick` 5, one box died, and another whose syncs took 1.5 s went only after 6.3 s |
+
+The waits just over 5 s may owe something to the HTTP clients, whose first four timeouts add up to 5 s. In the soak that failed at `92a9cb9` the driver itself
+was once held up for 6.4 s, though its logs show the second pattern too. [What was changed in answer](busy-or-dead.md#what-longer-runs-found) is recorded with the design.
+
+## Other failures
+
+| Commit | Run | Cause | Afterwards |
+|---|---|---|---|
+| `3e79f4f` | `overload`, seeds 1 and 2; seed 3 passed | Disk use did not level off: 1,085, 1,699 and 2,249 MB over the thirds for seed 2. It was in journals and snapshots | `949c780` [lets the other shards trim the journal](increments.md). All five runs since have passed, with 1,197 to 2,053 MB in the last third |
+| `3e79f4f` | `large_state` | The test was wrong. It slowed the copy from one holder only, and the copy was complete in 2.7 s, presumably from the other. The status was true: both holders then died, and the state was whole | `056318f` slows both. It passed three trials before that commit, and both runs since |
+
+`overload` had also passed once at `27546dd`, before the cure. To see what grew, it was played there with a flood of 150 s. It passed, and disk use swung between 1,700 and 2,600 MB after the first 30 s.
+
+## Seven machines
+
+Seven virtual machines of four cores each ran one box of two clusters, one with a spare and one without. An eighth ran the clients, with `--heavy`.
+A loss of power drops unsynced writes. **All four records passed**, each with over 61,000 inputs and 248,000 steps. The table has the longest waits in seconds,
+of which a second for each silent box is the HTTP clients' timeout.
+
+| Fault | `949c780`, spare | No spare | `92a9cb9`, spare | No spare |
+|---|---|---|---|---|
+| None yet | 0.63 | 0.50 | 0.59 | 0.42 |
+| One box loses power | 1.04 | 1.06 | 1.10 | 1.07 |
+| Two die silently at once, and lose their disks | 2.13 | 2.14 | 2.12 | 2.12 |
+| Two lose power 0.6 s apart, and lose their disks | 1.23 | 1.75 | 1.34 | 1.34 |
+| Two are cut off for 10 s | 1.42 | 1.21 | 1.42 | 1.10 |
+| One is paused for 15 s | 1.12 | 1.13 | 1.20 | 1.26 |
+| One loses 20% of what it sends, and another loses power | 1.09 | 1.21 | 1.17 | 1.12 |
+| Two blackouts that each wipe two disks, from when the boxes were started again | 2.73 | 2.56 | 3.00 | 3.04 |
+
+Only the 3.4 s or so of each blackout are excused. With them, clients waited up to 6.5 s. A shorter round at `3e79f4f` passed too, within 2.10 s.
+An earlier one on machines of two cores had waits of 2.48 s before any fault, which did not recur on four.
+
+## Backups
+
+At `949c780`, a cluster on those machines was backed up 96 times in a row into one folder, under the same load, with 130 MB of state. Meanwhile one box lost power,
+then two with their disks, then all, then one. The clients' record passed, within 1.47 s. The five backups that met the blackout failed and said so. The other 91 took 0.7 to 4.8 s.
+
+Seven were restored, each into a new cluster of four boxes with no module: the four that ran through the deaths, the folder as the first failed backup left it,
+the first after the blackout, and the last. **All seven passed all of these checks.**
+
+| The manual says | Check |
+|---|---|
+| A cut includes every input that was acknowledged before it began | Each restored state is one that the record shows, and no older than anything that a client knew by then |
+| A message that was handled was also sent | True of every message. A scan with `mail=true` has as many on their way as the record implies, which was 0 to 7 |
+| A restored cluster is held | An input gets 503, and no state changes for 1.5 s |
+| It has the kept records | Each is read again, up to 93,655 of them, and equals the original |
+| After `release`, timers fire and messages are delivered once | The record up to the cut, joined to what followed, passes the rules for history, streams, inputs, messages, timers and draws. The large states are whole |
+| A reader past the cut gets `reset` | Each output gives it, with the cut's position |
+| A repeat is a duplicate, and a producer that had sent more gets 409 | About 130 repeats, with numbers and keys, and 85 to 113 gaps in each. The expected input is then saved |
+| A damaged backup is refused | One was tried with a flipped bit, and `restore` named the pack |
+
+## Changes to tests
+
+The last commits before the check were read for anything that makes a test easier to pass. None does.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| `954379a`, `7ca3adf` | Each adds a test | Nothing is changed or removed |
+| `abef094` | A deploy must switch 40 shards, and not 20 | As exact as before. The default number of shards changed in `cb5bde6` |
+| `97248a3` | The planted bug `late-answer-counts` goes, with its disabled test. `abef094` adds a stepped test in its place | Stricter than a disabled test: with the bug put back, the new one fails. The simulator's seeds still cannot be relied on to find that bug |
+
+## Not checked
+
+- Full size, and the README's figures. These clusters had at most nine boxes and a light load; [the benchmark](../docs/benchmark.md) has the rest.
+- A soak of more than ten minutes. Memory and disk are judged only in runs of twenty, so a slow leak would not have shown.
+- A box that loses large packets or has a slow disk, on separate machines.
+- Hooks, refused deploys, rollbacks and lost module files; the loss of every disk; an interrupted restore; parking and watches after a restore; CSV.
+- All that [the rules leave to other tests](../docs/checking.md#what-these-rules-do-not-check).
