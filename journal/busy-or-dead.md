@@ -70,8 +70,12 @@ The median box's stall, with no memory, let sound boxes go in all 48 runs.
 | `two_sick` broke the 5 s in five runs of eight with a spare, and in none of three without | Read from the code: on a noisy fleet every verdict on a silence waited 0.8 s, and each shorter silence excused the box's stalls. A box that lost half its packets met neither limit | `42fcc9a`: the verdict waits only for a box that no shard relies on, and a silence with no verdict excuses nothing |
 
 We had measured only short runs until then, and wrongly took them for the steady state. The long turns themselves remain: a lane should load its journal in pieces, as a node
-saves a snapshot. So does the blame for a link that loses only large packets. Letting the other end stand in did not cure that, and a wait of 6.3 s was seen afterwards.
-A probe with large packets, as 0.4.0 had, could tell which end is at fault.
+saves a snapshot.
+
+Letting the other end stand in did not cure the blame for a link that loses only large packets: waits of 6.2 and 6.3 s were seen afterwards, where 0.4.0 had 3.6 s at most. So dropping
+its padded heartbeats was a mistake, and they are back in a smaller form. A lane pads them only while one of its links has lately stalled and moved again. With that rule the same two seeds of `long_sickness` waited 1.4
+and 2.6 s, in one run each. The padding was first a field of the heartbeat. That one byte changed the simulator's timing, and the story in which every box is slow then took a box down on 2 seeds of 10: the first
+box to stall can pass the limit before the others show theirs. A frame of its own leaves ordinary packets as they were, but that weakness is still there.
 
 ## What is left
 

@@ -84,7 +84,12 @@ struct LaneContext {
         return outbox;
     }
     void add_heartbeat(Endpoint to, Buffer& outbox) {
-        if (const auto heartbeat = peers.on_sending(to, now)) wire::put_frame<peer::Any>(outbox, *heartbeat);
+        const auto heartbeat = peers.on_sending(to, now);
+        if (!heartbeat) return;
+        wire::put_frame<peer::Any>(outbox, *heartbeat);
+        constexpr std::size_t ethernet_bytes = 1500;
+        if (peers.wants_padding(to.box))
+            wire::put_frame<peer::Any>(outbox, peer::Padding{std::string(ethernet_bytes, ' ')});
     }
     // A subscription can name a box that this map has yet to hear of.
     void answer(const output::Answer& answer) {

@@ -20,6 +20,12 @@ struct Heartbeat {
     std::uint64_t map_version = 0;
 };
 
+// Makes a heartbeat's packet large. A link that loses only large packets does not show which of its ends is at fault,
+// so each end then tries its other links.
+struct Padding {
+    ByteView bytes;
+};
+
 // Primary to backup.
 struct Append {
     ShardId shard = 0;
@@ -200,6 +206,6 @@ constexpr bool may_be_relayed =
                              Frame>::value;
 
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
-                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed>;
+                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding>;
 
 }  // namespace tandem::peer

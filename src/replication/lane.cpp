@@ -278,9 +278,10 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         } else if constexpr (std::is_same_v<Frame, Chunk>) {
             to_member(from, frame);
             start_fetches();
-        } else {
-            static_assert(std::is_same_v<Frame, Fetched>, "this frame has no handler");
+        } else if constexpr (std::is_same_v<Frame, Fetched>) {
             uploads_.on(from.box, frame);
+        } else {
+            static_assert(std::is_same_v<Frame, Padding>, "this frame has no handler");
         }
     };
     if (!wire::for_each_frame<peer::Any>(frames, handle).empty()) ++lane_.figures.frames_dropped;
