@@ -104,3 +104,7 @@ So a kill costs half as much, on fewer cores, and the steady p99 is no better.
 **Short runs flattered us again.** At `949c780`, twenty kills after the trim cost up to 5.1 s, with a steady p99 of 606 ms and twelve needless failovers, and
 memory grew from 27 to 44 GiB ([each kill](../docs/performance.md#twenty-kills-at-full-size)). That is far worse than the long runs of
 [0.3.0 and 0.4.0](figures-before-0.5.0.md), though those ran on other machines of the same kind.
+
+A run with no fault had a p99 of 770 ms too, in spells that matched those of a separate probe's slow syncs. So we blame the disk for the steady waits, though we did not
+learn what slows it. Twenty kills at `42fcc9a` had two needless failovers, but fell on a host with 16% stolen and cost up to 16.5 s. Neither run of twenty kills is known to have had both a calm
+disk and a calm host. Memory grew with the returns in both runs, and stayed flat in the run with no fault.
