@@ -3,8 +3,9 @@
 Clients wrote down all that they sent and received while boxes failed under load, and [the twelve rules](../docs/checking.md) judged each record.
 No test's limits were changed, and every run is counted here, whether it passed or not.
 
-**In short.** No run gave a wrong answer or lost an acknowledged input. **The 5 s bound on a pause does not always hold** when two of five boxes
-fail at once and one of them is only lossy or slow. At `92a9cb9` 9 runs of 76 broke it, with waits of up to 7.56 s. 0.4.0 kept it in five runs of the same scenarios, so this is a step back.
+**In short.** No run gave a wrong answer or lost an acknowledged input. **The 5 s bound on a pause did not always hold** when two of five boxes
+failed at once and one of them was only lossy or slow. At `92a9cb9` 9 runs of 76 broke it, with waits of up to 7.56 s, where 0.4.0 kept it in five runs of five.
+[Two cures followed](#after-the-cures). At `42fcc9a` one run of 47 broke it, and at `f3b3e94`, the last commit checked, none of 26 did. Those are too few to show that it is gone.
 
 ## Promises
 
@@ -18,7 +19,7 @@ The numbers are those of [the promises](../docs/promises.md). Every rule judged 
 | 4. A read is never stale | Each read is compared with all that any client had seen before it began | Held |
 | 5. A stream is in order, or names its gaps | 35 readers or more in each run, and `slow_reader` | Held |
 | 6. A timer fires once and never early | Each timer is in the outputs; `clocks` and `long_idle` | Held, by `now()` |
-| 7. No pause is over 5 s | Every wait for an acknowledgement, a read, a step or a record | **[Broken](#where-the-5-s-was-broken)** with a lossy or slow box beside a second fault. Held for deaths, pauses and cuts |
+| 7. No pause is over 5 s | Every wait for an acknowledgement, a read, a step or a record | **[Broken](#where-the-5-s-was-broken)** with a lossy or slow box beside a second fault, but in no run after the last cure. Held for deaths, pauses and cuts |
 | 7. The copies return with no operator | The status must be healthy after each fault, and later faults destroy two copies | Held |
 | 8. A minority that is cut off is silent | `partitions`, `lost_zone`, and a cut of two machines of seven that clients could still reach | Held |
 | 9. Worse faults cost only time | `blackouts`, `bad_disks`, `bad_boots`, and blackouts of seven machines with two disks wiped | Held |
@@ -75,12 +76,21 @@ The boxes' logs show three patterns. In many of these runs another box had retur
 The waits just over 5 s may owe something to the HTTP clients, whose first four timeouts add up to 5 s. In the soak that failed at `92a9cb9` the driver itself
 was once held up for 6.4 s, though its logs show the second pattern too. [What was changed in answer](busy-or-dead.md#what-longer-runs-found) is recorded with the design.
 
+### After the cures
+
+| Commit | Its cure | Passed | Failed |
+|---|---|---|---|
+| `42fcc9a` | A silent box that a shard relies on gets a prompt verdict | 46, within 3.92 s. They include nine runs of `two_sick` on seeds 1 to 6, within 2.82 s, and five of `long_sickness` | The soak with seed 11, at **5.64 s**. One disk was slow, another box lost large packets, and the sound end of its link was blamed |
+| `f3b3e94` | Heartbeats are padded while a link is fitful | 26, within 3.56 s: six runs of `long_sickness`, three soaks of 2 minutes with seed 11, and 17 other scenarios | None |
+
+The runs that `f3b3e94` aims at had failed only now and then, so nine passes are weak evidence.
+
 ## Other failures
 
 | Commit | Run | Cause | Afterwards |
 |---|---|---|---|
-| `3e79f4f` | `overload`, seeds 1 and 2; seed 3 passed | Disk use did not level off: 1,085, 1,699 and 2,249 MB over the thirds for seed 2. It was in journals and snapshots | `949c780` [lets the other shards trim the journal](increments.md). All five runs since have passed, with 1,197 to 2,053 MB in the last third |
-| `3e79f4f` | `large_state` | The test was wrong. It slowed the copy from one holder only, and the copy was complete in 2.7 s, presumably from the other. The status was true: both holders then died, and the state was whole | `056318f` slows both. It passed three trials before that commit, and both runs since |
+| `3e79f4f` | `overload`, seeds 1 and 2; seed 3 passed | Disk use did not level off: 1,085, 1,699 and 2,249 MB over the thirds for seed 2. It was in journals and snapshots | `949c780` [lets the other shards trim the journal](increments.md). All runs since have passed, the first five with 1,197 to 2,053 MB in the last third |
+| `3e79f4f` | `large_state` | The test was wrong. It slowed the copy from one holder only, and the copy was complete in 2.7 s, presumably from the other. The status was true: both holders then died, and the state was whole | `056318f` slows both. It passed three trials before that commit, and every run since |
 
 `overload` had also passed once at `27546dd`, before the cure. To see what grew, it was played there with a flood of 150 s. It passed, and disk use swung between 1,700 and 2,600 MB after the first 30 s.
 
@@ -135,6 +145,7 @@ The last commits before the check were read for anything that makes a test easie
 
 ## Not checked
 
+- At `f3b3e94`: `two_sick` and 34 other scenarios, and any cluster with no spare. After `92a9cb9`: separate machines, and a soak of ten minutes. After `949c780`: backups.
 - Full size, and the README's figures. These clusters had at most nine boxes and a light load; [the benchmark](../docs/benchmark.md) has the rest.
 - A soak of more than ten minutes. Memory and disk are judged only in runs of twenty, so a slow leak would not have shown.
 - A box that loses large packets or has a slow disk, on separate machines.
