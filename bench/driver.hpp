@@ -19,10 +19,9 @@ struct Footprint {
     Instant at;
     std::vector<bool> boxes;
     std::vector<bool> shards;
+    Layout layout;
 
-    [[nodiscard]] bool touches(std::string_view process) const {
-        return shards[shard_of(process, static_cast<std::uint32_t>(shards.size()))];
-    }
+    [[nodiscard]] bool touches(std::string_view process) const { return shards[layout.shard_of(process)]; }
 };
 
 // How the conductor and the generators talk to each other.

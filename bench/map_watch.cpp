@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "client/rest/layout_json.hpp"
+
 namespace tandem::bench {
 
 using namespace std::chrono_literals;
@@ -21,6 +23,7 @@ Placement fetch_placement(rest::Client& http) {
         const boost::json::value& spare = shards.at("spares").at(placement.shards.size() - 1);
         if (!spare.is_null()) holders.push_back(places.at(spare.as_string()));
     }
+    placement.layout = rest::layout_from(placement.shards.size(), shards.at("splits"));
     return placement;
 }
 

@@ -4,17 +4,16 @@
 #include <string_view>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 
 namespace tandem::bench {
 
 struct Placement {
     using Holders = std::vector<std::size_t>;  // Places in the list of endpoints, the primary's first.
     std::vector<Holders> shards;
+    Layout layout;
 
-    [[nodiscard]] ShardId shard_of(std::string_view process) const {
-        return tandem::shard_of(process, static_cast<std::uint32_t>(shards.size()));
-    }
+    [[nodiscard]] ShardId shard_of(std::string_view process) const { return layout.shard_of(process); }
     [[nodiscard]] const Holders& holders_of(std::string_view process) const { return shards[shard_of(process)]; }
 };
 

@@ -17,6 +17,7 @@ constexpr Duration time_to_settle = 2s;
 Footprint footprint_of(const std::vector<BoxId>& victims, std::size_t boxes, const Placement& placement) {
     Footprint footprint{.boxes = std::vector<bool>(boxes)};
     for (const BoxId box : victims) footprint.boxes[box] = true;
+    footprint.layout = placement.layout;
     for (const Placement::Holders& holders : placement.shards) {
         footprint.shards.push_back(std::ranges::find_first_of(holders, victims) != holders.end());
     }

@@ -51,6 +51,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Knowing that a journal has lost its tail](lost-tails.md)
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
+- [Splitting shards](splitting-shards.md)
 - [Backups and restores](backups.md)
 
 ## Running users' code

@@ -4,8 +4,8 @@
 
 namespace tandem {
 
-ShardId shard_of_group(std::string_view group, std::uint32_t shard_count) {
-    return static_cast<ShardId>(((hash64(group) >> 32U) * shard_count) >> 32U);
+Point point_of(std::string_view process) {
+    return static_cast<Point>(hash64(group_of(process)) >> 32U);
 }
 
 }  // namespace tandem

@@ -75,10 +75,17 @@ inline std::string_view group_of(std::string_view process) {
     if (close == std::string_view::npos || close == open + 1) return process;
     return {process.data() + open + 1, close - open - 1};
 }
-ShardId shard_of_group(std::string_view group, std::uint32_t shard_count);
-// The shard of a process named "type/key".
-inline ShardId shard_of(std::string_view process, std::uint32_t shard_count) {
-    return shard_of_group(group_of(process), shard_count);
+
+// Where a process named "type/key" lies among the ranges that shards own (layout.hpp).
+using Point = std::uint32_t;
+Point point_of(std::string_view process);
+
+constexpr ShardId first_shard_at(Point point, std::uint64_t first_count) {
+    return static_cast<ShardId>((point * first_count) >> 32U);
+}
+// In a cluster whose shards have never split.
+inline ShardId first_shard_of(std::string_view process, std::uint32_t first_count) {
+    return first_shard_at(point_of(process), first_count);
 }
 
 }  // namespace tandem

@@ -55,6 +55,7 @@ struct Report {
     Duration disk_stall{};
     Duration lane_stall{};
     std::vector<Petition> petitions;
+    std::uint16_t nodes = 0;
 };
 
 // Asks for a Report at once.

@@ -132,9 +132,9 @@ Health health_of(const Map& map) {
     health.boxes.resize(map.boxes.size());
     health.spare_boxes = static_cast<std::uint32_t>(spare_by_numbers(serving, counted));
     std::set<BoxId> awaited;
-    for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_shard(map, shard, health, awaited);
+    for (ShardId shard = 0; shard < map.shard_count(); ++shard) count_shard(map, shard, health, awaited);
     health.awaited.assign(awaited.begin(), awaited.end());
-    health.healthy = health.safe == map.shards.size();
+    health.healthy = health.safe == map.shard_count();
     health.can_lose_zone = health.healthy && can_lose_a_zone(map);
     if (counted < most_members) health.without_spare = 0;
     advise(map, serving, health);

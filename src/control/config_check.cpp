@@ -20,7 +20,7 @@ void require_same(std::string_view key, const auto& configured, const auto& stor
 }  // namespace
 
 void require_agreement(const BoxConfig& config, const Map& map) {
-    require_same("'shards'", config.shards, map.shards.size());
+    require_same("'shards'", config.shards, map.first_shard_count());
     require_same("'lanes'", config.lanes, map.lanes);
     require_same("'spares'", config.spares, map.spares);
     if (config.etcd.urls.empty() == map.site_etcd) {

@@ -251,10 +251,12 @@ private:
 
     [[nodiscard]] json::object shards() const {
         std::array<std::size_t, copies_per_shard + 1> by_copies{};
-        for (const ShardPlan& plan : map_.shards) ++by_copies.at(std::min(plan.complete_count(), copies_per_shard));
+        for (const ShardPlan& plan : map_.owning_shards())
+            ++by_copies.at(std::min(plan.complete_count(), copies_per_shard));
         std::vector<ShardId> stopped = health_.halted;
         stopped.resize(std::min(stopped.size(), most_listed_shards));
-        return {{"total", map_.shards.size()},
+        return {{"total", map_.shard_count()},
+                {"splitting", std::ranges::count(map_.owning_shards(), Birth::awaited, &ShardPlan::birth)},
                 {"safe", health_.safe},
                 {"degraded", health_.degraded},
                 {"stopped", health_.stopped},

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t most_milestones = 200;
 
 bool is_whole(const Map& map) {
-    return std::ranges::all_of(map.shards,
+    return std::ranges::all_of(map.owning_shards(),
                                [](const ShardPlan& shard) { return shard.complete_count() >= copies_per_shard; });
 }
 

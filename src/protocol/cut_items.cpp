@@ -24,21 +24,13 @@ ByteView take_item(ByteView& stream) {
     return first;
 }
 
-// A shard has the hashes from id / count up to (id + 1) / count of their range.
-bool overlap(ShardOfMany one, ShardOfMany other) {
-    const auto begins_before_end_of = [](ShardOfMany first, ShardOfMany second) {
-        return std::uint64_t{first.id} * second.count < (std::uint64_t{second.id} + 1) * first.count;
-    };
-    return begins_before_end_of(one, other) && begins_before_end_of(other, one);
-}
-
-bool is_restored_on(const item::Any& item, ShardOfMany shard) {
+bool is_restored_on(const item::Any& item, Range of_shard) {
     const ByteView owner = std::visit(wire::Overloaded{[](const item::Letter& letter) { return letter.author; },
                                                        [](const item::Key& key) { return key.process; },
                                                        [](const item::Process& process) { return process.name(); },
                                                        [](const auto& /*nameless*/) { return ByteView(); }},
                                       item);
-    return owner.empty() || shard_of(owner, shard.count) == shard.id;
+    return owner.empty() || of_shard.contains(point_of(owner));
 }
 
 }  // namespace tandem

@@ -68,14 +68,7 @@ std::optional<item::Any> decode_item(ByteView bytes);
 // Removes and returns the first item's bytes, with its length. Empty if the stream does not yet have all of it.
 ByteView take_item(ByteView& stream);
 
-struct ShardOfMany {
-    ShardId id = 0;
-    std::uint32_t count = 1;
-};
-
-// Whether some name belongs to both, each in its own cluster.
-bool overlap(ShardOfMany one, ShardOfMany other);
 // Whether a restore gives the item to a shard that overlaps the one that it came from.
-bool is_restored_on(const item::Any& item, ShardOfMany shard);
+bool is_restored_on(const item::Any& item, Range of_shard);
 
 }  // namespace tandem

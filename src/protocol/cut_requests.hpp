@@ -40,10 +40,11 @@ enum class RestoreStep : std::uint8_t { check, begin, abandon, finish, check_rel
 
 namespace request {
 
-// For every shard. Answered by Done or Full.
+// For every shard. Answered by Done or Full; by Busy during a split; by NotFound after one that the gateway missed.
 struct OpenCut {
     CutId cut{};
     CutContents contents;
+    std::uint32_t splits = 0;  // How many the gateway knows of.
 };
 
 // For every shard. Answered by Cut for `take`, and otherwise by Done; by NotFound if the shard has lost the cut.

@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 #include "base/wire.hpp"
 
 namespace tandem {
@@ -110,8 +110,14 @@ struct Note {
     ByteView payload;
 };
 
-using Any =
-    std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick, Divergence>;
+// All the splits that the map has. Always alone in its entry.
+struct Split {
+    Splits splits;
+    bool is_orphan = false;  // An operator has accepted a loss in this shard, so it waits for its parent no longer.
+};
+
+using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
+                         Divergence, Split>;
 
 }  // namespace event
 

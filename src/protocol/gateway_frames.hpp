@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 #include "base/wire.hpp"
 
 namespace tandem {
@@ -16,6 +16,7 @@ struct Request {
     std::uint64_t id = 0;  // Answers meant for an earlier run of the gateway can arrive, so ids start at random.
     ByteView payload;
     bool is_input = false;  // Under overload, inputs are turned away before reads and commands are.
+    Edition edition = 0;
 };
 
 using Any = std::variant<Request>;

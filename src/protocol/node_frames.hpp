@@ -17,6 +17,24 @@ struct Difference {
     std::string process;    // Empty unless the cause is known.
 };
 
+// The sends that a split's child must keep back, since its parent still has earlier ones of the same processes.
+struct HeldSends {
+    bool all = false;
+    std::vector<ShardId> to;
+
+    [[nodiscard]] bool is_empty() const { return !all && to.empty(); }
+};
+
+// How far a shard's log has come with the cluster's splits.
+struct Ownership {
+    std::uint32_t splits = 0;
+    Edition edition = 0;
+    bool awaits_seed = false;
+    HeldSends held;
+
+    [[nodiscard]] bool is_whole() const { return !awaits_seed && held.is_empty(); }
+};
+
 // What executing an entry wants to tell the world. Nothing here leaves the host before the gate opens.
 namespace output {
 
@@ -34,7 +52,12 @@ struct Answer {
     ByteView payload;
 };
 
-using Any = std::variant<Send, Answer>;
+// That shard has split. Forget the sends to it so far: those that are unconfirmed follow, addressed to its halves.
+struct Recall {
+    ShardId to = 0;
+};
+
+using Any = std::variant<Send, Answer, Recall>;
 
 }  // namespace output
 
@@ -105,6 +128,22 @@ struct Leading {
     std::vector<Taken> taken;
     ByteView outputs;  // Every send not known to be confirmed, in order, and a reminder for each subscriber.
     WallTime time;     // The shard's, which a snapshot may hold though no entry after it does.
+    Ownership ownership;
+};
+
+// Only while leading: this child has its seed, or may send more than before.
+struct Inherited {
+    ShardId shard = 0;
+    Generation generation = 0;
+    std::vector<Leading::Taken> taken;
+    Ownership ownership;
+};
+
+// Only while leading. Repeated for as long as it holds.
+struct WantsSplit {
+    ShardId shard = 0;
+    Generation generation = 0;
+    SplitWish wish;
 };
 
 // Only while leading: log a Tick once the clock reaches `at`. It replaces the last Wake and is spent by any Tick, so
@@ -186,7 +225,7 @@ struct Census {
 };
 
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs>;
+                         Differs, Inherited, WantsSplit>;
 
 }  // namespace from_node
 }  // namespace tandem

@@ -150,6 +150,16 @@ using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProdu
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
                          OpenCut, AdvanceCut, ReadCut, Restore, RestorePart>;
 
+// Empty unless the request is about one process, and so for whichever shard owns that.
+template <class Request>
+std::optional<ByteView> process_in(const Request& request) {
+    if constexpr (requires { request.is_prefix; }) {
+        if (request.is_prefix) return std::nullopt;
+    }
+    if constexpr (requires { request.process; }) return request.process;
+    return std::nullopt;
+}
+
 }  // namespace request
 
 // Why a process has stopped, and on what.

@@ -143,6 +143,9 @@ void Lane::on_map(MapPtr map) {
     place_shards(before.get());
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
     lane_.has_election = true;
+    for (Membership* membership : memberships_) {
+        if (membership->primary) touch(membership->replica.shard())->primary->follow_splits();
+    }
     for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) {
         if (is_known(from)) dispatch(from, frames.view());
     }
@@ -156,7 +159,7 @@ void Lane::place_shards(const Map* before) {
     const Map& map = *lane_.map;
     const BoxId self = lane_.self.box;
     by_shard_.resize(map.shards.size());
-    may_have_files_.resize(map.shards.size(), true);
+    may_have_files_.resize(map.shards.size(), before == nullptr);
     std::erase_if(memberships_, [&](Membership* membership) {
         if (membership->plan().names(self)) return false;
         const ShardId shard = membership->replica.shard();
@@ -177,7 +180,9 @@ void Lane::place_shards(const Map* before) {
         }
         if (!by_shard_[shard]) {
             // Maps may have been skipped. If this host saw one that did not name it, it missed nothing since.
-            Epoch first = before == nullptr ? plan.epoch : std::min(plan.epoch, next(before->shards[shard].epoch));
+            Epoch first = plan.epoch;
+            if (before != nullptr)
+                first = std::min(first, next(shard < before->shards.size() ? before->shards[shard].epoch : Epoch{}));
             if (TANDEM_PLANTED("restart-fences-too-little") && plan.led != Term{}) first = epoch_of(plan.led);
             by_shard_[shard] = std::make_unique<Membership>(lane_, shard, node_for(shard), first, had_files);
             memberships_.push_back(by_shard_[shard].get());

@@ -300,6 +300,7 @@ void Membership::add_to(LaneReport& report) const {
     };
     add(lane_.self.box, replica.log().durable(), replica.is_unbroken());
     for (const Replicator::Follower& each : replicator.followers()) add(each.box, each.held, each.unbroken);
+    primary->add_to(petition);
     ShardPlan recorded = plan();
     record(recorded, petition);
     if (recorded != plan()) report.petitions.push_back(std::move(petition));

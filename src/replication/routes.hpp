@@ -15,6 +15,7 @@ public:
 
     void follow(const Map& map) {
         lanes_ = map.lanes;
+        if (layout_.size() != map.shard_count()) layout_ = map.layout();
         terms_.resize(map.shards.size());
         primaries_.resize(map.shards.size(), nowhere);
         for (ShardId shard = 0; shard < size(); ++shard) {
@@ -29,6 +30,7 @@ public:
         if (std::exchange(primaries_[shard], primary) != primary || is_new) changed_.push_back(shard);
     }
 
+    [[nodiscard]] const Layout& layout() const { return layout_; }
     [[nodiscard]] std::size_t size() const { return primaries_.size(); }
     [[nodiscard]] Endpoint operator[](ShardId shard) const { return primaries_[shard]; }
     // The shards to which all that is unanswered must be sent again.
@@ -37,6 +39,7 @@ public:
 
 private:
     LaneId lanes_ = 1;
+    Layout layout_;
     std::vector<Endpoint> primaries_;  // Apart from the terms, to stay in the cache.
     std::vector<Term> terms_;
     std::vector<ShardId> changed_;

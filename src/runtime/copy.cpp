@@ -83,6 +83,10 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     if (turn.finding) report_finding(turn, *turn.finding, out);
     if (leading_) {
         if (turn.ticked) wake_ = never;
+        if (turn.has_inherited) {
+            reports_.put(out, from_node::Inherited{state_.id, generation_, state_.taken.list(),
+                                                   ownership_of(state_, workspace_)});
+        }
         if (turn.new_pace) propose_pace(*turn.new_pace, out);
         if (turn.changed_census()) census_due_ = std::min(census_due_, state_.now + census_interval);
         report_as_primary(out);
@@ -95,9 +99,11 @@ void Copy::lead(Generation generation, Buffer& out) {
     if (stopped_) return;
     leading_ = true;
     Buffer outputs;
+    append_seed(state_, outputs);
     state_.outbox.append_unconfirmed(outputs);
     state_.subscriptions.append_reminders(outputs);
-    reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view(), state_.now});
+    reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view(), state_.now,
+                                         ownership_of(state_, workspace_)});
     state_.digests.propose_again();
     wake_ = proposal_due_ = never;
     census_due_ = state_.now;

@@ -6,6 +6,7 @@
 #include "base/rare.hpp"
 #include "runtime/copy.hpp"
 #include "runtime/snapshot/snapshotter.hpp"
+#include "runtime/split/split_advisor.hpp"
 
 namespace tandem {
 namespace {
@@ -28,7 +29,10 @@ ShardId shard_in(const auto& order) {
 class NodeCore::Shards {
 public:
     explicit Shards(const NodeOptions& options)
-        : workspace_(options), shelf_(options.shelf), snapshot_options_(options.snapshots) {}
+        : workspace_(options),
+          shelf_(options.shelf),
+          snapshot_options_(options.snapshots),
+          split_options_(options.splits) {}
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
@@ -70,6 +74,7 @@ private:
         Duration unsaved_work{};  // Spent on entries since a snapshot was last saved or said to be due.
         Buffer backlog;           // Frames of to_node::Any.
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
+        runtime::SplitAdvisor split_advisor;
     };
 
     // An entry of a few events is over before anything asked for within it could arrive, so these go together.
@@ -123,7 +128,9 @@ private:
         slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
-        slot.unsaved_work += now() - began;
+        const Duration work = now() - began;
+        if (slot.copy->is_leading()) advise_on_splitting(slot, work, out);
+        slot.unsaved_work += work;
         if (slot.unsaved_work < snapshot_options_.longest_replay) return;
         if (slot.unsaved_work < slot.snapshotter->longest_replay()) return;
         slot.unsaved_work = {};
@@ -155,6 +162,12 @@ private:
         return snapshot_options_.clock == nullptr ? Instant{} : snapshot_options_.clock();
     }
 
+    void advise_on_splitting(Slot& slot, Duration work, Buffer& out) {
+        const runtime::ShardState& state = slot.copy->state();
+        if (const auto wish = slot.split_advisor.advise(state, work, split_options_))
+            reports_.put(out, from_node::WantsSplit{state.id, slot.copy->generation(), *wish});
+    }
+
     void write_piece(Slot& slot, Buffer& out) {
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
         if (!taken) return;
@@ -182,6 +195,7 @@ private:
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
     NodeShelf* shelf_;
     SnapshotOptions snapshot_options_;
+    SplitOptions split_options_;
     runtime::Reports reports_;
     std::uint64_t round_ = 0;
     boost::unordered_flat_map<ShardId, Slot> slots_;

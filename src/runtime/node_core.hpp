@@ -26,15 +26,22 @@ struct SnapshotOptions {
         nullptr;  // For that. It is read twice for each entry, and only the sum counts, so it may be coarse.
 };
 
+// When a shard asks to be split.
+struct SplitOptions {
+    std::uint64_t large_bytes = std::uint64_t{64} << 20U;  // Beside its largest group.
+    Duration busy_for = std::chrono::seconds(10);          // Its entries have taken three quarters of that time.
+};
+
 struct NodeOptions {
-    std::uint32_t shard_count = 0;
-    ModuleHash first_module{};  // What every shard runs until a deploy. Zero: no code, so inputs are refused.
+    std::uint32_t shard_count = 0;  // Before any split.
+    ModuleHash first_module{};      // What every shard runs until a deploy. Zero: no code, so inputs are refused.
     ModuleSource modules;
     Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
     NodeShelf* shelf = nullptr;
     SpillOptions spill;
     std::vector<std::uint64_t> distrusted;  // The ids of the chores in which earlier nodes died.
     SnapshotOptions snapshots;
+    SplitOptions splits;
 };
 
 class NodeCore {

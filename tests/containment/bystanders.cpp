@@ -14,7 +14,7 @@ Client client_of(const LocalCluster& cluster, const ClientOptions& options) {
 std::string name_on(const LocalCluster& cluster, ShardId shard, std::string_view prefix, int nth) {
     for (int key = 0;; ++key) {
         std::string name = fmt::format("{}{}", prefix, key);
-        if (shard_of(name, cluster.config(0).shards) == shard && nth-- == 0) return name;
+        if (first_shard_of(name, cluster.config(0).shards) == shard && nth-- == 0) return name;
     }
 }
 

@@ -39,7 +39,7 @@ protected:
     json::value summary_of(const std::string& name);
     // Waits until the process is parked, and returns why.
     std::string await_parking(const std::string& name);
-    [[nodiscard]] ShardId shard(std::string_view name) const { return shard_of(name, cluster.config(0).shards); }
+    [[nodiscard]] ShardId shard(std::string_view name) const { return first_shard_of(name, cluster.config(0).shards); }
     // All its boxes, the primary first and the spare last.
     std::vector<BoxId> members_of(ShardId shard);
     // A box that holds no copy of the process.

@@ -19,7 +19,8 @@ protected:
         const Chain chain{shard.snapshot_position, shard.snapshot, {shard.entries.begin(), shard.entries.end()}};
         std::vector<std::string> lines;
         options.say = [&](std::string_view line) { lines.emplace_back(line); };
-        replay_chain(chain, {shard_count, first_version, test_module}, options);
+        replay_chain(first_shard_of(options.process, shard_count), chain, {shard_count, first_version, test_module},
+                     options);
         return lines;
     }
 };

@@ -130,7 +130,7 @@ public:
         constexpr std::uint32_t leaves = 4000;
         Shard& shard = shards_[id];
         for (int nth = 0; shard.group.empty(); ++nth) {
-            if (shard_of(std::to_string(nth), shard_count) == id) shard.group = std::to_string(nth);
+            if (first_shard_of(std::to_string(nth), shard_count) == id) shard.group = std::to_string(nth);
         }
         shard.inputs.resize(leaves);
         Buffer request;

@@ -109,7 +109,7 @@ private:
         const std::string message = encode_message(input);
         Buffer request;
         wire::put_frame<request::Any>(request, request::Input{name, ProducerId{1}, ++inputs_[meter], message});
-        add(shard_of(name, shard_count), event::Request{{}, meter, request.view()});
+        add(first_shard_of(name, shard_count), event::Request{{}, meter, request.view()});
         ++figures_.events;
     }
 

@@ -118,12 +118,12 @@ TEST_F(Isolation, WhatANeighbourWasSentIsNotTakenBack) {
 
 TEST_F(Isolation, ATickFiresTheTimersOfABoundedNumberOfProcesses) {
     constexpr int processes = 3000;
-    const std::string counter = name_on(shard_of("{all}", shard_count) == 1 ? 2 : 1);
+    const std::string counter = name_on(first_shard_of("{all}", shard_count) == 1 ? 2 : 1);
     for (int key = 0; key < processes; ++key) {
         rig.run("w/{all}" + std::to_string(key), {{after, 10}, {send, 0, counter}, {add, 1}});
     }
     rig.jump(10ms);
-    rig.tick(shard_of("{all}", shard_count));
+    rig.tick(first_shard_of("{all}", shard_count));
     EXPECT_THAT(rig.state(counter).total, testing::AllOf(testing::Ge(1024), testing::Le(2048)));
     rig.work_off();
     EXPECT_EQ(rig.state(counter).total, processes);

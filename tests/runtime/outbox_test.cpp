@@ -28,7 +28,8 @@ TEST(Outbox, PacksOneParcelForEachShardWithItsLettersInOrder) {
             Outbox outbox;
             add_letters(outbox, count);
             Buffer sends;
-            outbox.close_entry({shards, limits::parcel_bytes}, &sends);
+            const Layout layout(shards);
+            outbox.close_entry({&layout, limits::parcel_bytes}, &sends);
 
             std::vector<std::pair<ShardId, int>> letters;
             std::map<ShardId, int> parcels;
@@ -37,7 +38,7 @@ TEST(Outbox, PacksOneParcelForEachShardWithItsLettersInOrder) {
                 EXPECT_EQ(++parcels[send.to], 1);
                 for (wire::Reader parcel(Parcel::open(send.payload).letters); parcel.varint(), parcel.ok();) {
                     const auto letter = parcel.get<letter::Message>();
-                    EXPECT_EQ(shard_of(letter.to, shards), send.to);
+                    EXPECT_EQ(first_shard_of(letter.to, shards), send.to);
                     letters.emplace_back(send.to, std::stoi(std::string(letter.message)));
                 }
             }
@@ -49,7 +50,8 @@ TEST(Outbox, PacksOneParcelForEachShardWithItsLettersInOrder) {
 
 // Some entries need several parcels for a shard, one borrows numbers, and some confirmations leave a shard lagging.
 TEST(Outbox, KeepsTheSameSendsWhetherItPacksAtOnceOrLate) {
-    constexpr Packing packing{.shard_count = 3, .parcel_bytes = 400};
+    const Layout layout(3);
+    const Packing packing{.layout = &layout, .parcel_bytes = 400};
     Outbox early;
     Outbox late;
     Spill spill;

@@ -16,7 +16,7 @@ TEST_F(Processes, AMessageCarriesItsSenderWithinAndBetweenShards) {
 TEST_F(Processes, AMessageWithinAGroupIsNotLogged) {
     rig.run("w/{s12}a", {{send, 0, "w/{s12}b"}, {emit_context}});
     EXPECT_THAT(rig.records("w/{s12}b"), ElementsAre(Report{rig.now.time_since_epoch().count(), "w/{s12}a"}));
-    EXPECT_THAT(rig.shards[shard_of("w/{s12}a", shard_count)].last_sent_to, IsEmpty());
+    EXPECT_THAT(rig.shards[first_shard_of("w/{s12}a", shard_count)].last_sent_to, IsEmpty());
 }
 
 TEST_F(Processes, AReplyGoesToTheSendingProcess) {
@@ -159,7 +159,7 @@ TEST_F(Processes, AnExitLeavesNoRecordBehind) {
 TEST_F(Processes, OnceItsRecordsHaveExpiredOneThatHasEndedLeavesOnlyTheirNumber) {
     constexpr std::size_t jobs = 2000;
     const auto job = [](std::size_t key) { return "w/{jobs}" + std::to_string(key); };
-    const ShardId shard = shard_of(job(0), shard_count);
+    const ShardId shard = first_shard_of(job(0), shard_count);
     const std::string boss = name_on((shard + 1) % shard_count);
     const std::size_t before = rig.snapshot_of(shard, true).size();
     for (std::size_t key = 0; key < jobs; ++key) rig.run(boss, {{send, 0, job(key)}, {emit, 3}, {exit}});

@@ -80,12 +80,14 @@ TEST(Restore, AKeyAgesNeitherInTheBackupNorWhileTheShardIsHeld) {
 
 TEST(Restore, EveryNameGoesToAShardThatOverlapsItsOldOne) {
     for (const auto& [before, after] : {std::pair(40U, 7U), {7U, 40U}, {12U, 12U}, {1U, 250U}, {2000U, 3U}}) {
+        const Layout old(before);
+        const Layout fresh(after);
         for (int number = 0; number < 10'000; ++number) {
             const std::string name = "w/" + std::to_string(number);
-            ASSERT_TRUE(overlap({shard_of(name, before), before}, {shard_of(name, after), after})) << name;
+            ASSERT_TRUE(old.range_of(old.shard_of(name)).overlaps(fresh.range_of(fresh.shard_of(name)))) << name;
         }
     }
-    EXPECT_FALSE(overlap({1, 4}, {1, 2}));
+    EXPECT_FALSE(Layout(4).range_of(1).overlaps(Layout(2).range_of(1)));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace tandem::rig {
 std::string name_on(ShardId shard, int nth, std::string_view type) {
     for (int key = 0;; ++key) {
         std::string name = fmt::format("{}/{}", type, key);
-        if (shard_of(name, shard_count) == shard && nth-- == 0) return name;
+        if (first_shard_of(name, shard_count) == shard && nth-- == 0) return name;
     }
 }
 
@@ -121,6 +121,8 @@ void Rig::hear(ByteView reports, bool from_primary) {
             shelf_.read(snapshot.state, [&](ByteView state) { last_snapshot_ = state; });
         },
         [](const from_node::SnapshotDue&) {},
+        [](const from_node::Inherited&) {},
+        [](const from_node::WantsSplit&) {},
         [&](const from_node::BinReturned& returned) {
             for (Saved& saved : saved_) {
                 if (saved.bin && saved.bin->number() == returned.bin) saved.bin.reset();
@@ -151,6 +153,7 @@ void Rig::take_outputs(ShardId from, ByteView outputs) {
         [&](const output::Answer& answer) {
             heard.push_back({answer.id, answer.acknowledges, std::string(answer.payload)});
         },
+        [](const output::Recall& /*recall*/) { TANDEM_CHECK(false); },
     };
     TANDEM_CHECK(wire::for_each_frame<output::Any>(outputs, on_output).empty());
 }
@@ -267,7 +270,7 @@ answer::Any Rig::ask(const request::Input& input, const InputNotes& notes) {
     Buffer payload;
     wire::put_frame<request::Any>(payload, input);
     notes.put(payload);
-    return ask_encoded(shard_of(input.process, shard_count), payload.view());
+    return ask_encoded(first_shard_of(input.process, shard_count), payload.view());
 }
 
 answer::Any Rig::ask_encoded(ShardId shard, ByteView payload) {
@@ -293,7 +296,7 @@ ProcessSummary Rig::summary(std::string_view process) {
 
 std::vector<Report> Rig::records(std::string_view process) {
     const auto subscribed = std::get<answer::Subscribed>(ask(request::Subscribe{process, 0}));
-    ask(shard_of(process, shard_count), request::Unsubscribe{last_id_});
+    ask(first_shard_of(process, shard_count), request::Unsubscribe{last_id_});
     return reports_in(subscribed.records);
 }
 

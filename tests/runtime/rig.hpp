@@ -52,7 +52,7 @@ public:
     }
     template <class Request>
     answer::Any ask(const Request& request) {
-        return ask(shard_of(request.process, shard_count), request);
+        return ask(first_shard_of(request.process, shard_count), request);
     }
     answer::Any ask(const request::Input& input, const InputNotes& notes);
     answer::Any ask_encoded(ShardId shard, ByteView payload);

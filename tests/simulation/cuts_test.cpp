@@ -49,26 +49,26 @@ struct Bank {
     }
     bool all_take(RestoreStep step) {
         bool all = true;
-        for (ShardId shard = 0; shard < cluster.options().shards; ++shard) {
+        for (ShardId shard = 0; shard < cluster.map().shard_count(); ++shard) {
             all &= is_answered<answer::Restoring>(shard, request::Restore{step});
         }
         return all;
     }
 
-    std::optional<CutId> take(Kind kind) {
-        const CutId id{++cuts};
+    std::optional<gateway::TakenCut> take(Kind kind) {
+        const CutId id{++cuts << 8U};
         std::optional<gateway::TakenCut> taken;
         GatewayThread& thread = cluster.host(0)->lane(0).gateway();
         thread.post(cluster.world().now(), [&] {
             gateway::take_cut(thread.dispatcher().calls(), id, {kind}, [&](const auto& cut) { taken = cut; });
         });
         EXPECT_TRUE(cluster.run_until([&] { return taken.has_value(); }));
-        return taken && taken->problem.empty() ? std::optional(id) : std::nullopt;
+        return taken && taken->problem.empty() ? taken : std::nullopt;
     }
 
     // As if the gateway's word reached this shard long before the others.
     bank::Books scan_that_begins_early_at(ShardId early) {
-        const CutId next{cuts + 1};
+        const CutId next{(cuts + 1) << 8U};
         for (ShardId shard = 0; shard < cluster.options().shards; ++shard) {
             EXPECT_TRUE(is_answered<answer::Done>(shard, request::OpenCut{next, {Kind::states_and_mail}}));
         }
@@ -78,12 +78,12 @@ struct Bank {
     }
 
     // In pages of one unit, so that it takes long. Empty if the cut is lost.
-    std::optional<Streams> read(std::optional<CutId> cut) {
+    std::optional<Streams> read(const std::optional<gateway::TakenCut>& cut) {
         if (!cut) return std::nullopt;
-        Streams streams(cluster.options().shards);
+        Streams streams(cut->layout.size());
         bool is_lost = false;
         std::function<void(ShardId, CutCursor)> read_from = [&](ShardId shard, CutCursor from) {
-            client.call(shard, request::ReadCut{*cut, from, 1}, [&, shard](const answer::Any& answer) {
+            client.call(shard, request::ReadCut{cut->id, from, 1}, [&, shard](const answer::Any& answer) {
                 const auto* page = std::get_if<answer::CutPage>(&answer);
                 is_lost |= page == nullptr;
                 if (is_lost) return;
@@ -94,7 +94,7 @@ struct Bank {
         for (ShardId shard = 0; shard < streams.size(); ++shard) read_from(shard, {});
         await(client);
         for (ShardId shard = 0; shard < streams.size(); ++shard) {
-            client.call(shard, request::AdvanceCut{*cut, CutStep::drop}, [](const answer::Any& /*done*/) {});
+            client.call(shard, request::AdvanceCut{cut->id, CutStep::drop}, [](const answer::Any& /*done*/) {});
         }
         await(client);
         return is_lost ? std::nullopt : std::optional(streams);
@@ -122,20 +122,20 @@ struct Bank {
     }
 
     // In small parts, each of which is sent twice.
-    void load(const Streams& backup) {
+    void load(const Streams& backup, const Layout& old) {
         constexpr std::size_t part_bytes = 700;
-        const auto count = static_cast<std::uint32_t>(backup.size());
-        for (ShardOfMany to{0, cluster.options().shards}; to.id < to.count; ++to.id) {
+        const Layout layout = cluster.map().layout();
+        for (ShardId to = 0; to < layout.size(); ++to) {
             std::string items;
-            for (ShardId from = 0; from < count; ++from) {
-                ByteView stream = overlap({from, count}, to) ? backup[from] : ByteView();
+            for (ShardId from = 0; from < old.size(); ++from) {
+                ByteView stream = old.range_of(from).overlaps(layout.range_of(to)) ? backup[from] : ByteView();
                 for (ByteView bytes = take_item(stream); !bytes.empty(); bytes = take_item(stream)) {
-                    if (is_restored_on(decode_item(bytes).value_or(item::Head{}), to)) items += bytes;
+                    if (is_restored_on(decode_item(bytes).value_or(item::Head{}), layout.range_of(to))) items += bytes;
                 }
             }
             for (std::size_t offset = 0; offset < items.size(); offset += part_bytes) {
                 const request::RestorePart part{{}, offset, ByteView(items).substr(offset, part_bytes)};
-                EXPECT_TRUE(is_answered<answer::Done>(to.id, part) && is_answered<answer::Done>(to.id, part));
+                EXPECT_TRUE(is_answered<answer::Done>(to, part) && is_answered<answer::Done>(to, part));
             }
         }
     }
@@ -202,7 +202,7 @@ TEST_P(Cuts, UnderAnyFaultsOneAddsUpOrIsReportedLost) {
         bank.soon([&, box = bank.any_other_box()] { fault(box); });
         bank.soon([&, box = bank.any_other_box()] { cluster.world().random().among(faults)(box); });
         // The second is taken while the first is still unread.
-        const std::optional<CutId> first = bank.take(Kind::states_and_mail);
+        const auto first = bank.take(Kind::states_and_mail);
         for (const auto& cut : {bank.take(Kind::states_and_mail), first}) {
             const std::optional<Streams> streams = bank.read(cut);
             if (streams) Bank::books_in(*streams).expect_balanced();
@@ -225,7 +225,7 @@ TEST_P(Cuts, ABackupRunsOnInAClusterOfAnotherSizeOnceItIsReleased) {
     Cluster& cluster = restored.cluster;
     ASSERT_TRUE(restored.all_take(RestoreStep::begin));
     restored.soon([&] { cluster.power_off(1); });
-    restored.load(backup);
+    restored.load(backup, bank.cluster.map().layout());
     EXPECT_FALSE(restored.all_take(RestoreStep::check_release));
     ASSERT_TRUE(restored.all_take(RestoreStep::finish));
     restored.settle();
@@ -257,11 +257,70 @@ TEST_P(Cuts, ABackupRunsOnInAClusterOfAnotherSizeOnceItIsReleased) {
     EXPECT_EQ(cluster.divergences(), 0);
 }
 
+TEST(SplitCut, IsTakenAgain) {
+    const ExpectRarePath rare_path("dispatch: a cut is taken again");
+    Bank bank(bank_options(5, 10, 1));
+    bank.tell_all(bank.client, bank::Pay{accounts, endless});
+    ASSERT_EQ(bank.cluster.change(change::SplitShards{40}), std::nullopt);
+    while (bank.cluster.map().shard_count() < 40 && !HasFailure()) {
+        const auto cut = bank.take(Kind::states_and_mail);
+        ASSERT_TRUE(cut);
+        GatewayThread& thread = bank.cluster.host(0)->lane(0).gateway();
+        thread.post_soon([&thread, id = cut.value_or(gateway::TakenCut{}).id] {
+            gateway::tell_every_shard(thread.dispatcher().calls(), id, CutStep::drop);
+        });
+    }
+}
+
+TEST_P(Cuts, TheyAddUpWhileShardsSplitAndABoxDies) {
+    Cluster& cluster = bank.cluster;
+    const auto taken_before = bank.take(Kind::states_and_mail);
+    ASSERT_EQ(cluster.change(change::SplitShards{40}), std::nullopt);
+    bank.soon([&, victim = bank.any_other_box()] { cluster.power_off(victim); });
+    int whole = 0;
+    for (int scans = 0; cluster.map().shard_count() < 40 && scans < 100; ++scans) {
+        const std::optional<Streams> streams = bank.read(bank.take(Kind::states_and_mail));
+        if (streams) Bank::books_in(*streams).expect_balanced();
+        whole += streams ? 1 : 0;
+        if (scans != 1) continue;
+        if (const auto earlier = bank.read(taken_before)) Bank::books_in(*earlier).expect_balanced();
+    }
+    EXPECT_GT(whole, 0);
+    bank.settle();
+    EXPECT_EQ(cluster.map().shard_count(), 40);
+    bank.scan().expect_balanced();
+    EXPECT_EQ(cluster.divergences(), 0);
+}
+
+TEST_P(Cuts, ABackupOfSplitShardsIsRestoredIntoOthersThatSplitWhileHeld) {
+    ASSERT_EQ(bank.cluster.change(change::SplitShards{13}), std::nullopt);
+    bank.settle();
+    const Streams backup = bank.read(bank.take(Kind::backup)).value_or(Streams());
+    ASSERT_EQ(backup.size(), 13);
+
+    Bank restored(bank_options(4, 3, seed));
+    ASSERT_EQ(restored.cluster.change(change::SplitShards{5}), std::nullopt);
+    restored.settle();
+    ASSERT_TRUE(restored.all_take(RestoreStep::begin));
+    restored.load(backup, bank.cluster.map().layout());
+    ASSERT_TRUE(restored.all_take(RestoreStep::finish));
+    const bank::Books held = restored.scan();
+    held.expect_balanced();
+    ASSERT_EQ(restored.cluster.change(change::SplitShards{9}), std::nullopt);
+    restored.settle();
+    for (const auto& [name, account] : restored.scan().accounts) {
+        EXPECT_EQ(encode_message(account), encode_message(held.accounts.at(name))) << name << " has run while held";
+    }
+    ASSERT_TRUE(restored.all_take(RestoreStep::release));
+    restored.cluster.run_for(500ms);
+    restored.scan().expect_balanced();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Cuts, testing::Range(1, 9));
 
 TEST(AbandonedCut, EndsWithItsLeaseAndMakesRoom) {
     Bank bank(bank_options(3, 2, 1));
-    const std::optional<CutId> first = bank.take(Kind::states);
+    const auto first = bank.take(Kind::states);
     ASSERT_TRUE(first);
     int taken = 1;
     while (taken < 100 && bank.take(Kind::states)) ++taken;

@@ -50,7 +50,7 @@ private:
 std::set<ModuleHash> running_modules(Story& story) {
     std::set<ModuleHash> running;
     Client& client = story.cluster.add_client("inspector", 1);
-    for (ShardId shard = 0; shard < story.cluster.options().shards; ++shard) {
+    for (ShardId shard = 0; shard < story.cluster.map().shard_count(); ++shard) {
         client.call(shard, request::WhichModules{},
                     [&](const answer::Any& answer) { running.insert(std::get<answer::Modules>(answer).current); });
     }
@@ -79,6 +79,23 @@ TEST(Deploy, WhoseGatewayDiesAtAnyMomentSwitchesEveryShardOrNone) {
         if (boxes[0].result) break;
     }
     EXPECT_THAT(outcomes, testing::ElementsAre("done", "never begun", "taken over"));
+}
+
+TEST(Deploy, SwitchesBothHalvesOfAShardThatSplitsAtAnyMoment) {
+    const ExpectRarePath rare_path("dispatch: both halves of a shard are asked again");
+    for (std::uint64_t seed = 0; seed < 30; ++seed) {
+        Story story(with_boxes(5, seed));
+        Deploying box(story.cluster, 0);
+        story.workload.start();
+        ASSERT_EQ(story.cluster.change(change::SplitShards{40}), std::nullopt);
+        story.cluster.run_for(static_cast<int>(seed) * 10ms);
+        box.deploy();
+        ASSERT_TRUE(story.cluster.run_until([&] { return box.result.has_value(); }));
+        EXPECT_EQ(box.result.value_or(DeployResult{}).detail, "");
+        ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.at_rest(); }));
+        EXPECT_THAT(running_modules(story), testing::ElementsAre(Workload::next_module)) << "seed " << seed;
+        story.finish();
+    }
 }
 
 TEST(RefusedChange, IsNeverMade) {

@@ -17,6 +17,7 @@ void Nemesis::play_round() {
     if (cluster_.map().boxes.size() < cluster_.box_count()) return world_.fail("a confirmed box is not in the map");
     favourite_ = cluster_.shard_of(cell_name(0));
     if (affected_.empty() && !beyond_promise_since_ && random_.chance(0.15)) change_boxes();
+    if (for_splits_.chance(0.3)) split_shards();
     if (const BoxId box = pick_victim(); random_.chance(0.7)) old_disks_[box] = cluster_.machine(box).disk;
     if (random_.chance(0.2)) workload_.poison();
     if (random_.chance(0.1)) workload_.deploy();
@@ -387,6 +388,17 @@ void Nemesis::stop_map_store() {
     world_.trace("the map store is down");
     cluster_.map_store().set_down(true);
     undo_after(length, [this] { cluster_.map_store().set_down(false); });
+}
+
+// A round of splits takes about as long as the faults that follow are spread.
+void Nemesis::split_shards() {
+    const auto to = static_cast<std::uint32_t>(cluster_.map().shards.size() + 1 + for_splits_.below(4));
+    world_.trace("an operator asks for {} shards", to);
+    cluster_.change(change::SplitShards{to});
+    if (for_splits_.chance(0.5)) return;
+    cluster_.run_until([&, before = cluster_.map().splits.size()] { return cluster_.map().splits.size() > before; },
+                       1s);
+    cluster_.run_for(for_splits_.between({}, for_splits_.one_of<Duration>({2ms, 10ms, 50ms})));
 }
 
 // The moves that these begin are still under way when the round's faults strike.

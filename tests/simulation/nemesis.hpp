@@ -62,6 +62,7 @@ private:
     void lose_zone();
     void stop_map_store();
     void change_boxes();
+    void split_shards();
     // Contests for the lead of the favourite shard.
     void harry_members();
     void corner_laggard();
@@ -72,6 +73,7 @@ private:
     Workload& workload_;
     World& world_;
     Random& random_;
+    Random for_splits_{cluster_.options().seed};
     std::set<BoxId> affected_;  // Since the cluster was last healthy.
     std::set<BoxId> ever_affected_;
     std::set<BoxId> spoilt_;  // Boxes whose disks have ever lost something synced.

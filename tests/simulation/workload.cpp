@@ -106,13 +106,14 @@ void Workload::deploy() {
 }
 
 void Workload::ask_every_shard(const request::Any& request, const Job& then) {
-    const auto left = std::make_shared<std::uint32_t>(cluster_.options().shards);
+    const std::uint32_t count = cluster_.map().shard_count();
+    const auto left = std::make_shared<std::uint32_t>(count);
     unanswered_ += *left;
-    for (ShardId shard = 0; shard < cluster_.options().shards; ++shard) {
-        client(shard).call(shard, request, [this, left, then](const answer::Any& answer) {
+    for (ShardId shard = 0; shard < count; ++shard) {
+        client(shard).call(shard, request, [this, left, count, request, then](const answer::Any& answer) {
             --unanswered_;
             if (!std::holds_alternative<answer::Modules>(answer)) cluster_.world().fail("a shard refused a deploy");
-            if (--*left == 0) then();
+            if (--*left == 0) cluster_.map().shard_count() == count ? then() : ask_every_shard(request, then);
         });
     }
 }

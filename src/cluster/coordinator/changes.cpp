@@ -137,6 +137,12 @@ Refusal make(Map& map, const change::EndDeploy& end) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::SplitShards& split) {
+    if (split.to > most_shards) return fmt::format("a cluster has {} shards at most", most_shards);
+    map.shards_wanted = std::max(map.shards_wanted, split.to);
+    return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> apply_change(Map& map, const change::Any& change) {

@@ -57,7 +57,13 @@ struct EndDeploy {
     std::optional<std::uint64_t> version;
 };
 
-using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy>;
+// Shards split, in rounds, until there are at least so many.
+struct SplitShards {
+    std::uint32_t to = 0;
+};
+
+using Any =
+    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards>;
 
 }  // namespace change
 

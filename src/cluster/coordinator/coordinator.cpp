@@ -6,6 +6,7 @@
 #include "cluster/map/map_codec.hpp"
 #include "cluster/placement/box_planner.hpp"
 #include "cluster/placement/shard_planner.hpp"
+#include "cluster/placement/split_planner.hpp"
 
 namespace tandem {
 namespace {
@@ -144,6 +145,7 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
     }
     const bool may_move = leads && has_homes && now - moved_ >= config_.tuning.move_gap;
     if (may_move && draft.map().failovers == draft.base().failovers) planner.move_some();
+    if (leads && has_homes) plan_splits(draft);
 }
 
 void Coordinator::plan_changes(Draft& draft, bool leads, Instant now, WallTime time) {

@@ -16,8 +16,9 @@ constexpr std::uint64_t mix(std::uint64_t first, std::uint64_t second) {
     return bits ^ (bits >> 31U);
 }
 
-inline std::vector<BoxId> ring_of(std::vector<BoxId> boxes, std::uint64_t ring) {
-    std::ranges::sort(boxes, {}, [&](BoxId box) { return mix(~ring, box); });
+template <class Id>
+std::vector<Id> ring_of(std::vector<Id> boxes, std::uint64_t ring) {
+    std::ranges::sort(boxes, {}, [&](Id box) { return mix(~ring, box); });
     return boxes;
 }
 

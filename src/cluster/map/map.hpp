@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct Box {
     WallTime since;            // When `state` last changed.
     bool enlisted = false;     // From its founding or its first admission, until it has been drained.
     std::string zone;          // Empty if it names none.
+    std::uint16_t nodes = 0;   // Zero until its host has said.
 
     [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
     // It runs, but was not keeping up, so it leads nothing for now.
@@ -80,7 +82,18 @@ struct Map {
     std::uint64_t history = 0;
     bool site_etcd = false;       // The operator runs the etcd that holds this.
     std::uint32_t takeovers = 0;  // How often a shard's primary has been replaced without its asking.
+    Splits splits;
+    std::uint32_t standbys = 0;           // So many of the last `shards` own nothing yet. They are the next children.
+    std::uint32_t shards_wanted = 0;      // By an operator, or for the cluster's growth.
+    std::uint32_t nodes_planned_for = 0;  // How many there were when that was last considered.
 
+    // Of those that own a range.
+    [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards.size()) - standbys; }
+    [[nodiscard]] std::span<const ShardPlan> owning_shards() const { return {shards.data(), shard_count()}; }
+    [[nodiscard]] std::uint32_t first_shard_count() const {
+        return shard_count() - static_cast<std::uint32_t>(splits.size());
+    }
+    [[nodiscard]] Layout layout() const { return Layout(first_shard_count(), splits); }
     [[nodiscard]] std::size_t members_per_shard() const { return copies_per_shard + spares; }
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;

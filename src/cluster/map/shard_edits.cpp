@@ -20,6 +20,8 @@ void record(ShardPlan& plan, const Petition& petition) {
     const Epoch epoch = epoch_of(petition.term);
     if (!plan.is_placed() || petition.term < plan.led || epoch > plan.epoch || epoch < plan.forked) return;
     plan.led = petition.term;
+    if (petition.is_whole) plan.birth = Birth::whole;
+    if (petition.wish && (!plan.wish || plan.wish->edition < petition.wish->edition)) plan.wish = petition.wish;
     if (epoch == plan.epoch) {
         for (Member& member : plan.line_ups.back().members) {
             member.complete = std::ranges::count(petition.complete, member.box) > 0;
@@ -37,6 +39,7 @@ void fork_history(Map& map, ShardId shard) {
     ShardPlan& plan = map.shards[shard];
     plan.forked = plan.epoch = next(plan.epoch);
     plan.may_lose = false;
+    if (shard >= map.first_shard_count() && shard < map.shard_count()) plan.birth = Birth::orphaned;
     std::erase(map.lost, shard);
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 
 namespace tandem {
 
@@ -33,6 +33,10 @@ struct LineUp {
     friend bool operator==(const LineUp&, const LineUp&) = default;
 };
 
+// Of a split's child. It is `awaited` until it has its parent's half and holds no send back, and `orphaned` if an
+// operator has accepted a loss in it since.
+enum class Birth : std::uint8_t { whole, awaited, orphaned };
+
 struct ShardPlan {
     Epoch epoch{};  // Raised whenever the members change, or one of them restarts.
     // Oldest first, and the last is current. Earlier ones stay until a term that began after them is safe on three
@@ -44,6 +48,8 @@ struct ShardPlan {
     Epoch forked{};             // From here on the shard has a history that may lack committed entries.
     bool may_lose = false;      // An operator has accepted such a loss, should there be no other way.
     WallTime changed;           // When the members last did.
+    Birth birth = Birth::whole;
+    std::optional<SplitWish> wish;
 
     [[nodiscard]] const Members& members() const {
         static const Members none;
@@ -76,6 +82,8 @@ struct Petition {
     bool took_over = false;   // From a primary that had not resigned.
     bool is_settled = false;  // Three members are unbroken on disk through its first entry.
     std::vector<BoxId> complete;
+    bool is_whole = false;
+    std::optional<SplitWish> wish;
     friend bool operator==(const Petition&, const Petition&) = default;
 };
 

@@ -23,6 +23,8 @@ public:
             report->recorded == box(id).incarnation) {
             record_restart(id, report->incarnation);
         }
+        if (report != nullptr && report->incarnation == box(id).incarnation && report->nodes != box(id).nodes)
+            draft_.edit().boxes[id].nodes = report->nodes;
         if (box(id).serves() && condition.fault != BoxFault::none) take_down(id, condition.fault, condition.evidence);
     }
 

@@ -15,14 +15,27 @@ constexpr std::size_t pairs_per_call = 250'000;  // Of a shard and a box.
 Placement::Placement(std::size_t scatter_width)
     : ring_count_(std::max<std::size_t>(1, scatter_width / (2 * (most_members - 1)))) {}
 
-bool Placement::follow(const Map& map) {
-    std::vector<BoxId> boxes;
-    for (const BoxId id : box_ids(map.boxes.size())) {
-        if (map.boxes[id].incarnation != 0 && map.boxes[id].state != BoxState::removed) boxes.push_back(id);
+std::vector<Placement::Slot> Placement::slots_in(const Map& map) {
+    constexpr unsigned most_slots = 8;
+    const auto has_joined = [](const Box& box) { return box.incarnation != 0 && box.state != BoxState::removed; };
+    unsigned fewest_nodes = std::numeric_limits<std::uint16_t>::max();
+    for (const Box& box : map.boxes) {
+        if (has_joined(box) && box.nodes != 0) fewest_nodes = std::min<unsigned>(fewest_nodes, box.nodes);
     }
-    if (boxes == homes_.boxes || boxes.empty()) return true;
-    if (!next_ || next_->homes.boxes != boxes) next_ = begin(boxes, map);
-    for (std::size_t pairs = 0; next_->homes.starts.size() < map.shards.size(); pairs += boxes.size()) {
+    std::vector<Slot> slots;
+    for (const BoxId id : box_ids(map.boxes.size())) {
+        if (!has_joined(map.boxes[id])) continue;
+        const unsigned count = std::clamp((map.boxes[id].nodes + fewest_nodes / 2) / fewest_nodes, 1U, most_slots);
+        for (Slot nth = 0; nth < count; ++nth) slots.push_back(nth << 16U | id);
+    }
+    return slots;
+}
+
+bool Placement::follow(const Map& map) {
+    const std::vector<Slot> slots = slots_in(map);
+    if (slots.empty() || (slots == homes_.slots && homes_.starts.size() == map.shards.size())) return true;
+    if (!next_ || next_->homes.slots != slots) next_ = begin(slots, map);
+    for (std::size_t pairs = 0; next_->homes.starts.size() < map.shards.size(); pairs += slots.size()) {
         if (pairs >= pairs_per_call) return false;
         assign_next_home(*next_, map);
     }
@@ -31,11 +44,11 @@ bool Placement::follow(const Map& map) {
     return true;
 }
 
-Placement::Unfinished Placement::begin(std::vector<BoxId> boxes, const Map& map) const {
-    Unfinished next{.load = std::vector<std::size_t>(map.boxes.size())};
+Placement::Unfinished Placement::begin(std::vector<Slot> slots, const Map& map) const {
+    Unfinished next{.load = std::vector<std::size_t>(slots.size())};
     next.group_loads.assign(ring_count_ * map.lanes, next.load);
-    for (std::size_t ring = 0; ring < ring_count_; ++ring) next.homes.rings.push_back(ring_of(boxes, ring));
-    next.homes.boxes = std::move(boxes);
+    for (std::size_t ring = 0; ring < ring_count_; ++ring) next.homes.rings.push_back(ring_of(slots, ring));
+    next.homes.slots = std::move(slots);
     return next;
 }
 
@@ -44,17 +57,21 @@ void Placement::assign_next_home(Unfinished& next, const Map& map) {
     Homes& homes = next.homes;
     const std::size_t shard = homes.starts.size();
     const std::size_t group = shard % next.group_loads.size();
-    const std::size_t share = std::max<std::size_t>(1, map.shards.size() / homes.boxes.size());
+    // Later shards do not count, so that a split moves no other.
+    const std::size_t shards = std::max<std::size_t>(map.first_shard_count(), shard + 1);
+    const std::size_t share = std::max<std::size_t>(1, shards / homes.slots.size());
     const std::size_t group_share = std::max<std::size_t>(1, share / next.group_loads.size());
     std::vector<std::size_t>& group_load = next.group_loads[group];
-    const BoxId home = std::ranges::min(homes.boxes, {}, [&](BoxId box) {
-        return std::tuple(std::max(next.load[box] + 1, share), std::max(group_load[box] + 1, group_share),
-                          mix(shard, box));
-    });
+    const auto rank = [&](std::size_t slot) {
+        return std::tuple(std::max(next.load[slot] + 1, share), std::max(group_load[slot] + 1, group_share),
+                          mix(shard, homes.slots[slot]));
+    };
+    std::size_t home = 0;
+    for (std::size_t slot = 1; slot < homes.slots.size(); ++slot) home = rank(slot) < rank(home) ? slot : home;
     ++next.load[home];
     ++group_load[home];
-    const std::vector<BoxId>& ring = homes.rings[group / map.lanes];
-    const auto place = static_cast<std::size_t>(std::ranges::find(ring, home) - ring.begin());
+    const std::vector<Slot>& ring = homes.rings[group / map.lanes];
+    const auto place = static_cast<std::size_t>(std::ranges::find(ring, homes.slots[home]) - ring.begin());
     homes.starts.push_back({group / map.lanes, place, (group_load[home] + group) % 2 == 0});
 }
 

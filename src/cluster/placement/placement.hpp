@@ -1,6 +1,8 @@
 // Where each shard would like to be: on its home box and the next three, on one of a few rings of boxes. For one that
 // is not up, half the shards take the next box ahead and half the next behind. So a box has at most `scatter_width`
 // partners, few sets of three boxes share a shard, and a dead box's copies all come home when it returns.
+// A box with several times the nodes of the smallest has as many *slots* in each ring, and so that many times its
+// share.
 #pragma once
 
 #include <optional>
@@ -14,28 +16,32 @@ class Placement {
 public:
     explicit Placement(std::size_t scatter_width);
 
-    // When a box has first joined or been removed, few shards get a new home, but finding them costs shards times
-    // boxes. Each call does about a millisecond of that, and is true once it is done. Until then the old homes, if any,
-    // stand.
+    // When a box has first joined or been removed, or shards are added, few shards get a new home, but finding them
+    // costs shards times boxes. Each call does about a millisecond of that, and is true once it is done. Until then the
+    // old homes, if any, stand.
     bool follow(const Map& map);
 
     // Offers the boxes to `take` in the shard's order of preference, until it returns false.
     template <class Take>
     void walk(ShardId shard, Take&& take) const {
-        if (homes_.starts.empty()) return;
+        if (shard >= homes_.starts.size()) return;
         const Start start = homes_.starts[shard];
-        const std::vector<BoxId>& ring = homes_.rings[start.ring];
+        const std::vector<Slot>& ring = homes_.rings[start.ring];
         for (std::size_t step = 0; step < ring.size(); ++step) {
             const bool behind = start.turns_back && step >= most_members;
             const std::size_t ahead = behind ? ring.size() - (step - most_members + 1) : step;
-            if (!take(ring[(start.place + ahead) % ring.size()])) return;
+            if (!take(box_in(ring[(start.place + ahead) % ring.size()]))) return;
         }
     }
     [[nodiscard]] BoxId home(ShardId shard) const {
-        return homes_.rings[homes_.starts[shard].ring][homes_.starts[shard].place];
+        return box_in(homes_.rings[homes_.starts[shard].ring][homes_.starts[shard].place]);
     }
 
 private:
+    using Slot = std::uint32_t;  // A box, and above its bits which of that box's slots this is.
+    static BoxId box_in(Slot slot) { return static_cast<BoxId>(slot); }
+    static std::vector<Slot> slots_in(const Map& map);
+
     struct Start {
         std::size_t ring = 0;
         std::size_t place = 0;
@@ -43,17 +49,17 @@ private:
     };
 
     struct Homes {
-        std::vector<BoxId> boxes;
-        std::vector<std::vector<BoxId>> rings;
+        std::vector<Slot> slots;
+        std::vector<std::vector<Slot>> rings;
         std::vector<Start> starts;  // By shard.
     };
     struct Unfinished {
         Homes homes;
-        std::vector<std::size_t> load;                      // By BoxId.
+        std::vector<std::size_t> load;                      // In the order of the slots.
         std::vector<std::vector<std::size_t>> group_loads;  // Likewise, for each lane's part of each ring.
     };
 
-    [[nodiscard]] Unfinished begin(std::vector<BoxId> boxes, const Map& map) const;
+    [[nodiscard]] Unfinished begin(std::vector<Slot> slots, const Map& map) const;
     static void assign_next_home(Unfinished& next, const Map& map);
 
     std::size_t ring_count_;

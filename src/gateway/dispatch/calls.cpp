@@ -44,7 +44,7 @@ std::string explain(const answer::Reused& reused) {
 }
 
 Calls::Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits)
-    : limits_(limits), slots_(first_id >> attempt_bits), shards_(shard_count) {}
+    : limits_(limits), layout_(shard_count), slots_(first_id >> attempt_bits), shards_(shard_count) {}
 
 bool Calls::in_touch(ShardId shard) const {
     return has_primary(shard) && shards_[shard].timeouts == 0;
@@ -115,15 +115,14 @@ void Calls::tell(ShardId shard, const request::Any& request) {
     if (!has_primary(shard)) return;
     encode(payload_, request);
     const RequestId id = slots_.spare_number() << attempt_bits;
-    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, id, payload_.view()});
+    wire::put_frame<from_gateway::Any>(
+        outbox_, from_gateway::Request{shard, id, payload_.view(), false, layout_.edition_of(shard)});
 }
 
 Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
-    Queue& queue = shards_[shard];
     const Slot slot = slots_.add();
     Call& call = slots_[slot];
     call.shard = shard;
-    call.in_shard = {queue.newest, no_slot};
     call.in_series = {};
     call.attempt = 0;
     call.unanswered = 0;
@@ -134,14 +133,31 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.caller = std::move(caller);
     call.tag = tag;
     call.payload.assign(payload_.data(), payload_.data() + payload_.size());
+    bytes_ += call.payload.size();
+    join_queue(slot);
+    return slot;
+}
 
+void Calls::join_queue(Slot slot) {
+    Call& call = slots_[slot];
+    Queue& queue = shards_[call.shard];
+    call.in_shard = {queue.newest, no_slot};
     (queue.newest == no_slot ? queue.oldest : slots_[queue.newest].in_shard.later) = slot;
     queue.newest = slot;
-    if (queue.calls++ == 0) queue.waiting_since = now_;
+    if (queue.calls++ == 0) queue.waiting_since = call.made;
+    if (call.deferred) ++queue.deferred;
     queue.bytes += call.payload.size();
-    bytes_ += call.payload.size();
-    if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(shard);
-    return slot;
+    if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(call.shard);
+}
+
+void Calls::leave_queue(const Call& call) {
+    Queue& queue = shards_[call.shard];
+    const auto [earlier, later] = call.in_shard;
+    (earlier == no_slot ? queue.oldest : slots_[earlier].in_shard.later) = later;
+    (later == no_slot ? queue.newest : slots_[later].in_shard.earlier) = earlier;
+    --queue.calls;
+    if (call.deferred) --queue.deferred;
+    queue.bytes -= call.payload.size();
 }
 
 void Calls::join_series(Slot slot) {
@@ -166,14 +182,8 @@ void Calls::leave_series(const Call& call) {
 
 std::shared_ptr<Caller> Calls::release(Slot slot) {
     Call& call = slots_[slot];
-    Queue& queue = shards_[call.shard];
-    const auto [earlier, later] = call.in_shard;
-    (earlier == no_slot ? queue.oldest : slots_[earlier].in_shard.later) = later;
-    (later == no_slot ? queue.newest : slots_[later].in_shard.earlier) = earlier;
+    leave_queue(call);
     if (call.series != 0) leave_series(call);
-    --queue.calls;
-    if (call.deferred) --queue.deferred;
-    queue.bytes -= call.payload.size();
     bytes_ -= call.payload.size();
     if (call.payload.size() > Payload::static_capacity) {
         std::destroy_at(&call.payload);  // Nothing else makes a small_vector give up its heap memory.
@@ -193,7 +203,8 @@ void Calls::transmit(Call& call) {
     ByteView payload(call.payload.data(), call.payload.size());
     if (call.seq != 0 && call.in_series.earlier == no_slot && reuse_before(call) == nullptr) payload.remove_suffix(1);
     const bool is_input = wire::Reader(payload).varint() == wire::tag_of<request::Any, request::Input>;
-    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{call.shard, id, payload, is_input});
+    wire::put_frame<from_gateway::Any>(
+        outbox_, from_gateway::Request{call.shard, id, payload, is_input, layout_.edition_of(call.shard)});
 }
 
 void Calls::expect_answer(RequestId id) {

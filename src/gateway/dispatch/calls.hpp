@@ -19,6 +19,7 @@ using RequestId = std::uint64_t;
 enum class Failure : std::uint8_t {
     busy,     // Every attempt was turned away, so it had no effect.
     unknown,  // Some attempt was never answered.
+    split,    // As unknown, because its shard has split. A call about one process follows that process instead.
 };
 
 // Either function may make further calls. `tag` is the caller's own, to tell its calls apart.
@@ -76,8 +77,9 @@ public:
     // Answers meant for an earlier run can still arrive, so `first_id` must be random.
     Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits = {});
 
-    [[nodiscard]] ShardId shard_of(ByteView process) const { return tandem::shard_of(process, shard_count()); }
-    [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
+    [[nodiscard]] const Layout& layout() const { return layout_; }
+    [[nodiscard]] ShardId shard_of(ByteView process) const { return layout_.shard_of(process); }
+    [[nodiscard]] std::uint32_t shard_count() const { return layout_.size(); }
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
@@ -109,8 +111,8 @@ public:
     // False if no call has that id.
     bool on_answer(RequestId id, const answer::Any& answer);
     void on_busy(RequestId id);
-    void set_map(MapPtr map) { map_ = std::move(map); }
-    void set_primary(ShardId shard, BoxId box) { shards_[shard].primary = box; }
+    void set_map(MapPtr map);
+    void set_primary(ShardId shard, BoxId box);
     // Whatever was on its way to or from the shard may be lost.
     void resend_all(ShardId shard);
     // Fails every pending input as unknown, so that its client can try another box without waiting.
@@ -183,6 +185,9 @@ private:
     void end_after_reuse(Slot slot, answer::Reused reused);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
+    void join_queue(Slot slot);
+    void leave_queue(const Call& call);
+    bool follows_split(Slot slot);
     void join_series(Slot slot);
     void leave_series(const Call& call);
     std::shared_ptr<Caller> release(Slot slot);
@@ -196,6 +201,7 @@ private:
 
     CallLimits limits_;
     MapPtr map_;
+    Layout layout_;
     Instant now_;
     Instant next_trim_;
     CallTable<Call> slots_;

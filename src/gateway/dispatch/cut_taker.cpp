@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/rare.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 
 namespace tandem::gateway {
@@ -9,25 +10,35 @@ namespace {
 
 class CutTaker final : public Caller, public std::enable_shared_from_this<CutTaker> {
 public:
-    CutTaker(Calls& calls, CutId id, CutContents contents, std::function<void(const TakenCut&)> done)
-        : calls_(calls), id_(id), contents_(std::move(contents)), done_(std::move(done)), taken_(calls.shard_count()) {
+    CutTaker(Calls& calls, CutId id, CutContents contents, std::function<void(const TakenCut&)> done, int tries_left)
+        : calls_(calls),
+          contents_(std::move(contents)),
+          done_(std::move(done)),
+          tries_left_(tries_left),
+          taken_(calls.shard_count()),
+          cut_{id, calls.layout()} {
         cut_.units.resize(calls.shard_count());
     }
 
     void open() {
-        ask_each([&](ShardId /*shard*/) { return request::OpenCut{id_, contents_}; }, &CutTaker::take);
+        ask_each(
+            [&](ShardId /*shard*/) {
+                return request::OpenCut{cut_.id, contents_, static_cast<std::uint32_t>(cut_.layout.splits().size())};
+            },
+            &CutTaker::take);
     }
 
     void on_answer(std::uint64_t shard, const answer::Any& answer) override {
         std::visit(wire::Overloaded{[&](const answer::Cut& part) { add(static_cast<ShardId>(shard), part); },
                                     [](const answer::Done& /*done*/) {},
                                     [&](const answer::Full& full) { cut_.problem = full.detail; },
-                                    [&](const auto& /*other*/) { cut_.problem = cut_is_lost; }},
+                                    [&](const auto& /*other*/) { is_lost_ = true; }},
                    answer);
         count_one();
     }
 
-    void on_failure(std::uint64_t shard, Failure /*failure*/) override {
+    void on_failure(std::uint64_t shard, Failure failure) override {
+        is_lost_ |= failure == Failure::split;
         cut_.problem = fmt::format("shard {} is not serving. See tandem status, and try again", shard);
         count_one();
     }
@@ -35,20 +46,24 @@ public:
 private:
     void ask_each(const auto& request_for, void (CutTaker::*next)()) {
         next_ = next;
-        waiting_ = calls_.shard_count();
-        for (const ShardId shard : every_shard(calls_))
+        waiting_ = cut_.layout.size();
+        for (ShardId shard = 0; shard < cut_.layout.size(); ++shard)
             calls_.call(shard, request_for(shard), shared_from_this(), shard);
     }
 
     void count_one() {
         if (--waiting_ != 0) return;
+        if (is_lost_) cut_.problem = cut_is_lost;
         if (cut_.problem.empty()) return (this->*next_)();
-        tell_every_shard(calls_, id_, CutStep::drop);
-        finish();
+        tell_every_shard(calls_, cut_.id, CutStep::drop);
+        if (!is_lost_ || tries_left_ == 0) return finish();
+        TANDEM_RARE("dispatch: a cut is taken again");
+        const CutId next{static_cast<std::uint64_t>(cut_.id) + 1};
+        std::make_shared<CutTaker>(calls_, next, contents_, done_, tries_left_ - 1)->open();
     }
 
     void take() {
-        ask_each([&](ShardId /*shard*/) { return request::AdvanceCut{id_, CutStep::take}; }, &CutTaker::seal);
+        ask_each([&](ShardId /*shard*/) { return request::AdvanceCut{cut_.id, CutStep::take}; }, &CutTaker::seal);
     }
 
     void add(ShardId shard, const answer::Cut& part) {
@@ -67,7 +82,7 @@ private:
     void seal() {
         ask_each(
             [&](ShardId shard) {
-                return request::AdvanceCut{id_, CutStep::seal, std::move(taken_[shard])};
+                return request::AdvanceCut{cut_.id, CutStep::seal, std::move(taken_[shard])};
             },
             &CutTaker::finish);
     }
@@ -75,9 +90,10 @@ private:
     void finish() { done_(cut_); }
 
     Calls& calls_;
-    CutId id_;
     CutContents contents_;
     std::function<void(const TakenCut&)> done_;
+    int tries_left_;
+    bool is_lost_ = false;
     std::vector<std::vector<SendNumber>> taken_;  // By sender, and then by receiver.
     TakenCut cut_;
     bool has_parts_ = false;
@@ -88,7 +104,8 @@ private:
 }  // namespace
 
 void take_cut(Calls& calls, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done) {
-    std::make_shared<CutTaker>(calls, id, contents, std::move(done))->open();
+    constexpr int retries = 30;
+    std::make_shared<CutTaker>(calls, id, contents, std::move(done), retries)->open();
 }
 
 void tell_every_shard(Calls& calls, CutId id, CutStep step) {

@@ -9,12 +9,15 @@
 namespace tandem::gateway {
 
 struct TakenCut {
+    CutId id{};
+    Layout layout;
     std::string problem;               // If it is not empty there is no cut, and trying again is safe.
     std::vector<std::uint64_t> units;  // For each shard, how far its cursor will go.
     std::vector<ModuleHash> modules;   // Those that a backup may need. The last is running.
 };
 
-// `id` must be random. Afterwards any gateway can read the cut with request::ReadCut.
+// `id` must be random. A split undoes a cut that is being taken, and the next id is then tried.
+// Afterwards any gateway can read the cut with request::ReadCut.
 void take_cut(Calls& calls, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done);
 
 // For `keep` and `drop`, which need no answer.

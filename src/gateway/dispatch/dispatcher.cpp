@@ -36,7 +36,9 @@ void Dispatcher::deliver(ByteView frames) {
 
 void Dispatcher::set_map(MapPtr map) {
     map_ = std::move(map);
+    const std::uint32_t shards = calls_.shard_count();
     calls_.set_map(map_);
+    if (calls_.shard_count() != shards) feeds_.follow_splits();
 }
 
 void Dispatcher::recover(ShardId shard) {

@@ -10,6 +10,7 @@ namespace tandem::gateway {
 std::vector<ShardId> every_shard(const Calls& calls);
 
 // Calls `on_answer` for each shard that answers, and then `on_done`, once, with the shards that did not.
+// If one splits before it has answered, both halves are asked, so the answers still cover each name once.
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
                 std::function<void(ShardId, const answer::Any&)> on_answer,
                 std::function<void(std::vector<ShardId> silent)> on_done);

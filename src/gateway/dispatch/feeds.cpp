@@ -94,25 +94,41 @@ void Feeds::open(FeedReader& reader) {
     Feed& feed = feeds_[key];
     feed.key = key;
     feed.process = reader.process_;
-    feed.shard = calls_.shard_of(feed.process);
     feed.position = reader.position_;
     feed.readers.push_back(&reader);
     reader.feed_ = key;
-
-    const auto [shard, is_first] = shards_.try_emplace(feed.shard);
-    // Spread out, so that the readers who all arrived after one failover do not renew together for ever after.
-    if (is_first) shard->second.renew_at = calls_.now() + renewal_interval * (16 + feed.shard % 16) / 32;
-    shard->second.feeds.emplace(feed.process, key);
+    list_under_shard(feed);
     subscribe(feed);
 }
 
-void Feeds::close(Feed& feed) {
-    unsubscribe(feed);
+void Feeds::list_under_shard(Feed& feed) {
+    feed.shard = calls_.shard_of(feed.process);
+    const auto [shard, is_first] = shards_.try_emplace(feed.shard);
+    // Spread out, so that the readers who all arrived after one failover do not renew together for ever after.
+    if (is_first) shard->second.renew_at = calls_.now() + renewal_interval * (16 + feed.shard % 16) / 32;
+    shard->second.feeds.emplace(feed.process, feed.key);
+}
+
+void Feeds::unlist(const Feed& feed) {
     auto& siblings = shards_.at(feed.shard).feeds;
     const auto [first, last] = siblings.equal_range(feed.process);
     siblings.erase(std::find_if(first, last, [&](const auto& sibling) { return sibling.second == feed.key; }));
     if (siblings.empty()) shards_.erase(feed.shard);
+}
+
+void Feeds::close(Feed& feed) {
+    unsubscribe(feed);
+    unlist(feed);
     feeds_.erase(FeedKey{feed.key});
+}
+
+void Feeds::follow_splits() {
+    for (auto& [key, feed] : feeds_) {
+        if (feed.shard == calls_.shard_of(feed.process)) continue;
+        unlist(feed);
+        list_under_shard(feed);
+        if (feed.live) subscribe(feed);
+    }
 }
 
 void Feeds::subscribe(Feed& feed) {

@@ -62,6 +62,8 @@ public:
     void on_answer(RequestId id, const answer::Any& answer);
     // Records of the shard may have been lost.
     void resubscribe_all(ShardId shard);
+    // After the calls have.
+    void follow_splits();
     // Renews leases. Call it four times a second while there are subscriptions.
     void tick();
 
@@ -91,6 +93,8 @@ private:
 
     void open(FeedReader& reader);
     void close(Feed& feed);
+    void list_under_shard(Feed& feed);
+    void unlist(const Feed& feed);
     void subscribe(Feed& feed);
     void unsubscribe(Feed& feed);
     void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);

@@ -6,6 +6,7 @@
 #include <boost/json/value_from.hpp>
 #include <random>
 
+#include "client/rest/layout_json.hpp"
 #include "gateway/dispatch/cut_taker.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/routes.hpp"
@@ -65,13 +66,13 @@ CutId new_cut_id() {
 }
 
 void post_cut(Exchange& exchange) {
-    const CutId id = new_cut_id();
     const std::uint64_t origin = exchange.services.map().origin;
-    take_cut(exchange.services.calls(), id, {}, [reply = exchange.reply, id, origin](const TakenCut& cut) {
+    take_cut(exchange.services.calls(), new_cut_id(), {}, [reply = exchange.reply, origin](const TakenCut& cut) {
         if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
         json::array modules;
         for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
-        reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(id)},
+        reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
+                                                {"splits", rest::splits_json(cut.layout)},
                                                 {"origin", origin},
                                                 {"units", json::value_from(cut.units)},
                                                 {"modules", std::move(modules)}}));
@@ -117,7 +118,9 @@ void begin_restore(Exchange& exchange) {
     const wire::Fixed64 backup = id_in(exchange);
     const auto begin = [&calls, reply = exchange.reply, backup](answer::Restoring /*any*/) {
         take_step(calls, reply, {RestoreStep::begin, backup}, [&calls, reply](answer::Restoring any) {
-            reply.json(fmt::format(R"({{"shards":{},"has_parts":{}}})", calls.shard_count(), any.had_parts));
+            reply.json(json::serialize(json::object{{"shards", calls.shard_count()},
+                                                    {"splits", rest::splits_json(calls.layout())},
+                                                    {"has_parts", any.had_parts}}));
         });
     };
     take_step(calls, exchange.reply, {RestoreStep::check, backup}, begin);

@@ -82,6 +82,13 @@ void remove_box(Exchange& exchange) {
     make_change(exchange, change::RemoveBox{exchange.target.segments().at(2)}, "removed");
 }
 
+void post_split(Exchange& exchange) {
+    std::uint64_t to = 0;
+    read_json_fields(exchange.body, {{"to", &to}});
+    if (to == 0 || to > most_shards) throw Refusal(fmt::format("to: expected 1 to {}", most_shards));
+    make_change(exchange, change::SplitShards{static_cast<std::uint32_t>(to)}, "splitting");
+}
+
 void post_recover(Exchange& exchange) {
     change::Recover recover;
     read_json_fields(exchange.body, {{"gone", &recover.gone}});

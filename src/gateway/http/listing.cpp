@@ -42,13 +42,16 @@ Query query_of(const Exchange& exchange) {
 class Listing : public std::enable_shared_from_this<Listing> {
 public:
     Listing(Services& services, Reply reply, Query query)
-        : services_(services), reply_(std::move(reply)), query_(std::move(query)), found_(services.config.shards) {}
+        : services_(services), reply_(std::move(reply)), query_(std::move(query)) {
+        ++services_.listings;
+    }
 
     void start() {
-        ++services_.listings;
+        found_.clear();
+        shard_count_ = services_.calls().shard_count();
         std::vector<ShardId> shards = every_shard(services_.calls());
         silent_ = std::erase_if(shards, [&](ShardId shard) { return !services_.dispatcher.calls().primary(shard); });
-        ask(shards, std::min(query_.limit, 4 + 3 * query_.limit / services_.config.shards));
+        ask(shards, std::min(query_.limit, 4 + 3 * query_.limit / shard_count_));
     }
 
 private:
@@ -74,11 +77,12 @@ private:
     }
 
     void on_round_done(std::uint32_t each) {
+        if (services_.calls().shard_count() != shard_count_) return start();  // A second round would miss a child.
         const std::vector<const ProcessSummary*> page = merged();
         std::vector<ShardId> may_have_more;
-        for (ShardId shard = 0; shard < found_.size() && each < query_.limit; ++shard) {
-            const std::vector<ProcessSummary>& processes = found_[shard].processes;
-            if (processes.size() < each) continue;
+        for (const auto& [shard, found] : found_) {
+            const std::vector<ProcessSummary>& processes = found.processes;
+            if (processes.size() < each || each >= query_.limit) continue;
             if (page.size() < query_.limit || comes_before(processes.back(), *page.back()))
                 may_have_more.push_back(shard);
         }
@@ -88,7 +92,7 @@ private:
 
     [[nodiscard]] std::vector<const ProcessSummary*> merged() const {
         std::vector<const ProcessSummary*> all;
-        for (const answer::Processes& shard : found_) {
+        for (const auto& [id, shard] : found_) {
             for (const ProcessSummary& process : shard.processes) all.push_back(&process);
         }
         const auto kept = std::min<std::ptrdiff_t>(query_.limit, std::ssize(all));
@@ -101,7 +105,7 @@ private:
     void reply_with(const std::vector<const ProcessSummary*>& page) const {
         --services_.listings;
         std::uint64_t total = 0;
-        for (const answer::Processes& shard : found_) total += shard.matching;
+        for (const auto& [id, shard] : found_) total += shard.matching;
         Buffer body;
         body.append(R"({"processes":[)");
         for (std::size_t place = 0; place < page.size(); ++place) {
@@ -120,7 +124,8 @@ private:
     Services& services_;
     Reply reply_;
     Query query_;
-    std::vector<answer::Processes> found_;  // By shard.
+    std::uint32_t shard_count_ = 0;
+    std::map<ShardId, answer::Processes> found_;
     std::size_t silent_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "client/rest/layout_json.hpp"
 #include "cluster/health.hpp"
 
 namespace tandem::gateway {
@@ -14,7 +15,7 @@ std::string map_summary_json(const Map& map) {
     for (const Box& box : map.boxes)
         boxes.emplace_back(json::object{{"name", box.name}, {"state", word_for(box.state)}});
     const auto incomplete = std::ranges::count_if(
-        map.shards, [](const ShardPlan& plan) { return plan.complete_count() < copies_per_shard; });
+        map.owning_shards(), [](const ShardPlan& plan) { return plan.complete_count() < copies_per_shard; });
     return json::serialize(json::object{{"version", map.version},
                                         {"incomplete", incomplete},
                                         {"takeovers", map.takeovers},
@@ -41,12 +42,13 @@ Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary) 
 std::string shards_json(const Map& map, const Calls& calls) {
     json::array shards;
     json::array spares;
-    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    for (ShardId shard = 0; shard < map.shard_count(); ++shard) {
         const Holders holders = holders_of(map, shard, calls.primary(shard));
         shards.push_back(json::array(holders.boxes.begin(), holders.boxes.end()));
         spares.push_back(holders.spare ? json::value(*holders.spare) : json::value());
     }
-    return json::serialize(json::object{{"shards", std::move(shards)}, {"spares", std::move(spares)}});
+    return json::serialize(json::object{
+        {"shards", std::move(shards)}, {"spares", std::move(spares)}, {"splits", rest::splits_json(calls.layout())}});
 }
 
 }  // namespace tandem::gateway

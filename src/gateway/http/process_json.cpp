@@ -23,7 +23,7 @@ void append_parking(const Catalog& catalog, const Parking& parking, Buffer& out)
 }  // namespace
 
 void append_process_members(const Services& services, const ProcessSummary& process, Buffer& out) {
-    const ShardId shard = shard_of(process.name, services.config.shards);
+    const ShardId shard = services.dispatcher.calls().shard_of(process.name);
     std::vector<std::string> boxes;
     const Holders holders = holders_of(services.map(), shard, services.dispatcher.calls().primary(shard));
     std::ranges::transform(holders.boxes, std::back_inserter(boxes), json_string);

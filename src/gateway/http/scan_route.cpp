@@ -34,6 +34,8 @@ public:
         take_cut(services_.calls(), cut_, contents, [self = shared_from_this()](const TakenCut& cut) {
             if (!cut.problem.empty()) return self->break_off(cut.problem);
             self->is_taken_ = true;
+            self->cut_ = cut.id;
+            self->shards_ = cut.layout.size();
             self->is_open() ? self->read_on() : self->drop_cut();
         });
     }
@@ -77,7 +79,7 @@ private:
     void read_on() {
         if (!is_open() || !is_taken_ || reader_is_behind(0)) return;
         Calls& calls = services_.calls();
-        while (readings_.size() < shards_at_once && next_shard_ < calls.shard_count()) readings_[next_shard_++];
+        while (readings_.size() < shards_at_once && next_shard_ < shards_) readings_[next_shard_++];
         if (readings_.empty()) return end(fmt::format(R"({{"end":true,"count":{}}})", states_));
         for (auto& [shard, reading] : readings_) {
             if (!reading.next || std::exchange(reading.has_page_under_way, true)) continue;
@@ -139,7 +141,8 @@ private:
     Services& services_;
     const Token token_;
     const bool chunked_;
-    const CutId cut_ = new_cut_id();
+    std::uint32_t shards_ = 0;  // At the cut.
+    CutId cut_ = new_cut_id();
     bool is_taken_ = false;
     bool has_ended_ = false;
     Instant keep_at_;

@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
-tandem_library(config tandem_os Boost::json OpenSSL::Crypto)
+tandem_library(config tandem_cluster tandem_os Boost::json OpenSSL::Crypto)
 target_link_libraries(tandem_config PRIVATE tomlplusplus::tomlplusplus)

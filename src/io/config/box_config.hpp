@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 
 namespace tandem {
 
@@ -17,7 +17,6 @@ constexpr std::uint16_t ports_per_box = 4;
 
 constexpr std::uint16_t most_nodes = 1024;
 constexpr LaneId most_lanes = 64;
-constexpr std::uint32_t most_shards = 65536;
 
 struct BoxAddress {
     std::string name;

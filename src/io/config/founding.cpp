@@ -9,21 +9,13 @@
 
 #include "base/hash.hpp"
 #include "base/os/file.hpp"
+#include "cluster/placement/split_planner.hpp"
 
 namespace tandem {
 namespace {
 
 constexpr std::size_t fewest_boxes = 3;
 constexpr std::size_t most_chosen_lanes = 4;
-
-// Each shard costs its lanes and its nodes something in every cycle, so a node gets one copy. The count is fixed for
-// life, so a small cluster gets more, to leave it room to grow. Every box leads as many.
-std::uint32_t choose_shards(std::size_t nodes, std::size_t boxes) {
-    constexpr std::size_t copies = 4;
-    constexpr std::size_t fewest = 40;
-    const std::size_t for_each_box = std::max((nodes + copies - 1) / copies, (fewest + boxes - 1) / boxes);
-    return static_cast<std::uint32_t>(std::min<std::size_t>(for_each_box * boxes, most_shards));
-}
 
 BoxConfig shared_settings(const ClusterSpec& spec) {
     if (spec.boxes.size() < fewest_boxes) {
@@ -34,7 +26,7 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
     BoxConfig config{.cluster_id = hash64(make_token()),
                      .boxes = spec.boxes,
                      .founders = static_cast<std::uint16_t>(spec.boxes.size()),
-                     .shards = spec.shards != 0 ? spec.shards : choose_shards(spec.nodes, spec.boxes.size()),
+                     .shards = spec.shards != 0 ? spec.shards : usual_shard_count(spec.nodes, spec.boxes.size()),
                      .lanes = spec.lanes != 0 ? spec.lanes : choose_lanes(spec),
                      .spares = spec.spares,
                      .nodes = spec.nodes,

@@ -23,6 +23,15 @@ void Channels::send(const output::Send& send) {
     transmit(send.to, channel);
 }
 
+void Channels::hold(HeldSends held) {
+    held_ = std::move(held);
+    for (auto& [to, channel] : channels_) {
+        if (channel.sent_bytes != 0) continue;
+        renew_patience(channel);
+        transmit(to, channel);
+    }
+}
+
 void Channels::take_waiting(Channel& channel, SendNumber confirmed) const {
     TANDEM_RARE("waiting sends go on");
     Spool<Queued>& waiting = *channel.waiting;
@@ -33,6 +42,7 @@ void Channels::take_waiting(Channel& channel, SendNumber confirmed) const {
 }
 
 void Channels::transmit(ShardId to, Channel& channel) {
+    if (held_.all || std::ranges::count(held_.to, to) != 0) return;
     wire::Reader unsent(channel.unconfirmed.view().substr(channel.sent_bytes));
     while (!unsent.done() && channel.sent_bytes < lane_.tuning.window_bytes) {
         const auto next = unsent.get<Queued>();
@@ -110,15 +120,19 @@ void Channels::probe_overdue() {
     }
 }
 
-std::optional<event::Confirmed> Channels::take_confirmed() {
-    // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
-    // or wait out a failover, hold `through` back instead.
-    const SendNumber old = std::exchange(last_number_in_round_[round_++ % last_number_in_round_.size()], last_number_);
+SendNumber Channels::confirmed_through() const {
     SendNumber through = last_number_;
     for (const auto& [to, channel] : channels_) {
         through = std::min(through, wire::Reader(channel.unconfirmed.view()).varint() - 1);
     }
-    event::Confirmed confirmed{.through = std::max(through, old)};
+    return through;
+}
+
+std::optional<event::Confirmed> Channels::take_confirmed() {
+    // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
+    // or wait out a failover, hold `through` back instead.
+    const SendNumber old = std::exchange(last_number_in_round_[round_++ % last_number_in_round_.size()], last_number_);
+    event::Confirmed confirmed{.through = std::max(confirmed_through(), old)};
     if (confirmed.through == all_confirmed_through_) return std::nullopt;
     for (const auto& [to, channel] : channels_) {
         const SendNumber first = wire::Reader(channel.unconfirmed.view()).varint();

@@ -18,11 +18,17 @@ public:
     Channels(LaneContext& lane, ShardId shard) : lane_(lane), shard_(shard) {}
 
     void send(const output::Send& send);
+    void recall(ShardId to) { channels_.erase(to); }
+    // Replaces the last call. What is held waits as if its receiver were silent.
+    void hold(HeldSends held);
     void on(const peer::Confirm& confirm);
     void on(const peer::Resend& resend);
     void on_new_primary(ShardId to);
     void probe_overdue();
 
+    [[nodiscard]] SendNumber last_number() const { return last_number_; }
+    // No send up to this number is unconfirmed.
+    [[nodiscard]] SendNumber confirmed_through() const;
     // What the copies may trim since the last call, if that is news.
     std::optional<event::Confirmed> take_confirmed();
 
@@ -49,6 +55,7 @@ private:
     LaneContext& lane_;
     ShardId shard_;
     boost::unordered_flat_map<ShardId, Channel> channels_;  // Only those with something unconfirmed.
+    HeldSends held_;
     SendNumber last_number_ = 0;
     std::array<SendNumber, 5> last_number_in_round_{};  // Of the latest calls of take_confirmed.
     std::size_t round_ = 0;

@@ -31,7 +31,7 @@ public:
         confirmations_.push_back({cause, confirmation});
     }
 
-    // Calls `let_out` with each output::Send, output::Answer and Confirmation that may leave, in the order they came.
+    // Calls `let_out` with each output and Confirmation that may leave, in the order they came.
     template <class Exit>
     void release_through(LogIndex committed, LogIndex saved, Exit&& let_out) {
         for (; !unsaved_.empty() && unsaved_.front().cause <= saved; unsaved_.pop_front()) {
@@ -48,7 +48,7 @@ public:
             };
             wire::for_each_frame<output::Any>(
                 outputs_.view().substr(size, run.size),
-                wire::Overloaded{[&](const output::Send& send) { let_out(send); }, pass_answer});
+                wire::Overloaded{[&](const auto& other) { let_out(other); }, pass_answer});
             if (acknowledgements_.size() > held) unsaved_.push_back({run.cause, acknowledgements_.size() - held});
             size += run.size;
         }

@@ -98,12 +98,14 @@ void Primary::on(const from_node::Leading& leading) {
     if (leading.generation != lead_generation_) return;
     replica_.advance_clock_to(leading.time);
     Service& service = service_.emplace(Service{Channels(lane_, replica_.shard())});
-    for (const auto& [from, highest] : leading.taken) service.highest_taken[from] = highest;
+    own(service, leading.taken, leading.ownership);
     if (TANDEM_PLANTED("channels-forgotten")) service.highest_taken.clear();
     // The previous primary may or may not have let these out. Receivers drop the repeats.
     service.gate.hold(led_from_, leading.outputs);
     // Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
     if (std::exchange(has_served_, true)) lane_.announce({replica_.shard(), term(), true});
+
+    follow_splits();
 
     const Buffer deferred = std::exchange(deferred_, Buffer{});
     for (wire::Reader reader(deferred.view()); !reader.done();) {
@@ -111,6 +113,48 @@ void Primary::on(const from_node::Leading& leading) {
         wire::read_frame<std::variant<peer::Message, peer::Request>>(reader,
                                                                      [&](const auto& frame) { on(from, frame); });
     }
+}
+
+void Primary::own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership) {
+    for (const auto& [from, highest] : taken)
+        service.highest_taken[from] = std::max(service.highest_taken[from], highest);
+    service.ownership = ownership;
+    service.inherited_by = replica_.log().last();
+    service.channels.hold(ownership.held);
+}
+
+void Primary::on(const from_node::Inherited& inherited) {
+    Service* serving = service();
+    if (serving == nullptr || inherited.generation != lead_generation_) return;
+    // What was sent for the new range has been turned away so far.
+    if (serving->ownership.awaits_seed) lane_.announce({replica_.shard(), term(), true});
+    own(*serving, inherited.taken, inherited.ownership);
+    follow_splits();
+}
+
+void Primary::follow_splits() {
+    Service* serving = service();
+    if (serving == nullptr) return;
+    const Map& map = *lane_.map;
+    Ownership& ownership = serving->ownership;
+    const bool is_orphan = !ownership.is_whole() && lane_.plan_of(replica_.shard()).birth == Birth::orphaned;
+    if (!is_orphan && (!ownership.is_whole() || ownership.splits >= map.splits.size())) return;
+    seal();
+    log(event::Split{map.splits, is_orphan});
+    seal();
+    serving->split_at = replica_.log().last();
+    if (is_orphan) return;  // Its node will report what it owns.
+    ownership.splits = static_cast<std::uint32_t>(map.splits.size());
+    const Edition edition = lane_.routes.layout().edition_of(replica_.shard());
+    if (std::exchange(ownership.edition, edition) == edition) return;
+    serving->has_forked = true;
+    lane_.announce({replica_.shard(), term(), true});  // To those whose map came sooner, and who were turned away.
+}
+
+void Primary::add_to(Petition& petition) const {
+    petition.is_whole =
+        service_ && service_->ownership.is_whole() && service_->inherited_by <= replica_.log().committed();
+    if (wish_ && wish_->edition == lane_.routes.layout().edition_of(replica_.shard())) petition.wish = wish_;
 }
 
 void Primary::on(Endpoint from, const peer::Message& message) {
@@ -125,10 +169,11 @@ void Primary::take(Service& service, const peer::Message& message) {
     SendNumber& highest = service.highest_taken[message.from];
     if (message.number <= highest) return confirm_highest(service, message.from);
 
-    // In both cases the sender keeps the message, and its next probe brings it again. Execution never waits for a
+    const Parcel parcel = Parcel::open(message.payload);
+    // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    if (gap || full()) {
+    if (gap || full() || (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
         return;
@@ -137,7 +182,7 @@ void Primary::take(Service& service, const peer::Message& message) {
     log(event::Message{message.from, message.number, message.payload});
     const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : replica_.log().last() + 1;
     service.gate.hold(cause, Gate::Confirmation{message.from, message.number});
-    const std::uint64_t letters = Parcel::open(message.payload).count;
+    const std::uint64_t letters = parcel.count;
     service.window.on_logged(replica_.log().last() + 1, letters);
     lane_.figures.messages_taken += letters;
     lane_.figures.events_logged += letters - 1;
@@ -167,6 +212,7 @@ void Primary::on(Endpoint /*from*/, const peer::Resend& resend) {
 void Primary::on(Endpoint from, const peer::Request& request) {
     const Service* serving = service();
     if (serving == nullptr) return defer(from, request);
+    if (request.edition != serving->ownership.edition) return TANDEM_RARE("request for another edition dropped");
     // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
     if (request.is_input ? overloaded(*serving) : full()) {
         TANDEM_RARE("request refused as busy");
@@ -234,12 +280,26 @@ void Primary::release() {
     serving->gate.release_through(
         safe, replicator_->saved(),
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
+                         [&](const output::Recall& recall) { serving->channels.recall(recall.to); },
                          [&](const output::Answer& answer) { lane_.answer(answer); },
                          [&](const Gate::Confirmation& confirmation) {
                              lane_.send_to_primary(
                                  confirmation.sender,
                                  peer::Confirm{confirmation.sender, replica_.shard(), confirmation.number});
                          }});
+    if (serving->split_at && *serving->split_at <= safe) {
+        serving->split_at.reset();
+        if (std::exchange(serving->has_forked, false)) serving->child_awaits = serving->channels.last_number();
+    }
+    if (serving->child_awaits && serving->channels.confirmed_through() >= serving->child_awaits) {
+        serving->child_awaits.reset();
+        log_confirmed(*serving);
+    }
+}
+
+void Primary::log_confirmed(Service& service) {
+    if (service.split_at) return;
+    if (const auto confirmed = service.channels.take_confirmed()) log(*confirmed);
 }
 
 void Primary::sweep() {
@@ -255,7 +315,7 @@ void Primary::sweep() {
     if (serving == nullptr) return;
     serving->channels.probe_overdue();
     if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
-    if (const auto confirmed = serving->channels.take_confirmed()) log(*confirmed);
+    log_confirmed(*serving);
 }
 
 void Primary::on(Endpoint from, const peer::Status& status) {

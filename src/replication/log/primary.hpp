@@ -33,7 +33,11 @@ public:
     void on(Endpoint from, const peer::Ack& ack) { replicator_->on(from.box, ack); }
     void on(Endpoint from, const peer::Status& status);
     void on_new_primary_of(ShardId shard);
+    // Logs the splits that the map has and the log lacks.
+    void follow_splits();
     // The node and the disk.
+    void on(const from_node::Inherited& inherited);
+    void on(const from_node::WantsSplit& wants) { wish_ = wants.wish; }
     void on(const from_node::Leading& leading);
     void on(const from_node::Executed& executed);
     void on(const from_node::Wake& wake);
@@ -45,6 +49,8 @@ public:
     void release();
     void close_entry();
     void sweep();
+    // For the map: what is committed of this shard's birth, and its wish to split.
+    void add_to(Petition& petition) const;
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
     [[nodiscard]] Duration lead_lag() const {
         return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
@@ -57,6 +63,12 @@ private:
         Gate gate;
         LetterWindow window;
         boost::unordered_flat_map<ShardId, SendNumber> highest_taken;
+        Ownership ownership;  // As of the last entry.
+        LogIndex inherited_by{};
+        // Until this entry's outputs have left the gate, the channels are not those of the node's outbox.
+        std::optional<LogIndex> split_at;
+        bool has_forked = false;
+        std::optional<SendNumber> child_awaits;  // It sends nothing until the log has that these are confirmed.
     };
 
     template <class Event>
@@ -65,6 +77,8 @@ private:
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
     void seal();
+    void own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership);
+    void log_confirmed(Service& service);
     Service* service();
     void confirm_highest(Service& service, ShardId sender);
     void judge_own_fault();
@@ -90,6 +104,7 @@ private:
     std::string agenda_;
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
+    std::optional<SplitWish> wish_;
     std::optional<Step> park_logged_;
     LogIndex divergence_logged_at_{};
 };

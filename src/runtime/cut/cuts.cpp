@@ -68,6 +68,12 @@ void Cuts::end_entry(ByteView sends) {
     }
 }
 
+void Cuts::end_unsealed() {
+    for (Cut& cut : cuts_) {
+        if (cut.phase < Phase::sealed) end(cut);
+    }
+}
+
 void Cuts::end(Cut& cut) const {
     cut.phase = Phase::ended;
     cut.expires = shard_.now + cut_lease;
@@ -84,6 +90,9 @@ Cuts::Cut* Cuts::find(ShardState& shard, CutId id) {
 
 void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     ShardState& shard = turn.shard;
+    const std::size_t splits = turn.layout().splits().size();
+    if (splits > open.splits) return turn.answer(client, answer::NotFound{});
+    if (splits < open.splits || is_in_a_split(shard, turn.workspace)) return turn.answer(client, answer::Busy{});
     if (!shard.cuts) shard.cuts = std::make_unique<Cuts>(shard);
     std::vector<Cut>& cuts = shard.cuts->cuts_;
     if (std::ranges::count(cuts, open.cut, &Cut::id) != 0) return turn.answer(client, answer::Done{});

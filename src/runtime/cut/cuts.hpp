@@ -36,6 +36,9 @@ public:
     // With the entry's frames of output::Send.
     void end_entry(ByteView sends);
 
+    // For a split. A sealed cut outlasts one, since it saves each process before that leaves.
+    void end_unsealed();
+
     static void serve(Turn& turn, Subscriber client, const request::OpenCut& open);
     static void serve(Turn& turn, Subscriber client, const request::AdvanceCut& advance);
     static void serve(Turn& turn, Subscriber client, const request::ReadCut& read);

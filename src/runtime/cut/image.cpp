@@ -52,8 +52,7 @@ void Image::seal(const std::vector<SendNumber>& taken) {
         if (send.to < taken.size() && send.number <= taken[send.to]) return;
         write_letters(Parcel::open(send.payload).letters, letters);
     };
-    wire::for_each_frame<output::Any>(sends_.view(),
-                                      wire::Overloaded{write_if_in_flight, [](const auto& /*other*/) {}});
+    for_each_send(sends_.view(), write_if_in_flight);
     sends_ = Buffer();
     saved_.emplace(letters_unit, letters.view());
 }

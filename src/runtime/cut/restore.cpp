@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/cut_items.hpp"
+#include "protocol/parcel.hpp"
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -78,15 +79,9 @@ private:
         process.producers.postpone(hold_.postponement);
         if (!process.ties) return;
         // The old cluster's back pressure came from its outboxes, which this one does not have.
-        Ties& ties = *process.ties;
-        ties.holds.clear();
-        ties.feeders.clear();
-        ties.debt = {};
-        ties.unsent.for_each([&](const Unsent& unsent) {
-            ties.debt.bytes += std::visit(
-                [](const auto& letter) { return static_cast<std::int64_t>(weight_of(letter)); }, unsent.letter());
-        });
-        reconsider(turn_, process);
+        process.ties->holds.clear();
+        process.ties->feeders.clear();
+        owe_only_unsent(turn_, process);
     }
 
     Turn& turn_;
@@ -174,14 +169,17 @@ void serve_restore(Turn& turn, Subscriber client, const request::RestorePart& pa
                                  : turn.answer(client, answer::Done{});
 }
 
-// Only a shard that has been released sends a parcel, and none is released before all are loaded.
+// Only a shard that has been released sends to a process, and none is released before all are loaded.
 void begin_held_entry(ShardState& shard, const Entry& entry) {
     shard.unserved = shard.now - shard.hold->served;
     shard.next_sweep = shard.now + limits::sweep_interval;
     bool has_parcel = false;
-    wire::for_each_frame<event::Any>(
-        entry.events,
-        wire::Overloaded{[&](const event::Message& /*message*/) { has_parcel = true; }, [](const auto&) {}});
+    const auto on_parcel = [&](const event::Message& message) {
+        wire::for_each_frame<letter::Any>(Parcel::open(message.payload).letters, [&]<class Letter>(const Letter&) {
+            has_parcel |= !std::is_same_v<Letter, letter::Handover> && !std::is_same_v<Letter, letter::Seed>;
+        });
+    };
+    wire::for_each_frame<event::Any>(entry.events, wire::Overloaded{on_parcel, [](const auto&) {}});
     if (has_parcel && (shard.hold->phase == Phase::loaded || awaits_backup(shard))) release(shard);
 }
 

@@ -16,10 +16,7 @@ void for_each_message_on_its_way(const ShardState& shard, const auto& visit) {
     };
     Buffer sends;
     shard.outbox.append_unconfirmed(sends);
-    wire::for_each_frame<output::Any>(
-        sends.view(),
-        wire::Overloaded{[&](const output::Send& send) { visit_letters(Parcel::open(send.payload).letters); },
-                         [](const auto&) {}});
+    for_each_send(sends.view(), [&](const output::Send& send) { visit_letters(Parcel::open(send.payload).letters); });
     visit_letters(shard.local.letters.view());
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
         const Process* const author = shard.processes.awake_at(place);

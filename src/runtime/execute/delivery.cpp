@@ -168,6 +168,14 @@ void receive(Turn& turn, const letter::Pressure& letter) {
     on_pressure(turn, letter);
 }
 
+void receive(Turn& turn, const letter::Seed& letter) {
+    on_seed(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Handover& letter) {
+    on_handover(turn, letter);
+}
+
 void receive(Turn& turn, const letter::WatchFormat2& letter) {
     on_watch(turn,
              {letter.to, letter.from, 0, letter.begins ? letter::Watch::Life::coming : letter::Watch::Life::none});

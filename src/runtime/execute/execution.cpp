@@ -55,7 +55,10 @@ public:
 
     void operator()(const event::Confirmed& confirmed) {
         apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill));
+        if (shard_.splitting) hand_over(turn_, confirmed);
     }
+
+    void operator()(const event::Split& split) { on_split(turn_, split); }
 
     void operator()(const event::Park& /*park*/) {}
 
@@ -140,7 +143,7 @@ void sweep(ShardState& shard) {
 
 void close_entry(Turn& turn) {
     ShardState& shard = turn.shard;
-    Packing packing{turn.workspace.shard_count, shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes};
+    Packing packing{&turn.layout(), shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes};
     if (!shard.has_cuts) return shard.outbox.close_entry(packing, turn.outputs);
     packing.stamp = shard.cuts->stamp();
     const ByteView sends = shard.outbox.close_and_pack_entry(packing);

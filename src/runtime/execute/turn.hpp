@@ -25,6 +25,7 @@ struct Turn {
     std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
     bool ticked = false;
     bool killed = false;
+    bool has_inherited = false;
     std::optional<Pace> new_pace;  // For the primary to propose.
     std::optional<Finding> finding;
 
@@ -46,9 +47,8 @@ struct Turn {
         return nullptr;
     }
 
-    [[nodiscard]] ShardId shard_of(std::string_view process) const {
-        return tandem::shard_of(process, workspace.shard_count);
-    }
+    [[nodiscard]] const Layout& layout() const { return layout_of(shard, workspace); }
+    [[nodiscard]] ShardId shard_of(std::string_view process) const { return layout().shard_of(process); }
 
     // Outside the bounds of the run, and out of order with the author's other letters. For those, see `send_letter`.
     template <class Letter>

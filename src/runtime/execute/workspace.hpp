@@ -10,14 +10,14 @@ namespace tandem::runtime {
 
 struct Workspace {
     explicit Workspace(const NodeOptions& options)
-        : shard_count(options.shard_count),
+        : first_layout(options.shard_count),
           stopwatch(options.clock),
           chores{activity, options.distrusted},
           first_module(options.first_module),
           programs(options.modules, chores),
           spill(options.spill) {}
 
-    std::uint32_t shard_count;
+    Layout first_layout;
     Stopwatch stopwatch;
     Observer* observer = nullptr;
     Activity activity;

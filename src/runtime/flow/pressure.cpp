@@ -168,8 +168,19 @@ void on_pressure(Turn& turn, const letter::Pressure& letter) {
     turn.shard.processes.tidy(process);
 }
 
+void owe_only_unsent(Turn& turn, Process& process) {
+    Ties& ties = *process.ties;
+    ties.debt = {};
+    ties.unsent.for_each([&](const Unsent& unsent) {
+        ties.debt.bytes += std::visit([](const auto& letter) { return static_cast<std::int64_t>(weight_of(letter)); },
+                                      unsent.letter());
+    });
+    reconsider(turn, process);
+}
+
 void apply_debts(Turn& turn, const DebtChanges& changes) {
     for (const auto& [name, change] : changes) {
+        if (turn.shard.splitting && turn.shard_of(name) != turn.shard.id) continue;  // It has left in a split.
         Process& process = turn.shard.processes.find_or_add(name);
         Debt& debt = ensure(process.ties).debt;
         debt.bytes += change.bytes;

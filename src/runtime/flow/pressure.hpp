@@ -34,5 +34,7 @@ void press_feeder(Turn& turn, Process& process, std::string_view sender);
 
 void on_pressure(Turn& turn, const letter::Pressure& letter);
 void apply_debts(Turn& turn, const DebtChanges& changes);
+// For a process with ties that has come from another shard, whose outbox this one does not have.
+void owe_only_unsent(Turn& turn, Process& process);
 
 }  // namespace tandem::runtime

@@ -317,6 +317,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     wire::put(out, shard.caution);
     wire::put(out, shard.losses);
     Cuts::save(shard, out);
+    save_splitting(shard, out);
     wire::put(out, shard.was_restored, shard.hold != nullptr);
     if (shard.hold) wire::put(out, *shard.hold);
     wire::put(out, shard.processes.size(), checksum_of_records(shard));
@@ -325,11 +326,16 @@ void save_tables(ShardState& shard, Buffer& out) {
     for (const Process* const process : shard.draining) wire::put(out, process->name);
 }
 
+void run_first_module(ShardState& shard, Workspace& workspace) {
+    if (workspace.first_module == ModuleHash{}) return;
+    shard.program = &workspace.programs.get(workspace.first_module);
+    shard.ran = {workspace.first_module};
+}
+
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     if (snapshot.empty()) {
-        if (workspace.first_module == ModuleHash{}) return;
-        shard.program = &workspace.programs.get(workspace.first_module);
-        shard.ran = {workspace.first_module};
+        // A later shard gets its modules with its seed.
+        if (shard.id < workspace.first_layout.size()) run_first_module(shard, workspace);
         return;
     }
     const std::uint32_t format = format_of(snapshot);
@@ -347,6 +353,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         in.read(shard.caution);
         shard.losses = in.get<AllowedLosses>();
         Cuts::load(shard, in);
+        load_splitting(shard, in, workspace);
         in.read(shard.was_restored);
         if (in.get<bool>()) in.read(ensure(shard.hold));
     }

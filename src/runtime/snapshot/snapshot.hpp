@@ -17,6 +17,7 @@ void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out);
 void save_record(const Keys& keys, KeyNumber number, Buffer& out);
 
+void run_first_module(ShardState& shard, Workspace& workspace);
 // Fills a new ShardState; an empty snapshot is a shard's beginning. Throws std::runtime_error, saying why, if the
 // snapshot is damaged, is of another format or needs a module that cannot be loaded.
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/rare.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/limits.hpp"
 
@@ -64,12 +65,47 @@ void Outbox::close_entry(const Packing& packing, Buffer* sends) {
 }
 
 ByteView Outbox::close_and_pack_entry(const Packing& packing) {
-    take_loose_through(last_number_, /*wanted=*/true);
+    pack_all();
     const std::size_t start = recent_.size();
     const SendNumbers numbers = spend_numbers();
     if (!loose_.empty()) last_number_ = pack_letters(loose_.view(), packing, numbers, recent_);
     loose_shrinker_.consume(loose_, loose_.size());
     return recent_.view().substr(start);
+}
+
+SendNumber Outbox::closing_number() const {
+    return std::max(last_number_ + 1, numbers_spent_ + limits::send_numbers_per_entry);
+}
+
+void Outbox::readdress(const Layout& before, const Layout& after, Spill& spill, Buffer* sends) {
+    const auto has_split = [&](ShardId shard) { return before.edition_of(shard) != after.edition_of(shard); };
+    Buffer halves;
+    const auto divide = [&](SendNumber number, ByteView payload) {
+        const Parcel parcel = Parcel::open(payload);
+        halves.clear();
+        pack_letters(parcel.letters, {&after, payload.size(), parcel.stamp}, {number - 1, number}, halves);
+        if (sends != nullptr) sends->append(halves.view());
+        return halves.view();
+    };
+    for (ShardId to = 0; to < before.size(); ++to) {
+        if (!has_split(to)) continue;
+        if (sends != nullptr) wire::put_frame<output::Any>(*sends, output::Recall{to});
+        const auto backlog = lagging_.extract(to);
+        if (backlog.empty()) continue;
+        TANDEM_RARE("sends that lag are addressed again");
+        for (const auto part : {&Backlog::overdue, &Backlog::later}) {
+            (backlog.mapped().*part).for_each([&](const LaggingSend& whole) {
+                for_each_send(divide(whole.number, whole.parcel), [&](const output::Send& half) {
+                    (lagging_[half.to].*part).push_back(spill, {half.number, whole.since, half.payload});
+                });
+            });
+        }
+    }
+    const Buffer recent = std::exchange(recent_, Buffer());
+    for_each_send(recent.view(), [&](const output::Send& send) {
+        if (has_split(send.to)) return recent_.append(divide(send.number, send.payload));
+        wire::put_frame<output::Any>(recent_, send);
+    });
 }
 
 void Outbox::take_loose_through(SendNumber number, bool wanted) {
@@ -186,7 +222,10 @@ void Taken::make_room() {
 }
 
 void Taken::fold() {
-    for (const auto& [from, number] : latest_) highest_[from] = number;
+    for (const auto& [from, number] : latest_) {
+        SendNumber& highest = highest_[from];
+        highest = std::max(highest, number);
+    }
     latest_.clear();
 }
 

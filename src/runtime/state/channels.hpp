@@ -32,6 +32,14 @@ public:
     void close_entry(const Packing& packing, Buffer* sends);
     ByteView close_and_pack_entry(const Packing& packing);
 
+    // What the running entry's last parcel for any shard will bear, unless the entry sends very much.
+    [[nodiscard]] SendNumber closing_number() const;
+
+    // Loose letters refer to the layout of their entry, so call the first before that changes. The second then divides
+    // each kept parcel for a shard that has split, and appends the output::Recall and Send frames for that to `sends`.
+    void pack_all() { take_loose_through(last_number_, /*wanted=*/true); }
+    void readdress(const Layout& before, const Layout& after, Spill& spill, Buffer* sends);
+
     // Numbers jump above all those of earlier epochs. A shard whose log has gone back in time, as after a restore, is
     // in a new epoch, so receivers cannot take its new letters for repeats.
     void begin_epoch(std::uint64_t epoch) { numbers_spent_ = std::max(numbers_spent_, epoch << 40U); }
@@ -108,6 +116,11 @@ private:
     std::vector<from_node::Leading::Taken> latest_;
     boost::unordered_flat_map<ShardId, SendNumber> highest_;
 };
+
+void for_each_send(ByteView outputs, const auto& visit) {
+    wire::for_each_frame<output::Any>(
+        outputs, wire::Overloaded{[&](const output::Send& send) { visit(send); }, [](const auto& /*other*/) {}});
+}
 
 // For each of the letters that has an author, adds `each` to that author's debt: `each.bytes` for every byte.
 void charge_authors(DebtChanges& changes, ByteView letters, Debt each);

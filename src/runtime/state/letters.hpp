@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "base/wire.hpp"
+#include "protocol/node_frames.hpp"
 
 namespace tandem::runtime {
 
@@ -59,7 +59,24 @@ struct Pressure {
     Signal signal;
 };
 
-using Any = std::variant<Message, WatchFormat2, ExitedFormat2, Pressure, Watch, Exited>;
+// These two go from a shard to its child (split/splitting.hpp), and name no process.
+struct Seed {
+    ByteView to;
+    ByteView from;
+    wire::Fixed64 checksum{};  // Of the whole.
+    std::uint64_t total = 0;
+    std::uint64_t offset = 0;
+    ByteView bytes;
+};
+
+struct Handover {
+    ByteView to;
+    ByteView from;
+    ShardId shard = 0;
+    HeldSends held;
+};
+
+using Any = std::variant<Message, WatchFormat2, ExitedFormat2, Pressure, Watch, Exited, Seed, Handover>;
 
 }  // namespace letter
 

@@ -40,11 +40,11 @@ void sort_by_shard(Letters& letters, std::uint32_t shard_count) {
 }
 
 // An output::Send, spelt out so that the letters are copied only once.
-void put_parcel(ByteView stamp, std::span<const Addressed> letters, std::size_t bytes, SendNumber number,
+void put_parcel(ByteView marks, std::span<const Addressed> letters, std::size_t bytes, SendNumber number,
                 Buffer& sends) {
     wire::put(sends, wire::tag_of<output::Any, output::Send>, letters[0].to, number,
-              stamp.size() + Parcel::head_bytes(letters.size()) + bytes);
-    sends.append(stamp);
+              marks.size() + Parcel::head_bytes(letters.size()) + bytes);
+    sends.append(marks);
     Parcel::put_head(sends, letters.size());
     char* at = sends.reserve(bytes);
     for (const Addressed& letter : letters) at = copy_bytes(at, {letter.start, letter.size});
@@ -58,13 +58,13 @@ SendNumber pack_letters(ByteView letters, const Packing& packing, SendNumbers nu
     for (wire::Reader reader(letters); !reader.done();) {
         const char* const start = reader.rest().data();
         ShardId to = 0;
-        read_letter(reader, [&](const auto& letter) { to = shard_of(letter.to, packing.shard_count); });
+        read_letter(reader, wire::Overloaded{[&](const letter::Handover& handover) { to = handover.shard; },
+                                             [&](const auto& letter) { to = packing.layout->shard_of(letter.to); }});
         addressed.push_back({to, static_cast<std::uint32_t>(reader.rest().data() - start), start});
     }
-    sort_by_shard(addressed, packing.shard_count);
+    sort_by_shard(addressed, packing.layout->size());
 
-    Buffer stamp;
-    if (!packing.stamp.empty()) wire::put(stamp, Parcel::stamped, packing.stamp);
+    Buffer marks;
     SendNumber highest = numbers.after;
     SendNumber number = numbers.after;
     for (std::span<const Addressed> left(addressed.data(), addressed.size()); !left.empty();) {
@@ -76,7 +76,11 @@ SendNumber pack_letters(ByteView letters, const Packing& packing, SendNumbers nu
         }
         const bool is_last = !is_for_same_shard(count);
         number = std::max(number + 1, is_last ? numbers.closing : 0);
-        put_parcel(stamp.view(), left.first(count), bytes, number, sends);
+        marks.clear();
+        if (const Edition edition = packing.layout->edition_of(left[0].to))
+            wire::put(marks, Parcel::for_edition, edition);
+        if (!packing.stamp.empty()) wire::put(marks, Parcel::stamped, packing.stamp);
+        put_parcel(marks.view(), left.first(count), bytes, number, sends);
         highest = std::max(highest, number);
         if (is_last) number = numbers.after;
         left = left.subspan(count);

@@ -9,7 +9,7 @@
 namespace tandem::runtime {
 
 struct Packing {
-    std::uint32_t shard_count = 0;
+    const Layout* layout = nullptr;
     std::size_t parcel_bytes = 0;  // More letters than this for one shard make several parcels.
     ByteView stamp;                // For every parcel. An empty one adds no byte.
 };

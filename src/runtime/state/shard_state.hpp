@@ -7,6 +7,7 @@
 #include "runtime/cut/hold.hpp"
 #include "runtime/deploy/deploys.hpp"
 #include "runtime/snapshot/digests.hpp"
+#include "runtime/split/splitting.hpp"
 #include "runtime/state/caution.hpp"
 #include "runtime/state/channels.hpp"
 #include "runtime/state/endings.hpp"
@@ -40,6 +41,7 @@ struct ShardState {
     bool in_format_2 = false;           // It is replaying a log of 0.4.0, and must yield what that did.
     bool has_cuts = false;              // Whether `cuts` is set, which lies in a cold cache line.
     std::unique_ptr<Hold> hold;         // Set from the start of a restore until the release.
+    std::unique_ptr<Splitting> splitting;
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
     Digests digests;

@@ -109,7 +109,7 @@ private:
                 "The code to start with; by default the grid example")
             ->type_name("FILE");
         command
-            .add_option("--shards", spec.shards, "Fixed for life; by default one for every four nodes, and 40 or more")
+            .add_option("--shards", spec.shards, "To begin with; by default one for every four nodes, and 40 or more")
             ->check(CLI::Range(1U, most_shards));
         command
             .add_option("--lanes", spec.lanes, "Threads of each host, fixed for life; by default by nodes and cores")
@@ -278,6 +278,12 @@ private:
     }
 
     void add_box_commands() {
+        remote(app_, "split", "Split shards while they run, and wait until that is done",
+               [this](Session& session) { split_shards(session, split_to_); })
+            .add_option("--to", split_to_, "How many shards there should be, at least")
+            ->required()
+            ->check(CLI::Range(1U, most_shards));
+
         CLI::App& box = command(app_, "box", "Add, drain or remove a box", nullptr);
         CLI::App& add = remote(box, "add", "Make room for a new box and write its configuration",
                                [this](Session& session) { add_box(session, add_box_); });
@@ -389,6 +395,7 @@ private:
     std::uint16_t first_port_ = 7400;
     bool wait_ = false;
     bool no_wait_ = false;
+    std::uint32_t split_to_ = 0;
     bool skip_ = false;
     bool all_ = false;
     bool confirmed_ = false;

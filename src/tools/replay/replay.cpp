@@ -14,6 +14,7 @@ namespace tandem {
 namespace {
 
 struct Source {
+    ShardId shard = 0;
     NodeOptions node;
     Holdings holdings;
     Position end;
@@ -22,9 +23,11 @@ struct Source {
 Source read_source(const std::filesystem::path& data, std::string_view process) {
     const MapPtr map = decode_map(read_journaled_map(data));
     if (!map) return {};
-    const auto shard_count = static_cast<std::uint32_t>(map->shards.size());
-    Source source{{shard_count, parse_module_hash(map->modules.first), modules_for_debugging_in(data / "modules")},
-                  storage::read_holdings(data, shard_of(process, shard_count))};
+    const ShardId shard = map->layout().shard_of(process);
+    Source source{
+        shard,
+        {map->first_shard_count(), parse_module_hash(map->modules.first), modules_for_debugging_in(data / "modules")},
+        storage::read_holdings(data, shard)};
     source.end = longest_chain({&source.holdings, 1}).end;
     return source;
 }
@@ -42,10 +45,10 @@ void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, co
             fmt::format("no data folder here holds {0}: run this on one of the boxes that `tandem inspect {0}` lists",
                         options.process));
     }
-    replay_chain(longest_chain({&best.holdings, 1}), best.node, options);
+    replay_chain(best.shard, longest_chain({&best.holdings, 1}), best.node, options);
 }
 
-void replay_chain(const Chain& chain, const NodeOptions& node, const ReplayOptions& options) {
+void replay_chain(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options) {
     std::vector<Entry> entries;
     std::vector<event::Park> parks;
     for (const ByteView bytes : chain.entries) {
@@ -55,7 +58,7 @@ void replay_chain(const Chain& chain, const NodeOptions& node, const ReplayOptio
 
     runtime::Workspace workspace(node);
     runtime::ShardState shard;
-    shard.id = shard_of(options.process, node.shard_count);
+    shard.id = id;
     shard.position = chain.start;
     runtime::load_snapshot(shard, chain.snapshot, workspace);
 

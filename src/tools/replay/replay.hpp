@@ -24,6 +24,6 @@ struct ReplayOptions {
 // has it or if the replay cannot reach the end of the log.
 void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, const ReplayOptions& options);
 
-void replay_chain(const Chain& chain, const NodeOptions& node, const ReplayOptions& options);
+void replay_chain(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options);
 
 }  // namespace tandem

@@ -45,7 +45,11 @@ public:
                 if constexpr (std::is_same_v<Request, request::Input>) {
                     if (!dispatcher.calls().send_input(request, shared_from_this(), id)) on_failure(id, Failure::busy);
                 } else {
-                    dispatcher.calls().call(shard, request, shared_from_this(), id);
+                    if (shard >= dispatcher.calls().shard_count())
+                        return on_failure(id, Failure::busy);  // Its map is old.
+                    const auto process = process_in(request);
+                    dispatcher.calls().call(process ? dispatcher.calls().shard_of(*process) : shard, request,
+                                            shared_from_this(), id);
                 }
             });
         });
@@ -134,7 +138,7 @@ Client::~Client() = default;
 
 std::uint64_t Client::send(const std::string& process, ByteView message, OnAnswer on_answer) {
     const std::uint64_t number = ++numbers_[process];
-    call(shard_of(process, options_.shards), request::Input{process, producer_id(name_), number, message},
+    call({}, request::Input{process, producer_id(name_), number, message},
          [this, process, on_answer = std::move(on_answer)](const answer::Any& answer) {
              // A refusal uses up no number.
              if (std::holds_alternative<answer::Refused>(answer)) --numbers_[process];

@@ -37,7 +37,9 @@ bool Cluster::healthy() const {
 
 bool Cluster::at_rest() const {
     const auto up = static_cast<std::size_t>(std::ranges::count(map().boxes, BoxState::up, &Box::state));
-    return healthy() && std::ranges::all_of(map().shards, [&](const ShardPlan& plan) {
+    return healthy() && map().shard_count() >= map().shards_wanted &&
+           std::ranges::all_of(map().shards, [&](const ShardPlan& plan) {
+               if (plan.birth != Birth::whole) return false;
                const bool home_is_up = map().boxes[plan.home].state == BoxState::up;
                return plan.members().size() == std::min(up, map().members_per_shard()) &&
                       plan.complete_count() == plan.members().size() && epoch_of(plan.led) == plan.epoch &&

@@ -20,7 +20,7 @@ public:
     bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::seconds(60));
     // Every shard has three complete copies on running hosts, and the map store has its seats.
     [[nodiscard]] bool healthy() const;
-    // It is healthy, every shard has its spare, and each is led by its home box if that is up.
+    // It is healthy, no split is due, every shard has its spare, and each is led by its home box if that is up.
     [[nodiscard]] bool at_rest() const;
     // The running box that leads the process's shard in the latest term.
     [[nodiscard]] std::optional<BoxId> primary_of(std::string_view process) const;
@@ -53,9 +53,7 @@ public:
     [[nodiscard]] BoxId box_count() const { return static_cast<BoxId>(hosts_.size()); }
     [[nodiscard]] const Options& options() const { return options_; }
     [[nodiscard]] const Map& map() const { return map_store_.map(); }
-    [[nodiscard]] ShardId shard_of(std::string_view process) const {
-        return tandem::shard_of(process, options_.shards);
-    }
+    [[nodiscard]] ShardId shard_of(std::string_view process) const { return map().layout().shard_of(process); }
     [[nodiscard]] const ShardPlan& plan_of(std::string_view process) const { return map().shards[shard_of(process)]; }
     // Every broken rule or promise that has been noticed.
     [[nodiscard]] const std::vector<std::string>& problems() const { return world_.problems(); }

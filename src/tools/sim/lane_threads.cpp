@@ -29,7 +29,8 @@ NodeOptions node_options(const Options& options, NodeShelf& shelf) {
             &shelf,
             eager_spill(),
             {},
-            options.snapshots};
+            options.snapshots,
+            options.splits};
 }
 
 }  // namespace

@@ -46,8 +46,12 @@ const char* breach_of(const Map& old_map, const Map& new_map, const ShardPlan& b
 std::vector<std::string> breaches_of_rules(const Map& before, const Map& after) {
     std::vector<std::string> breaches;
     if (after.version != before.version + 1) breaches.emplace_back("the version did not rise by one");
+    if (after.splits.size() < before.splits.size() ||
+        !std::equal(before.splits.begin(), before.splits.end(), after.splits.begin()))
+        breaches.emplace_back("a split was undone");
+    const ShardPlan unborn;
     for (ShardId shard = 0; shard < after.shards.size(); ++shard) {
-        const ShardPlan& old_plan = before.shards[shard];
+        const ShardPlan& old_plan = shard < before.shards.size() ? before.shards[shard] : unborn;
         const ShardPlan& new_plan = after.shards[shard];
         if (const char* breach = breach_of(before, after, old_plan, new_plan)) {
             breaches.push_back(fmt::format("shard {} went from ({}) to ({}): {}", shard, describe_plan(old_plan),
@@ -59,7 +63,7 @@ std::vector<std::string> breaches_of_rules(const Map& before, const Map& after) 
 
 std::set<BoxId> boxes_replaced(const Map& before, const Map& after) {
     std::set<BoxId> replaced;
-    for (ShardId shard = 0; shard < after.shards.size(); ++shard) {
+    for (ShardId shard = 0; shard < before.shards.size(); ++shard) {
         const auto is_new = [&](Member member) { return !before.shards[shard].names(member.box); };
         if (std::ranges::none_of(after.shards[shard].members(), is_new)) continue;
         for (const BoxId box : after.shards[shard].former) {

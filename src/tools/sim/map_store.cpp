@@ -83,7 +83,7 @@ void MapStore::try_swap(BoxId from, Host& host, std::uint64_t expected, Blob byt
 
 void MapStore::store(MapPtr map, Blob bytes) {
     for (ShardId shard = 0; world_.traces(Trace::events) && shard < map->shards.size(); ++shard) {
-        if (map->shards[shard] == map_->shards[shard]) continue;
+        if (shard < map_->shards.size() && map->shards[shard] == map_->shards[shard]) continue;
         world_.trace("map {}: shard {}: {}", map->version, shard, describe_plan(map->shards[shard]));
     }
     map_ = std::move(map);

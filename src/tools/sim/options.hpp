@@ -35,6 +35,7 @@ struct Options {
     Duration congested_beyond{160'000};  // A link that needs this long for what it holds.
     std::size_t entries_per_snapshot = 50;
     SnapshotOptions snapshots;
+    SplitOptions splits;
     Tuning lane_tuning;
     ClusterTuning cluster_tuning;
 

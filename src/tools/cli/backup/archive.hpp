@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 #include "base/os/file.hpp"
 #include "base/running_hash.hpp"
 #include "base/wire.hpp"
@@ -30,6 +30,7 @@ struct Manifest {
     WallTime taken;
     std::vector<std::string> modules;  // The last was running.
     std::vector<Extents> shards;
+    std::vector<Range> ranges;  // Of each shard.
 
     [[nodiscard]] std::uint64_t bytes() const;
 };

@@ -6,6 +6,7 @@
 #include <future>
 #include <numeric>
 
+#include "client/rest/layout_json.hpp"
 #include "protocol/cut_items.hpp"
 #include "tools/cli/backup/archive.hpp"
 #include "tools/cli/backup/commands.hpp"
@@ -70,6 +71,8 @@ public:
           units_(json::value_to<std::vector<std::uint64_t>>(cut_.at("units"))),
           manifest_{count_at(cut_, "origin"), std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now()),
                     json::value_to<std::vector<std::string>>(cut_.at("modules")), std::vector<Extents>(units_.size())} {
+        const Layout layout = rest::layout_from(units_.size(), cut_.at("splits"));
+        for (ShardId shard = 0; shard < layout.size(); ++shard) manifest_.ranges.push_back(layout.range_of(shard));
     }
     Backup(const Backup&) = delete;
     Backup& operator=(const Backup&) = delete;
@@ -162,21 +165,20 @@ void check_whole(Session& session, const Archive& archive, const Manifest& manif
 
 // The same backup always gives a shard the same bytes, so a restore that broke off can simply be run again.
 void send_items(rest::Client& client, const std::string& path, const Archive& archive, const Manifest& manifest,
-                ShardOfMany to) {
+                ShardId to, Range range) {
     Buffer unsent;
     std::uint64_t offset = 0;
     const auto send_part = [&] {
         const ByteView part = unsent.view().substr(0, part_bytes);
-        client.ask({"PUT", fmt::format("{}/{}?offset={}", path, to.id, offset), std::string(part), as_octets});
+        client.ask({"PUT", fmt::format("{}/{}?offset={}", path, to, offset), std::string(part), as_octets});
         offset += part.size();
         unsent.consume(part.size());
     };
-    const auto count = static_cast<std::uint32_t>(manifest.shards.size());
-    for (ShardId from = 0; from < count; ++from) {
-        if (!overlap({from, count}, to)) continue;
+    for (ShardId from = 0; from < manifest.shards.size(); ++from) {
+        if (!manifest.ranges.at(from).overlaps(range)) continue;
         archive.read(manifest.shards[from], [&](ByteView bytes) {
             // The shard refuses one that is malformed.
-            if (const auto item = decode_item(bytes); !item || is_restored_on(*item, to)) unsent.append(bytes);
+            if (const auto item = decode_item(bytes); !item || is_restored_on(*item, range)) unsent.append(bytes);
             while (unsent.size() >= part_bytes) send_part();
         });
     }
@@ -208,6 +210,7 @@ void restore(Session& session, const std::filesystem::path& folder) {
     const std::string path = fmt::format("/v1/restores/{}", hash64(wire::encode(manifest)));
     const json::value begun = session.change({"POST", path}).json();
     const auto shards = static_cast<std::uint32_t>(count_at(begun, "shards"));
+    const Layout layout = rest::layout_from(shards, begun.at("splits"));
     if (field(begun, "has_parts") != true) {
         // Each in turn, since kept records, timers and mail may be of any of them.
         for (const std::string& name : manifest.modules)
@@ -216,7 +219,7 @@ void restore(Session& session, const std::filesystem::path& folder) {
     {
         Progress progress("Restoring", shards);
         for_each_shard(session, shards, [&](rest::Client& client, ShardId shard) {
-            send_items(client, path, archive, manifest, {shard, shards});
+            send_items(client, path, archive, manifest, shard, layout.range_of(shard));
             progress.advance(1);
         });
     }

@@ -1,0 +1,99 @@
+#include "cluster/placement/split_planner.hpp"
+
+#include <fmt/core.h>
+
+#include <numeric>
+#include <utility>
+
+namespace tandem {
+namespace {
+
+// Shards keep pace with the nodes, a quarter more at a time, and up to what a new cluster of that size would get.
+void follow_growth(Draft& draft) {
+    const Map& map = draft.map();
+    std::size_t boxes = 0;
+    std::uint32_t nodes = 0;
+    for (const Box& box : map.boxes) {
+        if (!box.counts()) continue;
+        if (box.nodes == 0) return;  // It has yet to say.
+        ++boxes;
+        nodes += box.nodes;
+    }
+    if (nodes == 0 || 4 * nodes < 5 * map.nodes_planned_for) return;
+    Map& next = draft.edit();
+    if (const std::uint64_t before = std::exchange(next.nodes_planned_for, nodes); before != 0) {
+        const std::uint64_t in_proportion =
+            std::max(next.shards_wanted, next.shard_count()) * std::uint64_t{nodes} / before;
+        const std::uint64_t usual = usual_shard_count((nodes + boxes - 1) / boxes, boxes);
+        next.shards_wanted = std::max(next.shards_wanted, static_cast<std::uint32_t>(std::min(in_proportion, usual)));
+    }
+}
+
+bool is_ready_for_a_round(const Map& map) {
+    const auto is_sound = [&](const ShardPlan& plan) {
+        return plan.primary() && map.boxes[*plan.primary()].serves() && plan.complete_count() >= copies_per_shard;
+    };
+    const auto is_whole = [](const ShardPlan& plan) { return plan.birth == Birth::whole; };
+    return std::ranges::all_of(map.shards, is_sound) && std::ranges::all_of(map.owning_shards(), is_whole);
+}
+
+std::optional<Point> wish_of(const Map& map, const Layout& layout, ShardId shard) {
+    const std::optional<SplitWish>& wish = map.shards[shard].wish;
+    const Range range = layout.range_of(shard);
+    if (!wish || wish->edition != layout.edition_of(shard) || wish->at == range.from || !range.contains(wish->at))
+        return std::nullopt;
+    return wish->at;
+}
+
+void add_standbys(Draft& draft) {
+    const Map& map = draft.map();
+    const std::uint32_t count = map.shard_count();
+    std::uint32_t wishes = 0;
+    if (std::ranges::any_of(map.shards, [](const ShardPlan& plan) { return plan.wish.has_value(); })) {
+        const Layout layout = map.layout();
+        for (ShardId shard = 0; shard < count; ++shard) wishes += wish_of(map, layout, shard) ? 1 : 0;
+    }
+    const std::uint32_t wanted = std::min(std::max(map.shards_wanted, count + wishes), most_shards);
+    // One for each box at a time, so that the seeds do not queue on a link or a disk.
+    const auto boxes = static_cast<std::uint32_t>(std::ranges::count_if(map.boxes, &Box::serves));
+    const std::uint32_t children = std::min({wanted - count, count, boxes});
+    if (children == 0) return;
+    Map& next = draft.edit();
+    next.standbys = children;
+    next.shards.resize(count + children, {.birth = Birth::awaited});
+}
+
+// Those that have asked go first, and then the widest, which are halved.
+void split_onto_standbys(Draft& draft) {
+    Map& map = draft.edit();
+    const Layout layout = map.layout();
+    std::vector<ShardId> parents(layout.size());
+    std::iota(parents.begin(), parents.end(), 0);
+    std::ranges::stable_sort(parents, std::greater(), [&](ShardId shard) {
+        return std::pair(wish_of(map, layout, shard).has_value(), layout.range_of(shard).width());
+    });
+    parents.resize(std::exchange(map.standbys, 0));
+    for (const ShardId parent : parents) {
+        const Range range = layout.range_of(parent);
+        map.splits.push_back({parent, wish_of(map, layout, parent).value_or(range.from + range.width() / 2)});
+        map.shards[parent].wish.reset();
+    }
+    draft.note(fmt::format("{} shards split, which makes {}", parents.size(), map.shard_count()));
+}
+
+}  // namespace
+
+std::uint32_t usual_shard_count(std::size_t nodes_of_each_box, std::size_t boxes) {
+    constexpr std::size_t fewest = 40;
+    const std::size_t for_each_box =
+        std::max((nodes_of_each_box + most_members - 1) / most_members, (fewest + boxes - 1) / boxes);
+    return static_cast<std::uint32_t>(std::min<std::size_t>(for_each_box * boxes, most_shards));
+}
+
+void plan_splits(Draft& draft) {
+    follow_growth(draft);
+    if (!is_ready_for_a_round(draft.map())) return;
+    draft.map().standbys == 0 ? add_standbys(draft) : split_onto_standbys(draft);
+}
+
+}  // namespace tandem

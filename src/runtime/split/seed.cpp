@@ -1,0 +1,91 @@
+#include "runtime/split/seed.hpp"
+
+#include "runtime/flow/pressure.hpp"
+#include "runtime/snapshot/layers.hpp"
+#include "runtime/snapshot/snapshot.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// Nobody is told, since the process lives on in the other half.
+void forget(ShardState& shard, const std::string& name) {
+    if (const Process* const process = shard.processes.find(name); process->output) {
+        for (const Subscriber subscriber : std::vector(process->output->subscribers))
+            shard.subscriptions.remove(subscriber, shard.processes);
+    }
+    Process* const process = shard.processes.find(name);
+    if (process == nullptr) return;
+    shard.digests.keep_name(process->name);
+    shard.timers.remove(*process);
+    shard.parked.erase(name);
+    shard.awaiting_tick.erase(name);
+    process->instance.reset();
+    process->ties.reset();
+    process->output.reset();
+    process->producers = {};
+    shard.processes.tidy(*process);
+}
+
+}  // namespace
+
+std::string make_seed(ShardState& parent, Range of_child) {
+    Buffer tables;
+    Outbox outbox = std::exchange(parent.outbox, {});  // The parent goes on answering for what has been sent.
+    save_tables(parent, tables);
+    parent.outbox = std::move(outbox);
+
+    Buffer seed;
+    wire::put(seed, snapshot_format, LayerHead{parent.ran, tables.view()});
+    for (KeyNumber key = parent.keys.first_number(); key < parent.keys.end_number(); ++key)
+        save_record(parent.keys, key, seed);
+    for (std::uint32_t place = 0; place < parent.processes.size(); ++place) {
+        const std::string_view name = parent.processes.name_at(place);
+        if (of_child.contains(point_of(name))) {
+            parent.processes.peek(place, [&](const Process& process) { save_record(process, parent.ran, seed); });
+        } else {
+            save_record(Process{.name = std::string(name), .place = place}, parent.ran, seed);
+        }
+    }
+    wire::put(seed, wire::Fixed64{seed.size()});
+    wire::put(seed, wire::Fixed64{hash64(seed.view())});
+    return std::string(seed.view());
+}
+
+void plant_seed(Turn& turn, const std::string& seed) {
+    ShardState& shard = turn.shard;
+    Outbox outbox = std::exchange(shard.outbox, {});
+    const std::uint64_t random = shard.random;
+    const WallTime now = shard.now;
+    load_snapshot(shard, seed, turn.workspace);
+    shard.outbox = std::move(outbox);
+    shard.random = random;
+    shard.now = std::max(shard.now, now);
+    shard.has_expiring = true;
+    shard.cuts.reset();
+    for (Tally& tally : shard.tallies) tally = {tally.type};  // The parent keeps the counts so far.
+    shed(turn);
+    for (std::size_t place = shard.processes.size(); place-- > 0;) {
+        const Process* const process = shard.processes.awake_at(place);
+        if (process == nullptr || !process->ties) continue;
+        owe_only_unsent(turn, shard.processes.at(place));
+        shard.processes.tidy(shard.processes.at(place));
+    }
+}
+
+void shed(Turn& turn) {
+    ShardState& shard = turn.shard;
+    const Range own = turn.layout().range_of(shard.id);
+    for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
+        const std::string_view name = shard.processes.name_at(place);
+        if (!own.contains(point_of(name))) forget(shard, std::string(name));
+    }
+    for (Tally& tally : shard.tallies) tally.processes = 0;
+    shard.processes.peek_at_each([&](const Process& process) {
+        if (process.instance) ++shard.tallies[process.tally].processes;
+    });
+    shard.last_active = 0;
+    turn.killed = true;
+    turn.workspace.has_freed_much = true;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,76 @@
+#include "runtime/split/split_advisor.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace tandem::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration shortest_interval = 2s;
+constexpr Duration interval_for_each_process = 250us;  // So that reviews take under a thousandth of a node's time.
+
+std::uint64_t bytes_of(const Process* process) {
+    constexpr std::uint64_t beside_the_state = 128;
+    return beside_the_state + (process == nullptr ? 0 : process->audited_size);
+}
+
+// A process that rests is small and idle, so `weigh` gets null for it.
+struct Weights {
+    Weights(const ProcessTable& processes, const auto& weigh) {
+        for (std::size_t place = 0; place < processes.size(); ++place) {
+            const std::uint64_t weight = weigh(processes.awake_at(place));
+            largest = std::max(largest, of_groups[point_of(processes.name_at(place))] += weight);
+            total += weight;
+        }
+    }
+
+    // The highest point that has at least so much from it on, and how much that is.
+    [[nodiscard]] std::pair<Point, std::uint64_t> cut_off(std::uint64_t wanted) const {
+        std::uint64_t above = 0;
+        for (const auto& [point, weight] : of_groups) {
+            if ((above += weight) >= wanted) return {point, above};
+        }
+        return {};
+    }
+
+    std::map<Point, std::uint64_t, std::greater<>> of_groups;
+    std::uint64_t total = 0;
+    std::uint64_t largest = 0;
+};
+
+// The processes that move pause while they do, so a very large shard gives up a piece at a time.
+std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t large_bytes) {
+    std::uint64_t total = 0;
+    for (std::size_t place = 0; place < processes.size(); ++place) total += bytes_of(processes.awake_at(place));
+    if (total < large_bytes) return std::nullopt;
+    const Weights bytes(processes, bytes_of);
+    if (bytes.total - bytes.largest < large_bytes) return std::nullopt;
+    return bytes.cut_off(large_bytes * 3 / 8).first;
+}
+
+// Nothing is gained if one group has most of the work.
+std::optional<Point> cut_for_work(const ShardState& shard) {
+    const Weights events(shard.processes, [&](const Process* process) -> std::uint64_t {
+        return process == nullptr ? 0 : process->rate.per_second(shard.now);
+    });
+    const auto [point, above] = events.cut_off(events.total / 4 + 1);
+    return above != 0 && above <= events.total * 3 / 4 ? std::optional(point) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<SplitWish> SplitAdvisor::review(const ShardState& shard, Edition edition, const SplitOptions& options) {
+    const Duration elapsed = shard.now - std::exchange(reviewed_, shard.now);
+    const bool is_same_range = std::exchange(edition_, edition) == edition;
+    busy_for_ = 4 * std::exchange(work_, {}) > 3 * elapsed && is_same_range ? busy_for_ + elapsed : Duration{};
+    due_ = shard.now +
+           std::max(shortest_interval, interval_for_each_process * static_cast<Duration::rep>(shard.processes.size()));
+    if (shard.hold) return std::nullopt;
+    std::optional<Point> at = cut_for_size(shard.processes, options.large_bytes);
+    if (!at && busy_for_ >= options.busy_for) at = cut_for_work(shard);
+    return at ? std::optional(SplitWish{edition, *at}) : std::nullopt;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,96 @@
+// Splitting the shards of a running cluster, and what a backup makes of them.
+#include <future>
+
+#include "backup/fixture.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::uint64_t shards_of(TestCluster& cluster) {
+    return cluster.status().at_pointer("/shards/total").to_number<std::uint64_t>();
+}
+
+TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKill) {
+    constexpr std::uint32_t accounts = 120;
+    constexpr std::uint32_t sample = 12;
+    const TempFolder folder;
+    const auto keyed = [](std::uint32_t account) {
+        return rest::Request{"POST",
+                             rest::process_path(bank::account_name(account)) + "/inputs/Deposit",
+                             R"({"amount":5})",
+                             {{"Idempotency-Key", "once"}}};
+    };
+    {
+        TestCluster cluster({.module = BANK, .shards = 3});
+        tell_all(cluster, accounts, "founder", "Deposit", R"({"amount":1000})");
+        std::vector<rest::OutputReader> readers;
+        for (std::uint32_t account = 0; account < sample; ++account) {
+            const std::string other = std::to_string(account);
+            cluster.client().ask(keyed(account));
+            cluster.send("account/watched" + other, "Deposit", "{}");
+            cluster.send("account/watcher" + other, "Mind", R"({"account":"account/watched)" + other + "\"}");
+            cluster.send("account/parked" + other, "Throw", "{}");
+            cluster.send("account/parked" + other, "Deposit", R"({"amount":7})");
+            readers.push_back(cluster.output(bank::account_name(account), 1));
+            ASSERT_TRUE(readers.back().next(patience));
+        }
+        tell_all(cluster, accounts, "starter", "Pay", fmt::format(R"({{"accounts":{},"payments":1000000}})", accounts));
+
+        auto split = std::async(std::launch::async, [&] { return cluster.tandem({"split", "--to", "24"}); });
+        ASSERT_TRUE(eventually([&] { return shards_of(cluster) > 3; }));
+        cluster.kill_silently(cluster.boxes_of(bank::account_name(0)).front());
+        while (split.wait_for(0s) != std::future_status::ready) {
+            if (const auto books = scan(cluster.client())) books->expect_balanced();
+        }
+        ASSERT_THAT(split.get(), prints("has 24 shards"));
+
+        tell_all(cluster, accounts, "founder", "Deposit", R"({"amount":1000})");  // Repeats.
+        tell_all(cluster, accounts, "second", "Deposit", R"({"amount":1})");
+        EXPECT_THAT(cluster.tandem({"resume", "--all", "--skip"}), prints("12"));
+        for (std::uint32_t account = 0; account < sample; ++account) {
+            const std::string other = std::to_string(account);
+            EXPECT_EQ(cluster.client().ask(keyed(account)).at("status"), "duplicate");
+            EXPECT_EQ(cluster.state(bank::account_name(account)).at("deposited"), 1006);
+            EXPECT_EQ(rest::parse_json(readers[account].next(patience).value_or(rest::Event{}).data).at("type"),
+                      "Balance");
+            EXPECT_TRUE(eventually([&] { return cluster.state("account/parked" + other).at("deposited") == 7; }));
+            cluster.send("account/watched" + other, "Close", "{}");
+            EXPECT_TRUE(eventually([&] {
+                return cluster.state("account/watcher" + other).at("closed_neighbour").as_string() ==
+                       "account/watched" + other;
+            }));
+        }
+        EXPECT_EQ(cluster.client().get("/v1/processes?limit=1").at("total"), accounts + 2 * sample);
+        EXPECT_THAT(cluster.tandem({"split", "--to", "70000"}), fails_with("65536"));
+        ASSERT_THAT(cluster.tandem({"backup", "--to", folder.path()}), prints("24 shards"));
+    }
+
+    TestCluster fresh({.module = BANK, .boxes = 3, .shards = 2});
+    ASSERT_THAT(fresh.tandem({"split", "--to", "5"}), prints("has 5 shards"));
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    const bank::Books held = scan(fresh.client()).value_or(bank::Books{});
+    EXPECT_EQ(held.accounts.size(), accounts + 2 * sample);
+    held.expect_balanced();
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    const auto payments_left = [&] { return fresh.state(bank::account_name(0)).at("payments_left"); };
+    EXPECT_TRUE(eventually([&] { return payments_left() != held.accounts.at(bank::account_name(0)).payments_left; }));
+}
+
+TEST(Split, AShardThatGrowsLargeSplitsByItself) {
+    constexpr std::uint32_t accounts = 100;
+    const std::string memo(900'000, 'm');
+    TestCluster cluster({.module = BANK, .boxes = 3, .shards = 1});
+    for (std::uint32_t account = 0; account < accounts; ++account)
+        cluster.send(bank::account_name(account), "Deposit", R"({"memo":")" + memo + "\"}");
+    ASSERT_TRUE(eventually([&] {
+        cluster.send("account/small", "Deposit", "{}");
+        return shards_of(cluster) > 1;
+    }));
+    for (std::uint32_t account = 0; account < accounts; ++account)
+        EXPECT_EQ(cluster.state(bank::account_name(account)).at("memo").as_string().size(), memo.size());
+}
+
+}  // namespace
+}  // namespace tandem::support

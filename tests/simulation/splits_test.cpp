@@ -1,0 +1,142 @@
+// Shards that split under a checked load. The random seeds put every fault across a split; these tell what must follow.
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+void ask_for(Story& story, std::uint32_t shards) {
+    ASSERT_EQ(story.cluster.change(change::SplitShards{shards}), std::nullopt);
+}
+
+void await_first_round(Cluster& cluster) {
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().splits.empty(); }));
+}
+
+void come_to_rest(Story& story) {
+    story.cluster.end_faults();
+    story.cluster.run_for(1s);
+    ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.at_rest(); }));
+}
+
+Options one_shard_on(BoxId boxes) {
+    Options options = with_boxes(boxes);
+    options.shards = 1;
+    return options;
+}
+
+TEST(Layout, GivesEveryPointToTheShardWhoseRangeHasIt) {
+    Random random(7);
+    Splits splits;
+    for (int round = 0; round < 300; ++round) {
+        const Layout layout(7, splits);
+        ASSERT_EQ(layout.size(), 7 + splits.size());
+        std::uint64_t width = 0;
+        for (ShardId shard = 0; shard < layout.size(); ++shard) {
+            const Range range = layout.range_of(shard);
+            width += range.width();
+            ASSERT_EQ(layout.shard_at(static_cast<Point>(range.from)), shard);
+            ASSERT_EQ(layout.shard_at(static_cast<Point>(range.to - 1)), shard);
+        }
+        ASSERT_EQ(width, std::uint64_t{1} << 32U);
+        const auto parent = static_cast<ShardId>(random.below(layout.size()));
+        const Range range = layout.range_of(parent);
+        if (range.width() > 1)
+            splits.push_back({parent, static_cast<Point>(range.from + 1 + random.below(range.width() - 1))});
+    }
+    EXPECT_THAT(Layout(2, {{0, 100}, {1, 0xF0000000}, {2, 200}}).heirs_of(0, 2), testing::ElementsAre(0, 2, 4));
+    EXPECT_EQ(Layout(2, {{1, 100}}).size(), 2) << "a split outside its parent's range";
+}
+
+TEST(Splits, CostNoProcessMoreThanAFewRoundTrips) {
+    Story story(with_boxes(5), busy);
+    story.workload.start();
+    ask_for(story, 64);
+    come_to_rest(story);
+    EXPECT_EQ(story.cluster.map().shard_count(), 64);
+    EXPECT_EQ(story.cluster.bytes_copied(), 0);
+    EXPECT_LT(story.finish(), 100ms);
+}
+
+TEST(Splits, FollowTheClustersGrowth) {
+    Options options = with_boxes(5);
+    options.shards = 10;
+    Story story(options, busy);
+    story.workload.start();
+    for (int added = 0; added < 10; ++added) story.cluster.add_box();
+    story.cluster.run_for(2s);
+    come_to_rest(story);
+    EXPECT_GE(story.cluster.map().shard_count(), 24);
+    EXPECT_LE(story.cluster.map().shard_count(), 30);
+}
+
+TEST(Splits, ALargeShardGivesUpAPieceAtATime) {
+    Options options = one_shard_on(5);
+    options.splits.large_bytes = 40'000;
+    Story story(options, {.cells = 200, .gap = 2ms, .ballast = 1000});
+    story.workload.start();
+    story.cluster.run_for(15s);
+    come_to_rest(story);
+    const Layout layout = story.cluster.map().layout();
+    std::vector<int> cells(layout.size());
+    for (std::size_t cell = 0; cell < 200; ++cell) ++cells[layout.shard_of(cell_name(cell))];
+    EXPECT_THAT(cells, testing::Each(testing::Le(42)));
+    EXPECT_LT(layout.size(), 20);
+}
+
+// Its parent's last messages to the stopped shard must go first, and nothing else waits for them.
+TEST(Splits, AChildServesWhileItsParentOwesAStoppedShard) {
+    Options options = with_boxes(12);
+    options.shards = 6;
+    Story story(options, busy);
+    story.promise_no_pause();
+    story.workload.start();
+    const ExpectRarePath rare_path("a child holds its sends to a shard that lags");
+    ask_for(story, 12);
+    Cluster& cluster = story.cluster;
+    await_first_round(cluster);
+    for (const Member& member : Members(cluster.map().shards[0].members())) cluster.pause(member.box, 3s);
+    cluster.run_for(4s);
+    come_to_rest(story);
+    EXPECT_EQ(cluster.map().shard_count(), 12);
+}
+
+TEST(Splits, OutlastABlackoutAtAnyMoment) {
+    for (Duration delay = 0ms; delay < 60ms; delay += 4ms) {
+        Story story(one_shard_on(5), busy);
+        story.promise_no_pause();
+        story.workload.start();
+        ask_for(story, 4);
+        await_first_round(story.cluster);
+        story.cluster.run_for(delay);
+        for (BoxId box = 0; box < 5; ++box) story.cluster.power_off(box);
+        come_to_rest(story);
+        EXPECT_EQ(story.cluster.map().shard_count(), 4);
+    }
+}
+
+TEST(Splits, AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat) {
+    Story story(one_shard_on(5));
+    ask_for(story, 2);
+    come_to_rest(story);
+    story.expect_loss();
+    Cluster& cluster = story.cluster;
+    const ExpectRarePath rare_path("a child goes on without its parent's half");
+    for (BoxId box = 0; box < 5; ++box) {
+        cluster.power_off(box);
+        cluster.machine(box).disk.shards.erase(1);
+    }
+    cluster.end_faults();
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().lost.empty(); }));
+    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    come_to_rest(story);
+    std::string name = "cell/new";
+    while (cluster.shard_of(name) != 1) name += 'w';
+    bool is_saved = false;
+    cluster.add_client("late").send(name, encode_message(Start{}), [&](const answer::Any& answer) {
+        is_saved = std::holds_alternative<answer::Saved>(answer);
+    });
+    EXPECT_TRUE(cluster.run_until([&] { return is_saved; }));
+}
+
+}  // namespace
+}  // namespace tandem::sim
