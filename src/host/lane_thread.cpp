@@ -203,7 +203,7 @@ void LaneThread::adopt_maps() {
     const MapPtr& map = maps.back();
     if (!nodes_.started()) {
         nodes_.start({"/proc/self/exe",
-                      {"node", "--shards", std::to_string(map->shards.size()), "--modules", control_.module_folder(),
+                      {"node", "--shards", std::to_string(map->first_shard_count()), "--modules", control_.module_folder(),
                        "--spill", folder_, "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
                       {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
     }

@@ -12,7 +12,7 @@ std::uint64_t shards_of(TestCluster& cluster) {
     return cluster.status().at_pointer("/shards/total").to_number<std::uint64_t>();
 }
 
-TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKill) {
+TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKillAndABlackout) {
     constexpr std::uint32_t accounts = 120;
     constexpr std::uint32_t sample = 12;
     const TempFolder folder;
@@ -45,6 +45,9 @@ TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKill) {
             if (const auto books = scan(cluster.client())) books->expect_balanced();
         }
         ASSERT_THAT(split.get(), prints("has 24 shards"));
+
+        for (BoxId box = 0; box < 5; ++box) cluster.kill(box);
+        for (BoxId box = 0; box < 5; ++box) cluster.start(box);
 
         tell_all(cluster, accounts, "founder", "Deposit", R"({"amount":1000})");  // Repeats.
         tell_all(cluster, accounts, "second", "Deposit", R"({"amount":1})");
