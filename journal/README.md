@@ -53,6 +53,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [One consistent cut](cuts.md)
 - [Splitting shards](splitting-shards.md)
 - [Backups and restores](backups.md)
+- [A position names its history](eras.md)
 
 ## Running users' code
 

@@ -17,8 +17,7 @@ replicated and survives faults like any input. The same backup gives a shard the
 
 An idempotency key was bound to its token's secret. The first test on real clusters got 422 for an honest repeat, because a new cluster has new secrets. It is now bound to the token's name, role and prefix.
 
-**Not solved.** A reader's position is a plain number. Once an output has grown past an old reader's position, nothing tells the two histories apart. Skipping numbers at a restore would, but
-readers rely on their being consecutive, and on a new process starting at 1. So readers should reconnect while the cluster is held.
+A restored output gives the same numbers out again. [eras.md](eras.md) says how a reader finds out.
 
 ## Adding only what changed
 

@@ -139,6 +139,8 @@ struct Record {
     // The cluster went back to an earlier history, as after a restore. The records that this reader saw with this
     // number and higher are not part of it.
     bool reset = false;
+    // Store it with `number`. A reader that resumes from both is told of every reset.
+    std::uint64_t era = 0;
 };
 
 enum class ReaderId : std::uint64_t {};
@@ -196,7 +198,8 @@ public:
     }
 
     // Reads the process's output after the given record or, with none, from when the cluster gets this request.
-    ReaderId follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record);
+    ReaderId follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record,
+                    std::uint64_t era = 0);
     void unfollow(ReaderId reader);
 
     // Sends what is queued and handles what has arrived. If nothing has, waits up to `wait` for something.

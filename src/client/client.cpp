@@ -72,8 +72,9 @@ Received Client::received(std::string_view message) {
     return {message, session().catalogue()};
 }
 
-ReaderId Client::follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record) {
-    return ReaderId{session().queries().follow(process, after, std::move(on_record))};
+ReaderId Client::follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record,
+                        std::uint64_t era) {
+    return ReaderId{session().queries().follow(process, after, era, std::move(on_record))};
 }
 
 void Client::unfollow(ReaderId reader) {

@@ -6,8 +6,9 @@
 
 namespace tandem::client {
 
-CallId Queries::follow(std::string_view process, std::optional<std::uint64_t> after, Client::OnRecord on_record) {
-    return open({std::string(process), after, std::make_shared<Client::OnRecord>(std::move(on_record))});
+CallId Queries::follow(std::string_view process, std::optional<std::uint64_t> after, std::uint64_t era,
+                       Client::OnRecord on_record) {
+    return open({std::string(process), after, era, std::make_shared<Client::OnRecord>(std::move(on_record))});
 }
 
 CallId Queries::read(std::string_view process, OnState on_state) {
@@ -22,7 +23,7 @@ CallId Queries::open(Query query) {
 
 void Queries::ask(CallId id, const Query& query) {
     if (outbox_ == nullptr) return;
-    if (query.on_record) return outbox_->put(from_client::Subscribe{id, query.process, query.after});
+    if (query.on_record) return outbox_->put(from_client::SubscribeInEra{{id, query.process, query.after}, query.era});
     outbox_->put(from_client::Read{id, query.process});
 }
 
@@ -56,7 +57,12 @@ void Queries::on(const to_client::Reset& frame) {
     const auto query = open_.find(frame.id);
     if (query == open_.end()) return;
     query->second.after = frame.after;
+    query->second.era = 0;
     query->second.was_reset = true;
+}
+
+void Queries::on(const to_client::NewEra& frame) {
+    if (const auto query = open_.find(frame.id); query != open_.end()) query->second.era = frame.era;
 }
 
 void Queries::on(const to_client::Record& frame) {
@@ -69,7 +75,8 @@ void Queries::on(const to_client::Record& frame) {
     (*on_record)({.number = frame.number,
                   .missed = frame.number - after - 1,
                   .body = {frame.message, catalogue_},
-                  .reset = std::exchange(query->second.was_reset, false)});
+                  .reset = std::exchange(query->second.was_reset, false),
+                  .era = query->second.era});
 }
 
 void Queries::on(const to_client::State& frame) {

@@ -15,7 +15,8 @@ public:
 
     explicit Queries(Catalogue& catalogue) : catalogue_(catalogue) {}
 
-    CallId follow(std::string_view process, std::optional<std::uint64_t> after, Client::OnRecord on_record);
+    CallId follow(std::string_view process, std::optional<std::uint64_t> after, std::uint64_t era,
+                  Client::OnRecord on_record);
     CallId read(std::string_view process, OnState on_state);
     void cancel(CallId id);
     [[nodiscard]] bool empty() const { return open_.empty(); }
@@ -26,6 +27,7 @@ public:
 
     void on(const to_client::Subscribed& frame);
     void on(const to_client::Reset& frame);
+    void on(const to_client::NewEra& frame);
     void on(const to_client::Record& frame);
     void on(const to_client::State& frame);
     void on(const to_client::Failed& frame);
@@ -37,6 +39,7 @@ private:
     struct Query {
         std::string process;
         std::optional<std::uint64_t> after;
+        std::uint64_t era = 0;
         std::shared_ptr<Client::OnRecord> on_record;  // Shared, so that a callback can end its own reader.
         OnState on_state;
         bool was_reset = false;  // Since its last record.

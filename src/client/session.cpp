@@ -145,6 +145,7 @@ bool Session::receive(Instant now) {
                                   },
                                   [this](const to_client::Subscribed& frame) { queries_.on(frame); },
                                   [this](const to_client::Reset& frame) { queries_.on(frame); },
+                                  [this](const to_client::NewEra& frame) { queries_.on(frame); },
                                   [this](const to_client::Record& frame) { queries_.on(frame); },
                                   [this](const to_client::State& frame) { queries_.on(frame); },
                                   [this](const to_client::Failed& frame) { on(frame); }};

@@ -122,7 +122,13 @@ struct History {
     std::uint64_t seen = 0;
 };
 
-using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History>;
+// As Subscribe, for a reader that keeps its era (eras.hpp). It is answered by NewEra too.
+struct SubscribeInEra {
+    Subscribe subscribe;
+    std::uint64_t era = 0;
+};
+
+using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History, SubscribeInEra>;
 
 }  // namespace from_client
 
@@ -209,8 +215,13 @@ struct History {
     std::uint64_t history = 0;
 };
 
+struct NewEra {
+    CallId id = 0;
+    std::uint64_t era = 0;
+};
+
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
-                         Reset, History>;
+                         Reset, History, NewEra>;
 
 }  // namespace to_client
 }  // namespace tandem

@@ -12,6 +12,7 @@ struct Head {
     std::uint32_t state_format = 0;
     WallTime served;  // The clock by which the shard's keys, replies and records expire.
     ByteView allowed_losses;
+    Era era = 0;
 };
 
 // What the shard knows only by hashes of names.

@@ -12,10 +12,9 @@
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 #include "protocol/cut_requests.hpp"
+#include "protocol/eras.hpp"
 
 namespace tandem {
-
-using RecordNumber = std::uint64_t;  // A process's output records count from 1.
 
 // A producer's name or an idempotency key. Only the hash is logged, and it need differ only within one process.
 using ProducerId = wire::Fixed64;
@@ -227,12 +226,14 @@ struct Subscribed {
     ByteView records;  // Messages, each encoded as a wire ByteView. They may be of any module the shard has run.
     // The backlog did not fit in one answer, so no subscription was made: subscribe again after these records.
     bool more = false;
+    std::vector<EraStart> eras;  // The output's latest, oldest first.
 };
 
 // Answers can be lost or repeated in a failover. Drop the records already seen, and subscribe again after a hole.
 struct Records {
     RecordNumber first = 0;
     ByteView records;  // As in Subscribed.
+    Era began = 0;     // The era that `first` begins, if any.
 };
 
 // From a new primary, or in place of a burst of records. A gateway that has not seen `latest` subscribes again.

@@ -39,6 +39,7 @@ inline constexpr Duration slice_arrears = std::chrono::milliseconds(250);
 
 inline constexpr Duration output_age = std::chrono::minutes(5);
 inline constexpr std::uint64_t output_records = 1000;
+inline constexpr std::size_t output_eras = 32;
 inline constexpr std::size_t output_bytes = 256 * mib;  // Overrides the two above.
 inline constexpr std::size_t backlog_answer_bytes = 256 * kib;
 // An answer shares one packet with the log, and a link drops a packet of over 64 MiB whole.

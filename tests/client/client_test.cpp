@@ -157,6 +157,62 @@ TEST(Client, AReaderIsToldThatItsPositionIsNotInThisHistory) {
     EXPECT_THAT(seen, testing::ElementsAre(testing::Pair(1, true), testing::Pair(2, false)));
 }
 
+TEST(Client, ReadersAreResetThoughAnOutputOnOlderDisksHasGrownPastThem) {
+    namespace fs = std::filesystem;
+    TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    const auto emit = [&](int records) {
+        Client sender(access_to(cluster));
+        for (int count = 0; count < records; ++count) sender.call("substation/0", grid::Command{"meter/1"});
+    };
+    const auto older = [&](BoxId box) { return cluster.data(box).concat(".older"); };
+    const auto while_stopped = [&](const auto& change) {
+        cluster.stop_all();
+        for (const BoxId box : cluster.boxes()) change(box);
+        cluster.start_all();
+        cluster.wait_healthy();
+    };
+    std::vector<std::pair<std::uint64_t, bool>> seen;
+    std::uint64_t era = 0;
+    const auto read = [&](std::uint64_t after, std::size_t records) {
+        seen.clear();
+        Client client(access_to(cluster));
+        const auto on_record = [&](const Record& record) {
+            seen.emplace_back(record.number, record.reset);
+            era = record.era;
+        };
+        client.follow("meter/1", after, on_record, era);
+        EXPECT_TRUE(support::eventually([&] {
+            client.poll();
+            return seen.size() >= records;
+        }));
+    };
+    using testing::ElementsAre;
+    using testing::Pair;
+    rest::OutputReader over_http = cluster.output("meter/1");
+    const auto next_over_http = [&] { return over_http.next(support::patience).value_or(rest::Event{}); };
+
+    emit(2);
+    read(0, 2);
+    while_stopped([&](BoxId box) { fs::copy(cluster.data(box), older(box), fs::copy_options::recursive); });
+    emit(2);
+    read(2, 2);
+    EXPECT_THAT(seen, ElementsAre(Pair(3, false), Pair(4, false))) << "a blackout is no new history";
+    for (std::uint64_t number = 1; number <= 4; ++number) EXPECT_EQ(next_over_http().id, number);
+
+    while_stopped([&](BoxId box) {
+        fs::remove_all(cluster.data(box));
+        fs::rename(older(box), cluster.data(box));
+    });
+    emit(3);
+    ASSERT_EQ(cluster.records("meter/1", 5).size(), 5);
+    const rest::Event reset = next_over_http();
+    EXPECT_EQ(reset.name, "reset");
+    EXPECT_EQ(reset.data, R"({"after":2})");
+    EXPECT_EQ(next_over_http().id, 3);
+    read(4, 1);
+    EXPECT_THAT(seen.at(0), Pair(3, true));
+}
+
 TEST(Client, EachChildOfAForkIsAProducerOfItsOwn) {
     const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
     Client client(access_to(cluster), {.patience = 10s});

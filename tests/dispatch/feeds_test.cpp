@@ -39,6 +39,35 @@ TEST_F(FeedsTest, AReaderPastTheEndOfTheOutputIsReset) {
     EXPECT_THAT(reader.seen, ElementsAre("after 100", "reset to 10", "11", "12"));
 }
 
+TEST_F(FeedsTest, AReaderGoesBackToTheForkWhenARecoveryGivesItsNumbersOutAgain) {
+    feeds.add(reader, "meter/1", 4, 70);
+    const RequestId id = expect_subscribe(4);
+    rig.answer(id, answer::Subscribed{.after = 4, .eras = {{70, 1}}});
+    rig.answer(id, answer::Records{3, records_between(3, 5), 80});
+    rig.answer(expect_subscribe(4), answer::Subscribed{4, records_between(5, 5), false, {{70, 1}, {80, 3}}});
+    rig.answer(expect_subscribe(2), answer::Subscribed{2, records_between(3, 5), false, {{70, 1}, {80, 3}}});
+    EXPECT_THAT(reader.seen, ElementsAre("after 4", "reset to 2", "3", "4", "5"));
+}
+
+TEST(Eras, ShowWhereAReadersHistoryLeftTheOutputs) {
+    const std::vector<EraStart> starts{{20, 5}, {40, 11}};
+    EXPECT_EQ(find_fork(starts, 100, 10, 20), std::nullopt);
+    EXPECT_EQ(find_fork(starts, 100, 3, 40), std::nullopt);
+    EXPECT_EQ(find_fork(starts, 100, 99, 40), std::nullopt);
+    EXPECT_EQ(find_fork(starts, 100, 4, 10), std::nullopt) << "an era that has been forgotten";
+    EXPECT_EQ(find_fork(starts, 100, 99, 0), std::nullopt);
+    EXPECT_EQ(find_fork(starts, 100, 11, 20), 10);
+    EXPECT_EQ(find_fork(starts, 100, 5, 10), 4);
+    EXPECT_EQ(find_fork(starts, 100, 99, 30), 10);
+    EXPECT_EQ(find_fork(starts, 100, 99, 50), 10);
+    EXPECT_EQ(find_fork(starts, 60, 99, 50), 60);
+
+    const WallTime now(500'000h);
+    const Era backed_up = era_after(0, now);
+    EXPECT_GT(era_after(backed_up, now), backed_up);
+    EXPECT_GT(era_after_restore(backed_up, now), era_after(backed_up, now + 10'000h));
+}
+
 TEST_F(FeedsTest, RepeatsAreDroppedAndAHoleIsFetched) {
     const RequestId id = start(reader, 4);
     emit(id, 5, 6);

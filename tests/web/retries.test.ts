@@ -79,6 +79,35 @@ test("sends share a batch, and what is turned away goes again under the same num
     ]);
 });
 
+test("a stream resumes in the latest era that it was told of", async () => {
+    const answers: [number, string][] = [
+        [200, 'event: era\ndata: {"reader":0,"era":8}\n\n' + record(5)],
+        [200, record(6)],
+    ];
+    const requests = await against(answers, async (client) => {
+        for await (const { number, era } of await client.follow("tally/a", { after: 4, era: 7 })) {
+            assert.equal(era, 8);
+            if (number === 6) break;
+        }
+    });
+    assert.deepEqual(
+        requests.slice(0, 2).map(([, body]) => body),
+        ['{"process":"tally/a","after":4,"era":7}', '{"process":"tally/a","after":5,"era":8}'],
+    );
+});
+
+test("each request names the highest history that any answer has had", async () => {
+    const named: unknown[] = [];
+    const box: RequestListener = (request, response) => {
+        const history = ["12", "7"][named.push(request.headers["tandem-history"]) - 1];
+        response.writeHead(200, history ? { "Tandem-History": history } : {}).end('{"status":"saved"}\n');
+    };
+    await withBoxes([box], async (client) => {
+        for (let input = 0; input < 4; ++input) await client.send("tally/a", "Add", {});
+    });
+    assert.deepEqual(named, [undefined, "12", "12", "12"]);
+});
+
 test("a stream resumes after its last whole record, and counts those no longer kept", async () => {
     const answers: [number, string][] = [
         [200, record(1) + record(2).slice(0, -5)],
@@ -97,7 +126,7 @@ test("a stream resumes after its last whole record, and counts those no longer k
     ]);
     assert.deepEqual(
         requests.slice(0, 2).map(([, body]) => body),
-        ['{"process":"tally/a","after":0}', '{"process":"tally/a","after":1}'],
+        ['{"process":"tally/a","after":0,"era":0}', '{"process":"tally/a","after":1,"era":0}'],
     );
 });
 

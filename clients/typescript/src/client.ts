@@ -92,14 +92,15 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
     /** The output after a record's number. Without `after`, it has all that is emitted once the promise has resolved. */
     async follow<Type extends keyof Types & string>(
         process: `${Type}/${string}`,
-        { after, signal }: { after?: number; signal?: AbortSignal } = {},
+        { after, era = 0, signal }: { after?: number; era?: number; signal?: AbortSignal } = {},
     ): Promise<AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>> {
         // The box would turn down the whole stream, and every other reader with it.
-        if (after !== undefined && !(Number.isSafeInteger(after) && after >= 0)) {
-            throw new TandemError("refused", `after: expected the number of a record, got ${after}`);
+        for (const [name, value] of Object.entries({ after: after === undefined ? 0 : after, era })) {
+            if (Number.isSafeInteger(value) && value >= 0) continue;
+            throw new TandemError("refused", `${name}: expected a whole number from a record, got ${value}`);
         }
         checkName(process);
-        const records = this.outputs.recordsOf(process, after ?? (await this.positions.of(process)), signal);
+        const records = this.outputs.recordsOf(process, after ?? (await this.positions.of(process)), era, signal);
         return records as AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>;
     }
 

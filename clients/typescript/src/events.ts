@@ -32,6 +32,8 @@ export interface Position {
     readonly process: string;
     /** Without it, the reader starts now. */
     readonly after?: number;
+    /** The latest that the reader has heard of, or 0. */
+    readonly era?: number;
 }
 
 /** `reader` is a place in the list of positions. `open` is the box's first word, and `alive` a keepalive. */
@@ -41,6 +43,7 @@ export type OutputEvent =
     | ({ reader: number } & (
           | { kind: "record"; number: number; record: { type: string; body: unknown }; chars: number }
           | { kind: "start" | "reset"; after: number }
+          | { kind: "era"; era: number }
           | { kind: "gap" }
           | { kind: "refused"; status: number; detail: string }
       ));
@@ -52,7 +55,7 @@ export async function* eventsOf(
     keepaliveMs: number,
 ): AsyncGenerator<OutputEvent> {
     const parser = new EventParser();
-    const lines = positions.map(({ process, after }) => JSON.stringify({ process, after }));
+    const lines = positions.map(({ process, after, era = 0 }) => JSON.stringify({ process, after, era }));
     for await (const piece of attempt.pieces(`/v1/outputs?keepalive=${keepaliveMs}`, lines.join("\n"))) {
         for (const { event = "record", data } of parser.take(piece)) {
             if (data === undefined) yield { kind: "open" };

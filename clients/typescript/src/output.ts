@@ -23,8 +23,8 @@ export class Outputs {
     constructor(private readonly boxes: Boxes) {}
 
     /** Never gives up on an outage. It ends when the signal fires or the client is closed. */
-    async *recordsOf(process: string, after: number, signal?: AbortSignal): AsyncGenerator<OutputRecord> {
-        const reader = new Reader(process, after);
+    async *recordsOf(process: string, after: number, era: number, signal?: AbortSignal): AsyncGenerator<OutputRecord> {
+        const reader = new Reader(process, after, era);
         const isOver = (): boolean => this.boxes.closed || signal?.aborted === true;
         const remove = (): void => this.remove(reader);
         signal?.addEventListener("abort", remove);

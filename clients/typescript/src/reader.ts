@@ -16,6 +16,7 @@ export class Reader {
     constructor(
         readonly process: string,
         public after: number,
+        public era: number,
     ) {}
 
     /** False once it has failed, or while it is so far behind that the cluster had better keep its records. */
@@ -29,8 +30,11 @@ export class Reader {
             const record: OutputRecord = {
                 ...event.record,
                 number: event.number,
+                era: this.era,
                 missed: event.number - this.after - 1,
             };
+            // Hidden, so that a record prints and compares alike whenever it is read.
+            Object.defineProperty(record, "era", { enumerable: false });
             if (this.wasReset) record.reset = true;
             this.wasReset = false;
             this.after = event.number;
@@ -38,7 +42,10 @@ export class Reader {
             this.waitingChars += event.chars;
         } else if (event.kind === "reset") {
             this.after = event.after;
+            this.era = 0;
             this.wasReset = true;
+        } else if (event.kind === "era") {
+            this.era = event.era;
         } else if (event.kind === "refused") {
             this.error = errorOfStatus(event.status, event.detail);
         }

@@ -19,9 +19,17 @@ export type AnyTypes = Record<
 /**
  * A record of a process's output. `missed` counts those just before it that were no longer kept. `reset` says that the
  * cluster went back to an earlier history, which lacks the records that this reader saw with this number and higher.
+ * A reader that resumes from both `number` and `era` is told of every reset.
  */
 export type OutputRecord<Outputs = Record<string, unknown>> = {
-    [Type in keyof Outputs]: { number: number; missed: number; reset?: true; type: Type; body: Outputs[Type] };
+    [Type in keyof Outputs]: {
+        number: number;
+        era: number;
+        missed: number;
+        reset?: true;
+        type: Type;
+        body: Outputs[Type];
+    };
 }[keyof Outputs];
 
 export interface Parked {

@@ -23,6 +23,7 @@ void read_field(std::string_view line, Event& event) {
     if (field == "data") event.data.append(event.data.empty() ? "" : "\n").append(value);
     if (std::uint64_t id = 0; field == "id" && std::from_chars(value.begin(), value.end(), id).ec == std::errc{}) {
         event.id = id;
+        event.whole_id = value;
     }
 }
 
@@ -42,15 +43,19 @@ std::optional<Event> take_event(std::string& text) {
 
 OutputReader::OutputReader(ClusterFile cluster, std::string_view process, std::optional<std::uint64_t> after)
     : cluster_(std::move(cluster)),
-      target_(fmt::format("{}/output?keepalive={}", process_path(process), keepalive.count())),
-      position_(after) {}
+      target_(fmt::format("{}/output?eras=true&keepalive={}", process_path(process), keepalive.count())),
+      position_(after),
+      last_id_(after ? std::to_string(*after) : "") {}
 
 std::optional<Event> OutputReader::next(Duration timeout) {
     const Instant deadline = steady_now() + timeout;
     for (;;) {
         while (auto event = take_event(unread_)) {
             trouble_.clear();
-            if (event->id) position_ = event->id;
+            if (event->id) {
+                position_ = event->id;
+                last_id_ = event->whole_id;
+            }
             if (event->name != "alive" && !event->data.empty()) return event;
         }
         if (steady_now() >= deadline) return std::nullopt;
@@ -73,7 +78,7 @@ void OutputReader::receive() {
 
 void OutputReader::connect() {
     Request request{.target = target_};
-    if (position_) request.headers["Last-Event-ID"] = std::to_string(*position_);
+    if (position_) request.headers["Last-Event-ID"] = last_id_;
     auto connection = std::make_unique<Connection>(cluster_, cluster_.endpoints[endpoint_], longest_silence);
     Response response = connection->open(request, longest_silence);
     if (!response.ok()) {

@@ -14,6 +14,7 @@ namespace tandem::rest {
 struct Event {
     std::string name;  // Empty for a record; otherwise "alive", "gap" or "reset".
     std::optional<std::uint64_t> id;
+    std::string whole_id;  // With its era.
     std::string data;
 };
 
@@ -41,6 +42,7 @@ private:
     ClusterFile cluster_;
     std::string target_;
     std::optional<std::uint64_t> position_;
+    std::string last_id_;
     std::size_t endpoint_ = 0;
     std::unique_ptr<Connection> connection_;
     std::string unread_;

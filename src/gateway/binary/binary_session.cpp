@@ -125,7 +125,8 @@ public:
 private:
     class Subscription final : public FeedReader {
     public:
-        Subscription(BinarySession& session, CallId id) : session_(session), id_(id) {}
+        Subscription(BinarySession& session, CallId id, bool knows_eras)
+            : session_(session), id_(id), knows_eras_(knows_eras) {}
 
         void on_start(RecordNumber after) override { session_.send(to_client::Subscribed{id_, after}); }
         void on_record(RecordNumber number, ByteView message) override {
@@ -136,11 +137,15 @@ private:
             session_.send(to_client::Missed{id_, first, last});
         }
         void on_reset(RecordNumber after) override { session_.send(to_client::Reset{id_, after}); }
+        void on_era(Era era) override {
+            if (knows_eras_) session_.send(to_client::NewEra{id_, era});
+        }
         [[nodiscard]] bool is_full() const override { return session_.note_if_full(); }
 
     private:
         BinarySession& session_;
         CallId id_;
+        bool knows_eras_;
     };
 
     // Passes a read's outcome on to the session, and counts the reads that are pending by being shared among them.
@@ -302,15 +307,18 @@ private:
         calls.tell(calls.shard_of(received.to), request::ReleaseReplies{received.to, *producer_, received.seq});
     }
 
-    void on_frame(const from_client::Subscribe& subscribe) {
+    void on_frame(const from_client::SubscribeInEra& frame) { on_frame(frame.subscribe, frame.era); }
+
+    void on_frame(const from_client::Subscribe& subscribe, std::optional<Era> era = std::nullopt) {
         require_reach(*token_, subscribe.process);
         checked_type_of(subscribe.process);
         on_frame(from_client::Unsubscribe{subscribe.id});
         if (subscriptions_.size() >= limits::subscriptions) {
             throw Refusal(fmt::format("a connection may have {} subscriptions", limits::subscriptions));
         }
-        Subscription& added = subscriptions_.try_emplace(subscribe.id, *this, subscribe.id).first->second;
-        services_.feeds().add(added, std::string(subscribe.process), subscribe.after);
+        Subscription& added =
+            subscriptions_.try_emplace(subscribe.id, *this, subscribe.id, era.has_value()).first->second;
+        services_.feeds().add(added, std::string(subscribe.process), subscribe.after, era.value_or(0));
     }
 
     void on_frame(const from_client::Unsubscribe& unsubscribe) {

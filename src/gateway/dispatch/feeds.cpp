@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration renewal_check_interval = std::chrono::milliseconds(250);
 
+Era latest_era(const answer::Subscribed& subscribed) {
+    return subscribed.eras.empty() ? 0 : subscribed.eras.back().era;
+}
+
 }  // namespace
 
 // The tag is the feed's key. A feed is closed only while no Subscribe of its own is pending.
@@ -59,9 +63,10 @@ Feeds::Feeds(Calls& calls)
 
 Feeds::~Feeds() = default;
 
-void Feeds::add(FeedReader& reader, std::string process, std::optional<RecordNumber> after) {
+void Feeds::add(FeedReader& reader, std::string process, std::optional<RecordNumber> after, Era era) {
     reader.process_ = std::move(process);
     reader.position_ = after;
+    reader.era_ = era;
     reader.started_ = false;
     open(reader);
 }
@@ -95,6 +100,7 @@ void Feeds::open(FeedReader& reader) {
     feed.key = key;
     feed.process = reader.process_;
     feed.position = reader.position_;
+    feed.era = reader.era_;
     feed.readers.push_back(&reader);
     reader.feed_ = key;
     list_under_shard(feed);
@@ -145,12 +151,17 @@ void Feeds::unsubscribe(Feed& feed) {
 
 void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
     const RecordNumber asked = feed.position.value_or(subscribed.after);
+    const std::optional<RecordNumber> fork = find_fork(subscribed.eras, subscribed.after, asked, feed.era);
+    feed.position = fork.value_or(subscribed.after);
     for (FeedReader* reader : feed.readers) {
         if (!std::exchange(reader->started_, true)) reader->on_start(asked);
-        if (subscribed.after > asked) reader->on_missed(asked + 1, subscribed.after);
-        if (subscribed.after < asked) reader->on_reset(subscribed.after);
+        if (feed.position > asked) reader->on_missed(asked + 1, *feed.position);
+        if (feed.position >= asked) continue;
+        reader->era_ = 0;
+        reader->on_reset(*feed.position);
     }
-    feed.position = subscribed.after;
+    enter(feed, latest_era(subscribed));
+    if (fork) return subscribe(feed);
     pass_on(feed, subscribed.after + 1, subscribed.records);
     if (!pause_full_readers(feed)) return;
     if (subscribed.more) return subscribe(feed);
@@ -164,23 +175,34 @@ void Feeds::on_answer(RequestId id, const answer::Any& answer) {
     if (found == live_.end()) return;
     Feed& feed = *found->second;
     if (const auto* records = std::get_if<answer::Records>(&answer)) {
-        on_records(feed, records->first, records->records);
+        on_records(feed, *records);
     } else if (const auto* reminder = std::get_if<answer::Reminder>(&answer)) {
         if (reminder->latest > feed.position) subscribe(feed);
     } else if (const auto* again = std::get_if<answer::Subscribed>(&answer)) {
         TANDEM_RARE("dispatch: a resent subscription was answered twice");
-        if (again->more) return subscribe(feed);
-        on_records(feed, again->after + 1, again->records);
+        if (again->more || latest_era(*again) > feed.era) return subscribe(feed);
+        on_records(feed, {again->after + 1, again->records});
     }
 }
 
-void Feeds::on_records(Feed& feed, RecordNumber first, ByteView records) {
-    if (first - 1 > feed.position) {
+void Feeds::on_records(Feed& feed, const answer::Records& records) {
+    if (records.first - 1 > feed.position) {
         TANDEM_RARE("dispatch: a hole in a subscription");
         return subscribe(feed);
     }
-    pass_on(feed, first, records);
+    if (records.began > feed.era) {
+        if (records.first <= feed.position) return subscribe(feed);  // A recovery has taken records back.
+        enter(feed, records.began);
+    }
+    pass_on(feed, records.first, records.records);
     if (pause_full_readers(feed)) merge_if_level(feed);
+}
+
+void Feeds::enter(Feed& feed, Era era) {
+    feed.era = era;
+    for (FeedReader* reader : feed.readers) {
+        if (std::exchange(reader->era_, era) != era) reader->on_era(era);
+    }
 }
 
 void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records) {
@@ -211,7 +233,7 @@ void Feeds::merge_if_level(Feed& feed) {
     for (auto sibling = first; sibling != last; ++sibling) {
         if (sibling->second == feed.key) continue;
         Feed& other = feeds_.at(sibling->second);
-        if (!other.live || other.position != feed.position) continue;
+        if (!other.live || other.position != feed.position || other.era != feed.era) continue;
         for (FeedReader* reader : feed.readers) reader->feed_ = other.key;
         other.readers.insert(other.readers.end(), feed.readers.begin(), feed.readers.end());
         return close(feed);

@@ -23,8 +23,10 @@ public:
     virtual void on_record(RecordNumber number, ByteView message) = 0;
     // These records are no longer kept.
     virtual void on_missed(RecordNumber first, RecordNumber last) = 0;
-    // The output ends before the reader's position, as after a restore. Records follow `after`.
+    // The reader has seen records that this history lacks, as after a restore. Records follow `after`.
     virtual void on_reset(RecordNumber after) = 0;
+    // The reader's position, and each later one, belongs with this era.
+    virtual void on_era(Era /*era*/) {}
     // Asked after each answer's records. If true, the reader gets no more until Feeds::resume.
     [[nodiscard]] virtual bool is_full() const = 0;
 
@@ -32,6 +34,7 @@ private:
     friend class Feeds;
     std::string process_;
     std::optional<RecordNumber> position_;  // Kept up only while the reader has no feed.
+    Era era_ = 0;
     bool started_ = false;
     std::optional<std::uint64_t> feed_;
 };
@@ -50,7 +53,7 @@ public:
     Feeds& operator=(const Feeds&) = delete;
 
     // With no `after`, starts now. The reader must be removed before it is destroyed.
-    void add(FeedReader& reader, std::string process, std::optional<RecordNumber> after);
+    void add(FeedReader& reader, std::string process, std::optional<RecordNumber> after, Era era = 0);
     void remove(FeedReader& reader);
     // Does nothing unless the reader was paused.
     void resume(FeedReader& reader);
@@ -79,6 +82,7 @@ private:
         RequestId subscription = 0;
         bool live = false;  // The Subscribe has been answered.
         std::optional<RecordNumber> position;
+        Era era = 0;
         std::vector<FeedReader*> readers;
     };
 
@@ -98,10 +102,11 @@ private:
     void subscribe(Feed& feed);
     void unsubscribe(Feed& feed);
     void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);
-    void on_records(Feed& feed, RecordNumber first, ByteView records);
+    void on_records(Feed& feed, const answer::Records& records);
     void renew(ShardId id, Shard& shard);
     void probe_quiet_boxes();
     void on_renewed(ShardId shard, const answer::Renewed& renewed);
+    static void enter(Feed& feed, Era era);
     static void pass_on(Feed& feed, RecordNumber first, ByteView records);
     [[nodiscard]] bool pause_full_readers(Feed& feed);
     void merge_if_level(Feed& feed);

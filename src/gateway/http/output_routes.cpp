@@ -15,15 +15,16 @@ namespace {
 struct Position {
     std::string process;
     std::optional<RecordNumber> after;  // Empty to start now.
+    std::optional<Era> era;             // Empty if the reader knows nothing of eras.
 };
 
-// Each event's id is a record's number, so a browser's EventSource resumes by itself.
+// Each event's id is a position, so a browser's EventSource resumes by itself.
 class OneOutput final : public EventStream, public FeedReader {
 public:
     OneOutput(Takeover takeover, const Exchange& exchange, Duration keepalive, Position from, bool is_resumed)
         : EventStream(std::move(takeover), exchange, keepalive),
           from_(std::move(from)),
-          unsaid_position_(is_resumed ? from_.after : std::nullopt) {}
+          is_position_unsaid_(is_resumed) {}
 
     void on_all_sent() override { services().feeds().resume(*this); }
 
@@ -44,15 +45,22 @@ public:
     }
 
     void on_reset(RecordNumber after) override {
+        if (from_.era) from_.era = 0;
         events().append("event: reset\n");
         append_id(after).append(fmt::format("data: {{\"after\":{}}}\n\n", after));
+    }
+
+    void on_era(Era era) override {
+        if (!from_.era) return;
+        from_.era = era;
+        append_id(*from_.after).append("\n");
     }
 
     [[nodiscard]] bool is_full() const override { return is_behind(); }
 
 private:
     void start() override {
-        services().feeds().add(*this, std::move(from_.process), from_.after);
+        services().feeds().add(*this, std::move(from_.process), from_.after, from_.era.value_or(0));
         // Otherwise the headers wait for the position, so that what the client sends on seeing them is not missed.
         if (from_.after) events();
     }
@@ -61,7 +69,7 @@ private:
 
     // By the letter of the standard, a reader forgets its position if a new connection's first event has no id.
     void repeat_position() override {
-        if (unsaid_position_) append_id(*unsaid_position_);
+        if (is_position_unsaid_) append_id(*from_.after);
     }
 
     Buffer& append_id(RecordNumber number) {
@@ -69,15 +77,17 @@ private:
         Buffer& out = events();
         out.append("id: ");
         out.append({digits.data(), digits.size()});
+        if (from_.era) out.append(fmt::format(FMT_COMPILE("@{}"), *from_.era));
         out.append("\n");
-        unsaid_position_.reset();
+        from_.after = number;
+        is_position_unsaid_ = false;
         return out;
     }
 
     void on_detach() override { services().feeds().remove(*this); }
 
-    Position from_;
-    std::optional<RecordNumber> unsaid_position_;
+    Position from_;  // Follows the ids.
+    bool is_position_unsaid_;
 };
 
 // Each event names its reader, which is the place of a line in the request. The client keeps the positions.
@@ -94,10 +104,14 @@ public:
 private:
     class Reader final : public FeedReader {
     public:
-        Reader(ManyOutputs& stream, std::size_t place) : stream_(stream), place_(place) {}
+        Reader(ManyOutputs& stream, std::size_t place, bool knows_eras)
+            : stream_(stream), place_(place), knows_eras_(knows_eras) {}
 
         void on_start(RecordNumber after) override { stream_.announce("start", place_, position(after)); }
         void on_reset(RecordNumber after) override { stream_.announce("reset", place_, position(after)); }
+        void on_era(Era era) override {
+            if (knows_eras_) stream_.announce("era", place_, fmt::format(R"("era":{})", era));
+        }
         void on_missed(RecordNumber first, RecordNumber last) override {
             stream_.announce("gap", place_, fmt::format(R"("first":{},"last":{})", first, last));
         }
@@ -118,6 +132,7 @@ private:
 
         ManyOutputs& stream_;
         std::size_t place_;
+        bool knows_eras_;
     };
 
     // One process that the client may not read must not cost it the others.
@@ -128,7 +143,8 @@ private:
             try {
                 checked_type_of(from.process);
                 require_reach(token(), from.process);
-                services().feeds().add(readers_.emplace_back(*this, place), std::move(from.process), from.after);
+                Reader& reader = readers_.emplace_back(*this, place, from.era.has_value());
+                services().feeds().add(reader, std::move(from.process), from.after, from.era.value_or(0));
             } catch (const Refusal& refusal) {
                 ++services().figures->refusals;
                 announce("refused", place,
@@ -172,19 +188,33 @@ std::vector<Position> positions_in(std::string_view body) {
         }
         Position& position = positions.emplace_back();
         RawJson after;
-        read_json_fields(line, {{"process", &position.process}, {"after", &after, false}});
+        RawJson era;
+        read_json_fields(line, {{"process", &position.process}, {"after", &after, false}, {"era", &era, false}});
         if (!after.text.empty()) position.after = parse_count(after.text, "after");
+        if (!era.text.empty()) position.era = parse_count(era.text, "era");
     }
     if (positions.empty()) throw Refusal(R"(expected a line such as {"process":"meter/17","after":0} for each reader)");
     return positions;
 }
 
+// Such as "7", or "7@1799258400000" with an era.
+void read_position(std::string_view text, std::string_view what, Position& position) {
+    const std::size_t mark = text.find('@');
+    position.after = parse_count(text.substr(0, mark), what);
+    if (mark != std::string_view::npos)
+        position.era = parse_count(text.substr(mark + 1), what);
+    else if (position.era)
+        position.era = 0;
+}
+
 }  // namespace
 
 void get_output(Exchange& exchange) {
-    Position from{exchange.process(), exchange.target.count("after")};
+    Position from{exchange.process()};
+    if (exchange.target.flag("eras").value_or(false)) from.era = 0;
+    if (const auto after = exchange.target.text("after")) read_position(*after, "after", from);
     const std::string_view last_id = exchange.header("Last-Event-ID").value_or("");
-    if (!last_id.empty()) from.after = parse_count(last_id, "Last-Event-ID");
+    if (!last_id.empty()) read_position(last_id, "Last-Event-ID", from);
     EventStream::open<OneOutput>(exchange, std::move(from), !last_id.empty());
 }
 

@@ -19,7 +19,8 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
     {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
     {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state"},
-    even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after keepalive"}),
+    even_out_of_touch(
+        {verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after eras keepalive"}),
     {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},
     {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
     {verb::get, "/v1/states", get_states, read, some_processes, "prefix fields mail"},

@@ -114,7 +114,7 @@ void Image::write(std::uint64_t unit, Buffer& out) {
 
 void Image::write_tables(Buffer& out) const {
     if (!contents_.is_backup()) return;
-    put_item(out, item::Head{snapshot_format, shard_.served(), wire::encode(shard_.losses.running)});
+    put_item(out, item::Head{snapshot_format, shard_.served(), wire::encode(shard_.losses.running), shard_.era});
     put_item(out, item::Tables{saved(shard_.endings), saved(shard_.last_records), saved(shard_.producer_names)});
 }
 

@@ -29,6 +29,7 @@ public:
 
     bool operator()(const item::Head& head) {
         hold_.postponement = hold_.served - head.served;
+        shard_.era = std::max(shard_.era, era_after_restore(head.era, shard_.now));
         return head.state_format == snapshot_format && read_whole(head.allowed_losses, [&](wire::Reader& in) {
                    shard_.losses.running = in.get<AllowedLoss>();
                });

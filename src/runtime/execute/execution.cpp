@@ -30,6 +30,7 @@ public:
 
     void operator()(const event::Begin& begin) {
         shard_.random = static_cast<std::uint64_t>(begin.seed);
+        shard_.era = era_after(shard_.era, shard_.now);
         shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
         shard_.digests.expect_new_primary();
         if (shard_.in_format_2) format_2::leave(turn_);

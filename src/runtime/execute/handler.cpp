@@ -157,10 +157,11 @@ private:
     void do_emit(ByteView message) {
         auto& [log, subscribers] = shard_.output_of(process_);
         const Retention& retention = process_.instance.type().retention;
+        const Era began = log.enter(shard_.era) ? shard_.era : 0;
         const ByteView record = log.append(message, shard_.served(), retention);
         shard_.has_expiring |= log.has_expiring(retention);
         ++shard_.tallies[process_.tally].records;
-        if (turn_.outputs != nullptr && !has_reminded_) push(subscribers, {log.latest(), record});
+        if (turn_.outputs != nullptr && !has_reminded_) push(subscribers, {log.latest(), record, began});
         observe(Effect::emitted, log.latest(), message);
     }
 

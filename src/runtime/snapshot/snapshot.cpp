@@ -291,7 +291,7 @@ void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
     format == 2 ? process.producers.load_format_2(in, shard.served()) : process.producers.load(in);
     if (in.get<bool>()) load_life(shard, process, in, format, modules, workspace.programs);
-    if (in.get<bool>()) ensure(process.output).log.load(in);
+    if (in.get<bool>()) ensure(process.output).log.load(in, format);
     if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
     rest_idle_processes(shard, process.place);
 }
@@ -318,6 +318,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     wire::put(out, shard.losses);
     Cuts::save(shard, out);
     save_splitting(shard, out);
+    wire::put(out, shard.era);
     wire::put(out, shard.was_restored, shard.hold != nullptr);
     if (shard.hold) wire::put(out, *shard.hold);
     wire::put(out, shard.processes.size(), checksum_of_records(shard));
@@ -354,6 +355,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.losses = in.get<AllowedLosses>();
         Cuts::load(shard, in);
         load_splitting(shard, in, workspace);
+        in.read(shard.era);
         in.read(shard.was_restored);
         if (in.get<bool>()) in.read(ensure(shard.hold));
     }

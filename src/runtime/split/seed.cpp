@@ -56,10 +56,12 @@ void plant_seed(Turn& turn, const std::string& seed) {
     Outbox outbox = std::exchange(shard.outbox, {});
     const std::uint64_t random = shard.random;
     const WallTime now = shard.now;
+    const Era era = shard.era;
     load_snapshot(shard, seed, turn.workspace);
     shard.outbox = std::move(outbox);
     shard.random = random;
     shard.now = std::max(shard.now, now);
+    shard.era = era_after(std::max(shard.era, era), shard.now);
     shard.has_expiring = true;
     shard.cuts.reset();
     for (Tally& tally : shard.tallies) tally = {tally.type};  // The parent keeps the counts so far.

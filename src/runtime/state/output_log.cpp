@@ -15,6 +15,12 @@ bool OutputLog::needs_new_block() const {
     return latest_ + 1 - blocks_.back().first >= block_records || end_offset() - blocks_.back().offset >= block_bytes;
 }
 
+void OutputLog::begin(Era era) {
+    if (earlier_eras_.size() + 1 == limits::output_eras) earlier_eras_.erase(earlier_eras_.begin());
+    if (era_.era != 0) earlier_eras_.push_back(era_);
+    era_ = {era, latest_ + 1};
+}
+
 ByteView OutputLog::append(ByteView message, WallTime now, const Retention& retention) {
     if (needs_new_block()) {
         blocks_.push_back({latest_ + 1, end_offset(), now});
@@ -49,6 +55,13 @@ void OutputLog::trim(WallTime now, const Retention& retention) {
 }
 
 answer::Subscribed OutputLog::read(RecordNumber after) const {
+    answer::Subscribed backlog = read_records(after);
+    backlog.eras = earlier_eras_;
+    if (era_.era != 0) backlog.eras.push_back(era_);
+    return backlog;
+}
+
+answer::Subscribed OutputLog::read_records(RecordNumber after) const {
     if (after >= latest_ || blocks_.empty()) return {.after = latest_};
     after = std::max(after, blocks_.front().first - 1);
     const Block& block = *std::prev(std::ranges::upper_bound(blocks_, after + 1, {}, &Block::first));
@@ -70,9 +83,10 @@ void OutputLog::save(Buffer& out) const {
     wire::put(out, records_.view());
     wire::put(out, blocks_.size());
     for (const Block& block : blocks_) wire::put(out, block);
+    wire::put(out, era_, earlier_eras_);
 }
 
-void OutputLog::load(wire::Reader& in) {
+void OutputLog::load(wire::Reader& in, std::uint32_t format) {
     in.read(latest_);
     records_.append(in.get<ByteView>());
     for (const Block& block : in.get<std::vector<Block>>()) {
@@ -80,6 +94,9 @@ void OutputLog::load(wire::Reader& in) {
         blocks_.push_back(block);
     }
     if (!blocks_.empty() && latest_ == 0) in.fail();
+    if (format == 2) return;
+    in.read(era_);
+    earlier_eras_ = in.get<std::vector<EraStart>>();
 }
 
 }  // namespace tandem::runtime

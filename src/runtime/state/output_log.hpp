@@ -25,6 +25,12 @@ public:
         return !blocks_.empty() && blocks_[blocks_.size() - 1].last_written >= time;
     }
 
+    // Before each `append`. True if the next record is the first of that era.
+    bool enter(Era era) {
+        if (era <= era_.era) return false;
+        begin(era);
+        return true;
+    }
     // Returns the record as it is kept, valid until the next change.
     ByteView append(ByteView message, WallTime now, const Retention& retention);
     void trim(WallTime now, const Retention& retention);
@@ -39,7 +45,7 @@ public:
     // Counts every record as written that much later.
     void postpone(Duration by);
     void save(Buffer& out) const;
-    void load(wire::Reader& in);
+    void load(wire::Reader& in, std::uint32_t format);
 
 private:
     struct Block {
@@ -48,12 +54,16 @@ private:
         WallTime last_written;
     };
 
+    void begin(Era era);
+    [[nodiscard]] answer::Subscribed read_records(RecordNumber after) const;
     [[nodiscard]] std::uint64_t end_offset() const;
     [[nodiscard]] bool needs_new_block() const;
 
     RecordNumber latest_ = 0;
+    EraStart era_;
     Buffer records_;  // From the first block's offset.
     Fifo<Block> blocks_;
+    std::vector<EraStart> earlier_eras_;  // They outlast their records.
 };
 
 }  // namespace tandem::runtime

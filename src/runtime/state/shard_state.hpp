@@ -36,6 +36,7 @@ struct ShardState {
     WallTime now;
     WallTime next_sweep;
     Duration unserved{};
+    Era era = 0;                        // Of the records that are emitted now.
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
     bool in_format_2 = false;           // It is replaying a log of 0.4.0, and must yield what that did.

@@ -1,0 +1,34 @@
+#include "protocol/eras.hpp"
+
+#include <algorithm>
+
+namespace tandem {
+namespace {
+
+// An era is a count of restores, and below that the millisecond at which its term began.
+constexpr Era one_restore = Era{1} << 43U;
+
+}  // namespace
+
+Era era_after(Era previous, WallTime now) {
+    const auto time = static_cast<Era>(now.time_since_epoch() / std::chrono::milliseconds(1));
+    return std::max(previous + 1, previous - previous % one_restore + time % one_restore);
+}
+
+Era era_after_restore(Era backed_up, WallTime now) {
+    return era_after(backed_up - backed_up % one_restore + one_restore, now);
+}
+
+std::optional<RecordNumber> find_fork(std::span<const EraStart> starts, RecordNumber latest, RecordNumber after,
+                                      Era era) {
+    if (era == 0) return std::nullopt;
+    const auto later = std::ranges::upper_bound(starts, era, {}, &EraStart::era);
+    const RecordNumber end = later == starts.end() ? latest : later->first - 1;
+    if (after > end) return end;
+    if (later == starts.begin() || std::prev(later)->era == era) return std::nullopt;
+    // The reader's era is not one of this output's, and may have branched off anywhere in the one before it.
+    const RecordNumber common = std::prev(later)->first - 1;
+    return after > common ? std::optional(common) : std::nullopt;
+}
+
+}  // namespace tandem
