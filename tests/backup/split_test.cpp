@@ -47,7 +47,8 @@ TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKillAndAB
         ASSERT_THAT(split.get(), prints("has 24 shards"));
 
         for (BoxId box = 0; box < 5; ++box) cluster.kill(box);
-        for (BoxId box = 0; box < 5; ++box) cluster.start(box);
+        cluster.start_all();
+        cluster.wait_healthy();
 
         tell_all(cluster, accounts, "founder", "Deposit", R"({"amount":1000})");  // Repeats.
         tell_all(cluster, accounts, "second", "Deposit", R"({"amount":1})");
