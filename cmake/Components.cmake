@@ -63,3 +63,11 @@ function(tandem_product)
         endif()
     endforeach()
 endfunction()
+
+# NAME.cpp as a library that a test preloads into a box.
+function(tandem_shim name)
+    add_library(${name} MODULE ${name}.cpp)
+    target_compile_options(${name} PRIVATE -fno-sanitize=all)
+    target_link_options(${name} PRIVATE -fno-sanitize=all)
+    set_target_properties(${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET default)
+endfunction()

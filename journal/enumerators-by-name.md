@@ -23,6 +23,9 @@ A number outside the range is never refused in an input, since it may be an enum
 first draft refused any unknown number if the enumerators that it had found were consecutive. That would have broken
 `{near, far = 5000}`, which was legal.
 
+Such an enumerator could at first change its meaning unnoticed. A deploy now compares the debug information of the two modules, and is refused if one of
+them would lose its number. Converting it by that information is not sound: the fingerprint of a message would not change, so an old timer could not be told from a new one.
+
 Flags look like a plain enum with gaps. Taking every enum whose values are unions of its bits for flags was wrong, since
 `{0, 1, 2, 4, 5}` is one, and its 5 would have been moved as two flags. Now it takes an `operator|`, or three single bits with nothing
 else but zero and their union. `{none, read, write}` with no operator is taken as plain, and an input of 3 is refused.

@@ -21,8 +21,11 @@ The options were reasoned, and only the last was built.
 The price is that `{}` and `{"amount":0}` count as different, and so do one input sent as JSON and then in binary.
 
 A digest has 32 bits, and two are kept: of the first input, which catches a producer that starts again from 1, and of the
-latest, which catches one that is a step behind. Keeping all would be a table that grows with every input. So a lone repeat
-of a number in between is still acknowledged unseen.
+latest, which catches one that is a step behind. Keeping all would be a table that grows with every input.
+
+A producer that resumes from an old checkpoint uses numbers in between. For those, each shard keeps a list of its last 2,048 to 4,096 numbered inputs, with 48 bits
+of the process, producer and number, and 16 of the digest. A list for each process would have enlarged every process, and a hash table would have cost each input a cache miss.
+Appending costs neither, and only a repeat searches. A repeat that is older still is acknowledged unseen. Refusing it instead would turn honest clients away.
 
 ## The rest of the batch
 

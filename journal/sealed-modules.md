@@ -42,6 +42,9 @@ the initialiser write. What remains is to tell a constant from a captured value.
 | Follow the data through the machine code | Reasoned. The address of a local looks the same whether it was filled before the guard or after |
 | **Refuse it unless its function has no parameters, or it was initialised while loading** | Chosen. With all else sealed, such a function has nothing to capture |
 
+The first version let an initialiser write to all of the module's variables, so `static const int first = ++counter.count` passed. The node now finds each static's own
+bytes from its guard's symbol, and accepts only writes to those.
+
 The price is that a true constant inside a handler is refused too, with the cure in the message. The statics of `std`, Boost and Eigen are trusted.
 
 Refusing what 0.4.0 accepted would have locked a cluster out of its own log, because every load ran the check. Now it runs once, when a module
@@ -49,5 +52,5 @@ enters the cluster.
 
 ## What is left
 
-An initialiser of a static may change another variable of the module unnoticed, though not its heap. An initialiser that throws parks its
+An initialiser that throws parks its
 process even if the handler catches the exception, which lies in sealed memory. `tandem replay` and the test kit do not seal.

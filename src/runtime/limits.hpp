@@ -57,6 +57,7 @@ inline constexpr std::size_t key_bytes_of_process = 64 * mib;
 inline constexpr std::size_t key_bytes_of_shard = 128 * mib;
 
 inline constexpr std::size_t producers_per_process = 1'000'000;
+inline constexpr std::size_t recent_inputs = 2048;      // A shard keeps the digests of up to twice as many.
 inline constexpr std::size_t producer_names = 100'000;  // In a shard. Further producers are listed by their hashes.
 inline constexpr Duration latest_reply_age = std::chrono::minutes(10);
 inline constexpr Duration earlier_reply_age = std::chrono::seconds(15);  // Longer than a gateway keeps resending.

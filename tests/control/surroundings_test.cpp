@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/os/file.hpp"
 #include "support/eventually_answered.hpp"
@@ -40,13 +41,15 @@ private:
     std::int64_t total_ = 0;
 };
 
-TEST_F(Surroundings, ABoxFailsOverAfterAHangUpAndWhileNobodyReadsTheLogs) {
+TEST_F(Surroundings, AHangUpEndsNoBox) {
     for (const BoxId box : cluster.boxes()) {
         for (const pid_t process : cluster.pids(box)) ::kill(process, SIGHUP);
     }
     expect_service();
     for (const BoxId box : cluster.boxes()) ASSERT_TRUE(cluster.is_running(box));
+}
 
+TEST_F(Surroundings, ABoxFailsOverWhileNobodyReadsTheLogs) {
     cluster.stop_all();
     const fs::path pipe = scratch / "pipe";
     ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
@@ -114,6 +117,33 @@ TEST_F(Surroundings, BoxesThatWereAddedButNeverStartedAreNotNeeded) {
     ASSERT_TRUE(eventually_answered([&] { return cluster.status().is_object(); }));
     expect_service();
     EXPECT_THAT(cluster.tandem({"box", "remove", "b9"}), prints("Removed"));
+}
+
+TEST(HostNames, BoxesFailOverAndAreRepairedWhileTheNameServerIsSilent) {
+    const ClusterGround ground(5);
+    const TempFolder name_server;
+    ClusterSpec spec{.boxes = loopback_boxes(5, ground.ports.first()), .nodes = 1, .lanes = 1, .module = TALLY_MODULE};
+    for (BoxAddress& box : spec.boxes) box.address = "localhost";
+    std::vector<std::string> prefix = preloading(SILENT_NAMES);
+    prefix.push_back("NAME_SERVER=" + name_server.path().string());
+    LocalCluster cluster({ground.scratch.path(), spec, tandem_program(), [&](BoxId /*box*/) { return prefix; }});
+    cluster.start_all();
+    cluster.wait_healthy();
+    ASSERT_TRUE(fs::exists(name_server / "asked"));
+
+    const std::ofstream silent(name_server / "silent");
+    rest::Client client(cluster.cluster_file(), patience);
+    for (const BoxId box : {0, 1}) {
+        cluster.freeze(box);
+        for (int tally = 0; tally < 40; ++tally) {
+            const rest::Request add{"POST",
+                                    fmt::format("/v1/processes/tally/{}/inputs/Add", tally),
+                                    R"({"amount":1})",
+                                    {{"Idempotency-Key", cluster.name(box)}}};
+            ASSERT_EQ(client.ask(add).at("reply").at("total"), box + 1);
+        }
+        cluster.wait_healthy();
+    }
 }
 
 class EightBoxes : public testing::Test {

@@ -4,8 +4,8 @@
 #include <future>
 
 #include "base/os/file.hpp"
-#include "module/enums_of_0_4.hpp"
 #include "module/module.hpp"
+#include "module/numbered_enums.hpp"
 #include "support/eventually.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
@@ -39,10 +39,10 @@ TEST_F(Deploys, AFieldThatHoldsDataIsLostOnlyOnRequest) {
 }
 
 TEST_F(Deploys, AClosedSwitchStaysClosedWhenAnEnumeratorIsPutBeforeIt) {
-    cluster.send("switch/1", "Move", R"({"position":"closed"})");
-    EXPECT_THAT(cluster.tandem({"send", "switch/1", "Move", R"({"position":2})"}), fails_with("no number 2"));
+    cluster.send("switch/1", "Move", R"({"position":1})");
     ASSERT_THAT(cluster.tandem({"deploy", SWITCHGEAR3}), prints("have switched"));
-    EXPECT_EQ(cluster.state("switch/1").at("position"), 2);
+    ASSERT_EQ(cluster.state("switch/1").at("position"), 2);
+    EXPECT_THAT(cluster.tandem({"send", "switch/1", "Move", R"({"position":3})"}), fails_with("no number 3"));
     EXPECT_EQ(cluster.records("switch/1", 1).at(0).at_pointer("/body/position"), 2);
 
     cluster.send("switch/2", "Move", R"({"position":"unknown"})");
@@ -51,6 +51,14 @@ TEST_F(Deploys, AClosedSwitchStaysClosedWhenAnEnumeratorIsPutBeforeIt) {
     ASSERT_THAT(cluster.tandem({"rollback"}), prints("Rolled back"));
     EXPECT_EQ(cluster.state("switch/1").at("position"), 1);
     EXPECT_EQ(cluster.state("switch/2").at("position"), 0);
+}
+
+TEST_F(Deploys, AnEnumeratorWithALargeNumberMustKeepIt) {
+    cluster.send("switch/1", "Reading", R"({"watts":1})");
+    EXPECT_THAT(cluster.tandem({"deploy", SWITCHGEAR8}), fails_with("Cause::overheating would no longer be 5001"));
+    ASSERT_THAT(cluster.tandem({"deploy", SWITCHGEAR8, "--drop", "Cause.overheating"}), prints("have switched"));
+    EXPECT_EQ(cluster.state("switch/1").at("cause"), 5001);
+    EXPECT_THAT(cluster.tandem({"rollback"}), fails_with("--drop Cause.earth_fault"));
 }
 
 TEST(EnumsOfAnOldModule, MayCrossADeployByNumberOnlyIfTheirMeaningStays) {

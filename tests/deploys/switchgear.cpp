@@ -3,6 +3,7 @@
 //   2   spells Switch.total otherwise            5   renames a field of the timer's message
 //   3   puts an enumerator before the others     6   does the same, with a hook
 //   4   adds a field, and mends a handler        7   no longer accepts Test
+//   8   renumbers an enumerator beyond those that the compiler tries
 #include <stdexcept>
 #include <tandem/tandem.hpp>
 
@@ -16,6 +17,16 @@ enum class Position : std::uint8_t {
 #endif
     open,
     closed
+};
+
+enum class Cause : std::int16_t {
+    none,
+    reversed = -300,
+    overload = 5000,
+#if VERSION == 8
+    earth_fault,
+#endif
+    overheating
 };
 
 struct Move {
@@ -54,6 +65,7 @@ TANDEM_FIELDS(Test)
 struct Switch {
     std::int64_t total = 0;
     Position position{};
+    Cause cause = Cause::overheating;
 #if VERSION == 4
     std::int64_t tests = 0;
 #endif
@@ -79,9 +91,9 @@ struct Switch {
 #endif
 };
 #if VERSION == 4
-TANDEM_FIELDS(Switch, total, position, tests)
+TANDEM_FIELDS(Switch, total, position, cause, tests)
 #else
-TANDEM_FIELDS(Switch, total, position)
+TANDEM_FIELDS(Switch, total, position, cause)
 #endif
 
 TANDEM_MODULE(types) {

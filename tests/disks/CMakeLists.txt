@@ -1,5 +1,7 @@
 tandem_add_module(hoarder hoarder.cpp)
+tandem_shim(large_sectors)
 
 tandem_test(disks tandem_control tandem_test_cluster bad_sector)
-add_dependencies(disks_test hoarder)
-target_compile_definitions(disks_test PRIVATE HOARDER_MODULE="$<TARGET_FILE:hoarder>")
+add_dependencies(disks_test hoarder large_sectors)
+target_compile_definitions(disks_test PRIVATE HOARDER_MODULE="$<TARGET_FILE:hoarder>"
+                                              LARGE_SECTORS="$<TARGET_FILE:large_sectors>")

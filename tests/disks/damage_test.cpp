@@ -1,4 +1,6 @@
 // What clients and operators see of damaged files, in a running cluster.
+#include <random>
+
 #include "base/page.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
@@ -60,6 +62,39 @@ TEST(Damage, AJournalThatIsDamagedOnEveryBoxIsSavedFromMemory) {
     cluster.start_all();
     cluster.wait_healthy();
     EXPECT_EQ(cluster.state("hoarder/a").at("total"), 7);
+}
+
+TEST(Damage, AThrowJustAfterEverySnapshotWasDamagedLosesNothing) {
+    TestCluster cluster({.module = HOARDER_MODULE, .boxes = 3, .shards = 1, .journal_bytes = 4U << 20U});
+    cluster.send("hoarder/a", "Add", R"({"amount":7})");
+    const auto has_snapshot = [&](BoxId box) { return lane_of(cluster, box).list().snapshots.contains(0); };
+    std::mt19937 random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): it need only defeat compression.
+    ASSERT_TRUE(eventually([&] {
+        std::string padding(200'000, ' ');
+        for (char& letter : padding) letter = static_cast<char>('a' + random() % 26);
+        cluster.send("hoarder/a", "Add", fmt::format(R"({{"padding":"{}"}})", padding));
+        return std::ranges::all_of(cluster.boxes(), has_snapshot);
+    }));
+    cluster.send("hoarder/a", "Add", R"({"amount":1})");
+    for (const BoxId box : cluster.boxes()) {
+        const Folder lane = lane_of(cluster, box);
+        flip(lane.snapshot(0, *lane.list().snapshots.at(0).rbegin()), page_bytes + 5);
+    }
+    cluster.send("hoarder/neighbour", "Add", R"({"amount":-1})");
+    EXPECT_EQ(cluster.state("hoarder/a").at("total"), 8);
+    cluster.wait_healthy();
+}
+
+TEST(Damage, AHostRefusesSectorsOf16KiBBeforeItJoins) {
+    TestCluster cluster({.module = HOARDER_MODULE, .boxes = 3, .shards = 1});
+    cluster.wipe(2);
+    std::vector<std::string> words = support::preloading(LARGE_SECTORS);
+    words.insert(words.end(), {support::tandem_program(), "host", "--config", cluster.folder().config("b2"), "--data",
+                               cluster.data(2), "--allow-volatile-data"});
+    const support::Outcome outcome = support::Program(words).finish();
+    EXPECT_EQ(outcome.status, 1);
+    EXPECT_THAT(outcome.err, HasSubstr("sectors of more than 4096 bytes")) << outcome;
+    EXPECT_TRUE(fs::is_empty(cluster.data(2)));
 }
 
 TEST(Damage, AnUnreadableSectorOfTheNewestMapLeavesTheMapBefore) {

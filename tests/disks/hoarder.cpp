@@ -1,4 +1,5 @@
 // A process that can be made large, and can be kept busy.
+#include <stdexcept>
 #include <string>
 #include <tandem/tandem.hpp>
 
@@ -24,7 +25,10 @@ struct Hoarder {
     std::string hoard;
 
     void on(tandem::Context& /*ctx*/, const Hoard& more) { hoard.append(more.bytes, 'h'); }
-    void on(tandem::Context& /*ctx*/, const Add& add) { total += add.amount; }
+    void on(tandem::Context& /*ctx*/, const Add& add) {
+        if (add.amount < 0) throw std::invalid_argument("a negative amount");
+        total += add.amount;
+    }
     void on(tandem::Context& /*ctx*/, const Toil& toil) {
         for (std::uint64_t round = 0; round < toil.rounds; ++round) churned = (churned ^ (churned >> 7U)) * 31 + round;
     }

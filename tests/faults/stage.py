@@ -3,7 +3,7 @@ import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -96,6 +96,13 @@ class Stage:
         status, lines = gateways.call("GET", path)
         gateways.close()
         return lines[0] if status == 200 else None
+
+    def metric(self, series: str) -> float:
+        """As the last box gives it. NaN if it has no such series."""
+        with closing(self.load.access.connection_to(self.boxes[-1].index)) as connection:
+            connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {self.load.access.token}"})
+            samples = dict(line.rsplit(" ", 1) for line in connection.getresponse().read().decode().splitlines() if line)
+        return float(samples.get(f"tandem_{series}", "nan"))
 
     def is_up(self, box: Box) -> bool:
         """By its own account."""

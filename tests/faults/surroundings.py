@@ -69,6 +69,7 @@ def bad_boots(stage: Stage) -> None:
     with stage.excused(), dead(stage, *stage.boxes, silently=False):
         first.set_clock(60 - round(time.time()))
     await_advice(stage, "The clock of b0 is")
+    stage.until("the metrics to name it", lambda: stage.metric('box_clock_error_seconds{box="b0"}') < -1e9)
     first.set_clock(0)
 
     with stage.excused():

@@ -37,7 +37,7 @@ TEST_F(Inputs, CountOnceWhicheverBoxTakesThem) {
     EXPECT_EQ(add(1, "{}").json().at("status"), "saved");
 }
 
-TEST_F(Inputs, ANumberOrKeyUsedForAnotherInputIsRefused) {
+TEST_F(Inputs, ANumberUsedForAnotherInputIsRefused) {
     const auto batch = [&](std::string_view key, std::vector<int> amounts) {
         std::string lines;
         for (std::uint64_t seq = 1; seq <= amounts.size(); ++seq) {
@@ -52,12 +52,16 @@ TEST_F(Inputs, ANumberOrKeyUsedForAnotherInputIsRefused) {
     std::vector<int> many_turns(9000, 30);
     EXPECT_EQ(post(batch("a", many_turns)), std::vector<std::string>(many_turns.size(), "refused"));
     EXPECT_THAT(add(1, R"({"amount":1000})"), IsProblem(422, "different input"));
+    EXPECT_THAT(add(2, R"({"amount":2000})"), IsProblem(422, "different input"));
+    EXPECT_EQ(add(2, R"({"amount":20})").json().at("status"), "duplicate");
     EXPECT_EQ(add(3, R"({"amount":3000})").json().at("next"), 4);
     EXPECT_EQ(cluster.state("tally/a").at("total"), 60);
     EXPECT_THAT(post(batch("a", {10, 20, 30, 40})), ElementsAre("duplicate", "duplicate", "duplicate", "saved"));
     EXPECT_EQ(add(5, R"({"amount":5,"note":"é"})").json().at("status"), "saved");
     EXPECT_EQ(add(5, R"( { "note": "\u00e9", "amount": 5 } )").json().at("status"), "duplicate");
+}
 
+TEST_F(Inputs, AKeyUsedForAnotherInputIsRefused) {
     const auto keyed = [&](const std::string& message, std::string body, Headers headers) {
         return call("POST", "/v1/processes/tally/k/inputs/" + message, std::move(body), std::move(headers));
     };

@@ -28,22 +28,25 @@ struct ModuleFiles : GatewayTest {
     }
 };
 
-TEST_F(ModuleFiles, ADamagedOrDeletedFileIsFetchedAgainAndNeverRun) {
+TEST_F(ModuleFiles, ADamagedFileIsFetchedAgainAndNeverRun) {
     expect_totals(1);
     const std::string sound = os::read_file(TALLY1_MODULE);
     const std::filesystem::path damaged = file_on(0, running_module());
-    const std::filesystem::path deleted = file_on(1, running_module());
 
     // It loads well, and counts double.
     std::ofstream(damaged, std::ios::binary) << os::read_file(TALLY2_MODULE);
     kill_nodes(0);
     expect_totals(2);
     EXPECT_TRUE(support::eventually([&] { return os::read_file(damaged) == sound; }));
+}
 
-    cluster.wait_healthy();
+TEST_F(ModuleFiles, ADeletedFileIsFetchedAgain) {
+    expect_totals(1);
+    const std::string sound = os::read_file(TALLY1_MODULE);
+    const std::filesystem::path deleted = file_on(1, running_module());
     std::filesystem::remove(deleted);
     kill_nodes(1);
-    expect_totals(3);
+    expect_totals(2);
     EXPECT_TRUE(support::eventually([&] { return exists(deleted) && os::read_file(deleted) == sound; }));
 }
 

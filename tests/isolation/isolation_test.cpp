@@ -35,7 +35,7 @@ protected:
 };
 
 TEST_F(Isolation, ChangingAnythingButAFieldParksTheProcess) {
-    std::vector<std::string> ways{"mutable"};
+    std::vector<std::string> ways{"mutable", "initialiser"};
 #ifndef __SANITIZE_ADDRESS__  // Under it a node leaves malloc alone.
     ways.insert(ways.end(), {"element", "pointer", "aligned", "calloc", "static", "large", "free"});
 #endif
@@ -49,6 +49,8 @@ TEST_F(Isolation, ChangingAnythingButAFieldParksTheProcess) {
         order(key, "constants");
         EXPECT_EQ(result_of(key), "30 1,27 9801 1 1") << why_parked(key);
     }
+    order("table", "table");
+    EXPECT_EQ(result_of("table"), "1") << why_parked("table");
     EXPECT_THAT(cluster.tandem({"deploy", CAPTURING_MODULE}), support::fails_with("from_field is a static"));
 }
 

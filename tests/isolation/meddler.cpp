@@ -37,6 +37,21 @@ int& behind_static() {
     return *count;
 }
 
+int counted_once() {
+    static const int first = ++with_mutable_member.count;
+    return first;
+}
+
+// It has more pages than may be open at once, and keeps a temporary alive.
+int large_table() {
+    struct Table {
+        Table() { numbers.fill(static_cast<int>(shared_tariffs->size())); }
+        std::array<int, 1'000'000> numbers;
+    };
+    static const Table& table = Table();
+    return table.numbers.back();
+}
+
 const std::vector<int>& squares() {
     static const std::vector<int> table = [] {
         std::vector<int> numbers;
@@ -87,6 +102,8 @@ struct Meddler {
         if (what == "aligned") result = std::to_string(++aligned->count);
         if (what == "calloc") result = std::to_string(++*from_calloc);
         if (what == "static") result = std::to_string(++behind_static());
+        if (what == "initialiser") result = std::to_string(counted_once());
+        if (what == "table") result = std::to_string(large_table());
         if (what == "large") std::ranges::fill(*large, 1);
         if (what == "free") std::free(from_calloc.get());
         if (what == "constants") result = use_constants();

@@ -7,7 +7,7 @@
 
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
-#include "module/enums_of_0_4.hpp"
+#include "module/numbered_enums.hpp"
 #include "module/schema/evolution.hpp"
 #include "module/stored_file.hpp"
 
@@ -30,13 +30,20 @@ Status status_of(DeployResult::Kind kind) {
     return kind == DeployResult::Kind::conflict ? Status::conflict : Status::service_unavailable;
 }
 
-// It reads a file, and so is not for the gateway's thread.
-DeployResult check_enums(const StoredModule& one, const StoredModule& other) {
-    const schema::Schema others(other.description);
-    if (!schema::Schema(one.description).is_of_0_4() || others.enums().empty()) return {};
-    const std::optional<std::string> content = read_stored_module(one.file.parent_path(), one.name);
-    if (!content) return {DeployResult::Kind::unknown, fmt::format("this box lacks the module {}", one.name)};
-    const schema::Problem problem = check_enums_of_0_4(*content, others);
+// It reads files, and so is not for the gateway's thread.
+DeployResult check_enums(const StoredModule& running, const StoredModule& next, schema::Drops drops) {
+    const schema::Schema from(running.description);
+    const schema::Schema to(next.description);
+    if (from.enums().empty() && to.enums().empty()) return {};
+    const std::optional<std::string> earlier = read_stored_module(running.file.parent_path(), running.name);
+    const std::optional<std::string> later = read_stored_module(next.file.parent_path(), next.name);
+    if (!earlier || !later) {
+        return {DeployResult::Kind::unknown,
+                fmt::format("this box lacks the module {}", (earlier ? next : running).name)};
+    }
+    schema::Problem problem = check_far_enumerators({*earlier, from}, {*later, to}, drops);
+    if (!problem && from.is_of_0_4()) problem = check_enums_of_0_4(*earlier, to);
+    if (!problem && to.is_of_0_4()) problem = check_enums_of_0_4(*later, from);
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : DeployResult{};
 }
 
@@ -57,8 +64,7 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
         reply.problem(status_of(result.kind), result.detail);
     };
     services.offload([&services, order, running, next, answer] {
-        DeployResult result = running ? check_enums(*running, *next) : DeployResult{};
-        if (running && result.kind == DeployResult::Kind::done) result = check_enums(*next, *running);
+        const DeployResult result = running ? check_enums(*running, *next, order.drops) : DeployResult{};
         services.post([&services, order, answer, result] {
             result.kind == DeployResult::Kind::done ? services.deployer.deploy(order, answer) : answer(result);
         });

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "base/check.hpp"
@@ -34,6 +35,7 @@ struct SealedModule {
     ModuleHeap heap;
     const void* base = nullptr;
     std::vector<Pages> variables;
+    std::multimap<const void*, Pages> statics;  // The bytes of each, by its guard.
     char* gamma_sign = nullptr;   // Where lgamma leaves a second result. It is put back, and counts as no change.
     int statics_in_progress = 0;  // One's initialiser may reach another.
     SealedModule* next = nullptr;
@@ -78,11 +80,34 @@ std::vector<Pages> variables_of(void* handle) {
     return variables;
 }
 
-char* gamma_sign_of(void* handle, const std::filesystem::path& file) {
-    for (const ElfSymbol& symbol : ElfFile(read_module_file(file)).all_symbols()) {
+char* gamma_sign_of(void* handle, const std::vector<ElfSymbol>& symbols) {
+    for (const ElfSymbol& symbol : symbols) {
         if (symbol.name == "__signgam" && symbol.defined) return base_of(handle) + symbol.address;
     }
     return nullptr;
+}
+
+// The static _Zx has the guard _ZGVx, and the temporaries that it keeps alive are _ZGRx_, _ZGRx0_ and so on. A linker
+// may add a suffix after a dot.
+std::multimap<const void*, Pages> statics_of(void* handle, const std::vector<ElfSymbol>& symbols) {
+    std::multimap<std::string, Pages> variables;
+    for (const ElfSymbol& symbol : symbols) {
+        if (!symbol.is_writable_data) continue;
+        variables.emplace(symbol.name.substr(0, symbol.name.find('.')),
+                          Pages(base_of(handle) + symbol.address, symbol.size));
+    }
+    std::multimap<const void*, Pages> statics;
+    for (const auto& [guard_name, guard] : variables) {
+        if (!guard_name.starts_with("_ZGV")) continue;
+        const std::string name = guard_name.substr(sizeof "_ZGV" - 1);
+        statics.emplace(guard.data(), guard);
+        for (const std::string& start : {"_Z" + name, "_ZGR" + name}) {
+            for (auto at = variables.lower_bound(start); at != variables.end() && at->first.starts_with(start); ++at) {
+                statics.emplace(guard.data(), at->second);
+            }
+        }
+    }
+    return statics;
 }
 
 // Called before some writes and again after, this carries just those into the copy, so that they count as no change.
@@ -90,26 +115,43 @@ void toggle_original(OpenPage& open) {
     std::ranges::transform(open.original, open.page, open.original.begin(), std::bit_xor<char>());
 }
 
-void toggle_originals(const SealedModule& module) {
+void for_each_part(const SealedModule& module, const void* guard, const auto& visit) {
+    const auto [first, last] = module.statics.equal_range(guard);
+    for (auto part = first; part != last; ++part) visit(part->second);
+}
+
+// The pages that these bytes have to themselves.
+Pages pages_within(Pages bytes) {
+    const auto start = std::bit_cast<std::uintptr_t>(bytes.data());
+    const std::size_t before = whole_pages(start) - start;
+    return before > bytes.size() ? Pages() : bytes.subspan(before, (bytes.size() - before) / page_bytes * page_bytes);
+}
+
+// What has been written to these bytes counts as no change.
+void accept_writes(Pages bytes) {
     for (OpenPage& open : open_pages()) {
-        if (holds(module.variables, open.page.data())) toggle_original(open);
+        char* const first = std::max(bytes.data(), open.page.data());
+        char* const last = std::min(bytes.data() + bytes.size(), open.page.data() + page_bytes);
+        if (first < last) std::copy(first, last, open.original.begin() + (first - open.page.data()));
     }
 }
 
 // A function's static is initialised on first use. The check admits only those that are the same whoever comes first.
+// The initialiser may write to that static and to fresh memory. Its other writes are judged like a handler's.
 void begin_static(const void* guard) {
     SealedModule* const module = module_of(guard);
-    if (module == nullptr || module->statics_in_progress++ != 0) return;
-    toggle_originals(*module);
-    protect(module->variables, writable);
-    module->heap.start_filling();
+    if (module == nullptr) return;
+    // A large table would open too many pages.
+    for_each_part(*module, guard, [](Pages part) { protect(std::array{pages_within(part)}, writable); });
+    if (module->statics_in_progress++ == 0) module->heap.start_filling();
 }
 
 void end_static(const void* guard) {
     SealedModule* const module = module_of(guard);
-    if (module == nullptr || --module->statics_in_progress != 0) return;
+    if (module == nullptr) return;
+    for_each_part(*module, guard, accept_writes);
+    if (--module->statics_in_progress != 0) return;
     ModuleHeap::stop_filling();
-    toggle_originals(*module);
     module->seal();
 }
 
@@ -137,7 +179,9 @@ Library open_sealed(const std::filesystem::path& file) {
     ModuleHeap::stop_filling();
     module->base = base_of(handle);
     module->variables = variables_of(handle);
-    module->gamma_sign = gamma_sign_of(handle, file);
+    const std::vector<ElfSymbol> symbols = ElfFile(read_module_file(file)).all_symbols();
+    module->gamma_sign = gamma_sign_of(handle, symbols);
+    module->statics = statics_of(handle, symbols);
     module->next = std::exchange(first_module, module);
     module->seal();
     return {handle, [module](void* loaded) { unload(module, loaded); }};

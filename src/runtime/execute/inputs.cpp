@@ -97,7 +97,7 @@ private:
             return true;
         } else if (input_.seq > numbering.seq) {
             answer(answer::Gap{numbering.seq + 1});
-        } else if (numbering.had_other_input(input_.seq, digest_)) {
+        } else if (had_other_input(numbering)) {
             producers.set_disputed(input_.producer, true);
             answer(answer::Reused{numbering.seq + 1});
         } else {
@@ -105,6 +105,11 @@ private:
             acknowledge(answer::Duplicate{producers.reply(input_.producer, input_.seq)});
         }
         return false;
+    }
+
+    [[nodiscard]] bool had_other_input(const Numbering& numbering) const {
+        if (input_.seq == 1 || input_.seq == numbering.seq) return numbering.had_other_input(input_.seq, digest_);
+        return shard_.recent_inputs.had_other_input(input_, digest_);
     }
 
     bool finds_room() {
@@ -129,6 +134,7 @@ private:
 
     void use_up_number() {
         process_->producers.advance(input_.producer, digest_);
+        if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_);
         if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer);
     }
 

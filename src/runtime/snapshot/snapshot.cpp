@@ -319,6 +319,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     Cuts::save(shard, out);
     save_splitting(shard, out);
     wire::put(out, shard.era);
+    shard.recent_inputs.save(out);
     wire::put(out, shard.was_restored, shard.hold != nullptr);
     if (shard.hold) wire::put(out, *shard.hold);
     wire::put(out, shard.processes.size(), checksum_of_records(shard));
@@ -356,6 +357,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         Cuts::load(shard, in);
         load_splitting(shard, in, workspace);
         in.read(shard.era);
+        shard.recent_inputs.load(in);
         in.read(shard.was_restored);
         if (in.get<bool>()) in.read(ensure(shard.hold));
     }

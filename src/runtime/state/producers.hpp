@@ -17,9 +17,8 @@ struct Numbering {
     InputDigest first_digest = 0;
     InputDigest latest_digest = 0;
 
-    // False also if nothing is known of the input that had this number.
+    // For the first number or the latest. False also if nothing is known of the input that had it.
     [[nodiscard]] bool had_other_input(std::uint64_t number, InputDigest digest) const {
-        if (number != seq && number != 1) return false;
         const InputDigest known = number == seq ? latest_digest : first_digest;
         return known != 0 && known != digest;
     }

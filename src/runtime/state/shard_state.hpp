@@ -14,6 +14,7 @@
 #include "runtime/state/keys.hpp"
 #include "runtime/state/last_records.hpp"
 #include "runtime/state/process_table.hpp"
+#include "runtime/state/recent_inputs.hpp"
 #include "runtime/state/subscriptions.hpp"
 
 namespace tandem::runtime {
@@ -54,6 +55,7 @@ struct ShardState {
 
     boost::container::small_vector<Tally, 4> tallies;  // For each type that ever ran. The census fills in `parked`.
     Taken taken;
+    RecentInputs recent_inputs;
     ProcessTable processes;
 
     std::uint64_t random = 0;  // The term's seed.
