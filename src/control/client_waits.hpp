@@ -9,10 +9,16 @@
 
 namespace tandem {
 
+struct EndedWait {
+    Instant made;
+    Instant ended;
+};
+
 struct ClientWaits {
     std::optional<Instant> oldest_request;
     std::optional<Instant> refusing_since;        // It has sent every client away since then.
     std::map<ShardId, Instant> unanswered_since;  // Only the shards that have been slow enough to be probed.
+    EndedWait longest_ended;                      // Since the last report.
 };
 
 }  // namespace tandem

@@ -69,6 +69,14 @@ void Control::status(std::function<void(std::string)> done) {
     plane_->status(std::move(done));
 }
 
+void Control::record(OperatorAction action) {
+    plane_->errands().record(std::move(action));
+}
+
+void Control::history(WallTime since, std::function<void(std::string)> done) {
+    plane_->errands().history(since, std::move(done));
+}
+
 void Control::drain(Duration limit, std::function<void()> done) {
     plane_->drain(limit, std::move(done));
 }

@@ -14,6 +14,7 @@
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
 #include "control/client_waits.hpp"
+#include "control/history/history.hpp"
 #include "io/config/box_config.hpp"
 
 namespace tandem {
@@ -77,6 +78,11 @@ public:
 
     // A JSON object, described in docs/status.md. Ends within a third of a second, whatever state the cluster is in.
     void status(std::function<void(std::string json)> done);
+
+    // Adds to the cluster's history.
+    void record(OperatorAction action);
+    // A JSON object, described in docs/history.md. It is read from this box's own copy, so it needs no other box.
+    void history(WallTime since, std::function<void(std::string json)> done);
 
     // Moves every copy off this box ahead of a stop. Ends when that is done, when it cannot be done (too few boxes
     // would be left, or the cluster is out of reach), or at the limit. The box serves again once it is restarted.

@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "control/history/historian.hpp"
 #include "control/status.hpp"
 #include "io/etcd/pumped_links.hpp"
 
@@ -33,7 +34,8 @@ struct HaveModule {
     std::string name;
 };
 
-using Any = std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule>;
+using Any =
+    std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule, TellHistory, HistoryNews>;
 
 }  // namespace errand
 

@@ -1,15 +1,20 @@
 #include "control/errands.hpp"
 
 #include "base/box_ids.hpp"
+#include "control/history/incidents.hpp"
 
 namespace tandem {
 
 constexpr Duration figures_patience = std::chrono::milliseconds(200);
 
-Errands::Errands(const BoxConfig& config, std::uint64_t incarnation, net::Listener& listener, ModuleStore& modules,
+Errands::Errands(const BoxConfig& config, const std::filesystem::path& data, std::function<WallTime()> clock,
+                 std::uint64_t incarnation, net::Listener& listener, ModuleStore& modules,
                  std::function<void()> on_module_arrival)
-    : links_(loop_, listener, net::Service::transfer),
+    : clock_(std::move(clock)),
+      links_(loop_, listener, net::Service::transfer),
       exchange_(config.self, modules, loop_, links_, std::move(on_module_arrival)),
+      history_(config.self, data, links_, disk_),
+      machine_(data),
       own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)},
       waits_(config.lanes) {
     loop_.post([this] {
@@ -20,22 +25,30 @@ Errands::Errands(const BoxConfig& config, std::uint64_t incarnation, net::Listen
     });
 }
 
+void Errands::start() {
+    loop_.post([this] { tick(); });
+}
+
 void Errands::stop() {
     loop_.stop();
+    disk_.stop();
     exchange_.stop();
 }
 
 void Errands::on_newest_map(MapPtr map, WallTime now) {
     loop_.post([this, map = std::move(map), now] {
-        timeline_.on_map(map, now);
+        history_.historian().on_milestones(timeline_.on_map(map, now), {steady_now(), now});
+        history_.set_map(map);
         exchange_.set_map(map);
     });
 }
 
-void Errands::report_progress(std::uint64_t map_version, etcd::MemberId seat, Surroundings surroundings) {
+void Errands::report_progress(std::uint64_t map_version, etcd::MemberId seat, std::optional<BoxId> coordinator,
+                              Surroundings surroundings) {
     const std::lock_guard lock(own_mutex_);
     own_.map_version = map_version;
     own_.seat = seat;
+    coordinator_ = coordinator;
     own_.surroundings = std::move(surroundings);
 }
 
@@ -47,6 +60,7 @@ void Errands::report(LaneId lane, LaneFigures figures) {
 }
 
 void Errands::report(LaneId lane, const ClientWaits& waits) {
+    loop_.post([this, waits, told = now()] { history_.historian().on_waits(waits, told); });
     const std::lock_guard lock(own_mutex_);
     waits_.at(lane) = waits;
 }
@@ -65,6 +79,32 @@ void Errands::status(ClusterView view, std::function<void(std::string)> done) {
     });
 }
 
+void Errands::record(OperatorAction action) {
+    loop_.post([this, action = std::move(action)] { history_.record(action); });
+}
+
+void Errands::history(WallTime since, std::function<void(std::string)> done) {
+    loop_.post(
+        [this, since, done = std::move(done)] { done(history_json(history_.historian().history(), since, clock_())); });
+}
+
+void Errands::tick() {
+    HistoryKeeper::Readings readings{now()};
+    {
+        const std::lock_guard lock(own_mutex_);
+        readings.coordinator = coordinator_;
+        readings.uptime = own_.uptime;
+        for (const LaneFigures& lane : own_.lanes) readings.events_logged += lane.events_logged;
+    }
+    history_.tick(readings);
+    disk_.post([this] {
+        const MachineFigures machine = machine_.read();
+        const std::lock_guard lock(own_mutex_);
+        own_.machine = machine;
+    });
+    run_after(tick_timer_, Historian::interval, [this] { tick(); });
+}
+
 void Errands::on_packet(Endpoint from, ByteView packet) {
     const auto on_ask = [&](const errand::AskFigures& ask) {
         links_.send(from.box, errand::Figures{.round = ask.round, .figures = own_figures()});
@@ -74,8 +114,10 @@ void Errands::on_packet(Endpoint from, ByteView packet) {
         figures_[from.box] = answer.figures;
         stop_awaiting(from.box);
     };
+    const auto on_told = [&](const errand::TellHistory& told) { history_.on_frame(from.box, told); };
+    const auto on_news = [&](const errand::HistoryNews& news) { history_.on_frame(from.box, news); };
     const auto on_other = [&](const auto& frame) { exchange_.on_frame(from.box, frame); };
-    wire::for_each_frame<errand::Any>(packet, wire::Overloaded{on_ask, on_figures, on_other});
+    wire::for_each_frame<errand::Any>(packet, wire::Overloaded{on_ask, on_figures, on_told, on_news, on_other});
 }
 
 void Errands::on_link_fault(Endpoint peer, net::LinkFault fault) {
@@ -120,7 +162,7 @@ void Errands::answer_status() {
             for (const from_node::Census& census : lane.censuses) census_.add(census);
         }
     }
-    const std::string json = status_json(view_, figures_, census_, timeline_.milestones());
+    const std::string json = status_json(view_, figures_, census_, history_.historian().history().milestones);
     for (const auto& done : std::exchange(askers_, {})) done(json);
 }
 

@@ -81,13 +81,15 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       search_(config.self, [this](BoxId to, const control_frame::Search& search) { links_.send(to, search); }),
       desk_(config_.self, agent_, store_.seats(), search_),
       departure_(config.self),
-      errands_(config, incarnation_, listener, modules_, [this] { post([] {}); }),
+      errands_(
+          config, data, [this] { return now(); }, incarnation_, listener, modules_, [this] { post([] {}); }),
       reports_(config.lanes),
       clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {}
 
 void Control::Plane::start(std::function<void(MapPtr)> on_map) {
     post([this, on_map = std::move(on_map)] {
         on_map_ = on_map;
+        errands_.start();
         if (journal_.damaged() || (!journal_.found().empty() && !agent_.on_map(journal_.found(), steady_now()))) {
             spdlog::warn("this box's copy of the map is damaged; it will take one from the other boxes");
         } else if (found_mark_ && journal_.found().empty()) {
@@ -271,7 +273,7 @@ void Control::Plane::turn() {
     desk_.tick(now);
     links_.flush();
     hand_over_map();
-    errands_.report_progress(adopted_version_, store_.seats().live_member(), surroundings(now));
+    errands_.report_progress(adopted_version_, store_.seats().live_member(), agent_.coordinator(), surroundings(now));
     if (due >= timer_due_) return;
     timer_due_ = due;
     run_after(timer_, due - now, [this] {

@@ -7,6 +7,7 @@
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
+#include "control/history/milestone_json.hpp"
 #include "control/site_advice.hpp"
 #include "io/config/founding_mark.hpp"
 
@@ -16,6 +17,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t most_listed_shards = 100;
+constexpr std::size_t most_listed_milestones = 200;
 // A shard that answers nothing for this long has stopped, whatever the cause. A usual failover is shorter.
 constexpr Duration stopped_after = std::chrono::seconds(3);
 
@@ -46,7 +48,12 @@ json::object figures_json(const BoxFigures& box) {
     json::object figures{{"uptime_ms", milliseconds(box.uptime)},
                          {"map_version", box.map_version},
                          {"clock_error_ms", milliseconds(box.surroundings.clock_error)},
-                         {"log_lines_dropped", box.surroundings.log_lines_dropped}};
+                         {"log_lines_dropped", box.surroundings.log_lines_dropped},
+                         {"cpu_percent", box.machine.cpu_percent},
+                         {"memory_bytes", box.machine.memory_bytes},
+                         {"memory_available_bytes", box.machine.memory_available_bytes},
+                         {"disk_bytes", box.machine.disk_bytes},
+                         {"disk_available_bytes", box.machine.disk_available_bytes}};
     for (const auto& [name, counter] : counters) {
         std::uint64_t sum = 0;
         for (const LaneFigures& lane : box.lanes) sum += lane.*counter;
@@ -70,15 +77,10 @@ json::array nodes_json(const BoxFigures& box) {
     return nodes;
 }
 
-json::array timeline_json(const std::deque<Milestone>& timeline) {
+json::array timeline_json(std::span<const Milestone> timeline) {
     json::array listed;
-    for (const Milestone& milestone : timeline) {
-        json::object item{{"at_ms", milliseconds(milestone.at.time_since_epoch())},
-                          {"kind", milestone.kind},
-                          {"text", milestone.text}};
-        if (!milestone.box.empty()) item["box"] = milestone.box;
-        if (milestone.took) item["took_ms"] = milliseconds(*milestone.took);
-        listed.push_back(std::move(item));
+    for (const Milestone& milestone : timeline.last(std::min(timeline.size(), most_listed_milestones))) {
+        listed.push_back(to_json(milestone));
     }
     return listed;
 }
@@ -341,7 +343,7 @@ private:
 }  // namespace
 
 std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census,
-                        const std::deque<Milestone>& timeline) {
+                        const std::vector<Milestone>& timeline) {
     json::object status = Report(view, figures, census).whole();
     status["timeline"] = timeline_json(timeline);
     return json::serialize(status);

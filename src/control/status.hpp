@@ -3,7 +3,6 @@
 // that the map calls safe has stopped if its boxes are silent or it leaves requests unanswered.
 #pragma once
 
-#include <deque>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -11,9 +10,11 @@
 #include <vector>
 
 #include "cluster/lane_report.hpp"
+#include "cluster/map/map.hpp"
 #include "control/census_book.hpp"
+#include "control/history/history.hpp"
+#include "control/machine.hpp"
 #include "control/surroundings.hpp"
-#include "control/timeline.hpp"
 #include "io/etcd/seat_frames.hpp"
 
 namespace tandem {
@@ -33,6 +34,7 @@ struct BoxFigures {
     Duration refusing_for{};
     std::vector<ShardWait> unanswered;
     Surroundings surroundings;
+    MachineFigures machine;
 };
 
 // What the control thread knows at one moment.
@@ -54,6 +56,6 @@ struct ClusterView {
 
 // `figures` has those of the boxes that answered.
 std::string status_json(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census,
-                        const std::deque<Milestone>& timeline);
+                        const std::vector<Milestone>& timeline);
 
 }  // namespace tandem

@@ -8,8 +8,6 @@ namespace tandem {
 
 namespace {
 
-constexpr std::size_t most_milestones = 200;
-
 bool is_whole(const Map& map) {
     return std::ranges::all_of(map.owning_shards(),
                                [](const ShardPlan& shard) { return shard.complete_count() >= copies_per_shard; });
@@ -17,16 +15,21 @@ bool is_whole(const Map& map) {
 
 }  // namespace
 
-void Timeline::on_map(const MapPtr& map, WallTime now) {
+std::vector<Milestone> Timeline::on_map(const MapPtr& map, WallTime now) {
     if (last_) {
-        if (map->founding != last_->founding) add({.at = now, .kind = "founded", .text = "etcd was founded afresh"});
         if (map->modules.current != last_->modules.current) {
             add({.at = now, .kind = "deployed", .text = fmt::format("module {} is deployed", map->modules.current)});
         }
         compare_boxes(*map, now);
         compare_copies(*map, now);
+        for (Milestone& milestone : found_) milestone.map_version = map->version;
+        if (map->version > last_->version + 1) found_.clear();
+        if (map->founding != last_->founding) {
+            add({.at = now, .kind = "founded", .text = "etcd was founded afresh", .map_version = map->founding});
+        }
     }
     last_ = map;
+    return std::exchange(found_, {});
 }
 
 void Timeline::compare_boxes(const Map& map, WallTime now) {
@@ -58,8 +61,7 @@ void Timeline::compare_copies(const Map& map, WallTime now) {
 
 void Timeline::add(Milestone milestone) {
     spdlog::info("{}", milestone.text);
-    if (milestones_.size() == most_milestones) milestones_.pop_front();
-    milestones_.push_back(std::move(milestone));
+    found_.push_back(std::move(milestone));
 }
 
 }  // namespace tandem

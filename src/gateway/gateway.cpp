@@ -177,8 +177,16 @@ private:
             if (cancelled) return;
             services_.dispatcher.set_time(steady_now());
             wait_watch_->tick(services_.is_serving());
+            publish_waits();
             watch_waits();
         });
+    }
+
+    void publish_waits() {
+        const WaitHistogram& waits = services_.calls().waits();
+        for (std::size_t bucket = 0; bucket < waits.counts.size(); ++bucket)
+            services_.figures->waits[bucket] = waits.counts[bucket];
+        services_.figures->waited_us = static_cast<std::uint64_t>(waits.sum.count());
     }
 
     void publish_figures() {

@@ -18,6 +18,8 @@ struct Figures {
     std::atomic<std::uint64_t> pending_calls;
     std::atomic<std::uint64_t> resends;
     std::atomic<std::uint64_t> refusals;
+    std::array<std::atomic<std::uint64_t>, WaitHistogram::bounds + 1> waits;
+    std::atomic<std::uint64_t> waited_us;
 };
 
 struct Services {

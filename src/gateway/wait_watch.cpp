@@ -13,6 +13,7 @@ void WaitWatch::tick(bool is_serving) {
         // A box that does not serve may route by an old map, so the silence that it meets says nothing of a shard.
         waits_ = {.refusing_since = waits_.oldest_request.value_or(calls_.now())};
     }
+    std::tie(waits_.longest_ended.made, waits_.longest_ended.ended) = calls_.take_longest_wait();
     report_(waits_);
 }
 

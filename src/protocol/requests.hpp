@@ -25,7 +25,7 @@ inline ProducerId producer_id(std::string_view name) {
 // A subscription that is not renewed for this long may be dropped.
 inline constexpr Duration subscription_lease = std::chrono::seconds(30);
 
-enum class ProcessOrder : std::uint8_t { name, busiest, most_events };
+enum class ProcessOrder : std::uint8_t { name, busiest, most_events, most_cpu, most_memory, most_mail };
 
 namespace request {
 
@@ -179,6 +179,9 @@ struct ProcessSummary {
     std::uint64_t timers = 0;
     bool pressed = false;  // Its inputs are being answered Busy.
     std::optional<Parking> parked;
+    Duration cpu_per_second{};
+    std::uint64_t memory_bytes = 0;  // Its saved state, as last measured, and its mail.
+    std::uint64_t mail = 0;          // Events that wait for it.
 };
 
 struct ProducerSummary {

@@ -4,6 +4,8 @@
 
 #include <boost/json.hpp>
 
+#include "control/timeline.hpp"
+
 namespace tandem {
 namespace {
 
@@ -26,7 +28,11 @@ protected:
                                term_of(Epoch{1}, 1, 0)});
     }
     [[nodiscard]] boost::json::value status() const {
-        return boost::json::parse(status_json(view, figures, census, timeline.milestones()));
+        return boost::json::parse(status_json(view, figures, census, history.milestones));
+    }
+    void see_map(WallTime now) {
+        ++map->version;
+        history.merge({.milestones = timeline.on_map(std::make_shared<Map>(*map), now)});
     }
 
     std::shared_ptr<Map> map = std::make_shared<Map>();
@@ -34,6 +40,7 @@ protected:
     std::map<BoxId, BoxFigures> figures;
     CensusBook census;
     Timeline timeline;
+    ClusterHistory history;
 };
 
 TEST_F(StatusTest, AWholeClusterIsHealthyAndCanLoseTwoBoxes) {
@@ -135,22 +142,22 @@ TEST_F(StatusTest, LifetimeCountsNeitherFallNorDoubleWhenAShardChangesHands) {
 
 TEST_F(StatusTest, ADrainAndARemovalHaveTheirOwnTimes) {
     map->boxes[4].since = WallTime(5s);
-    timeline.on_map(std::make_shared<Map>(*map), WallTime(10s));
+    see_map(WallTime(10s));
     map->boxes[4].state = BoxState::draining;
-    timeline.on_map(std::make_shared<Map>(*map), WallTime(20s));
+    see_map(WallTime(20s));
     map->boxes[4].state = BoxState::removed;
-    timeline.on_map(map, WallTime(30s));
+    see_map(WallTime(30s));
     EXPECT_EQ(status().at_pointer("/timeline/0/at_ms"), 20'000);
     EXPECT_EQ(status().at_pointer("/timeline/1/at_ms"), 30'000);
 }
 
 TEST_F(StatusTest, TheTimelineShowsAFailoverAndHowLongItsRepairTook) {
-    timeline.on_map(std::make_shared<Map>(*map), WallTime(10s));
+    see_map(WallTime(10s));
     map->boxes[2].state = BoxState::down;
     map->shards[0].line_ups[0].members[2] = {.box = 3};
-    timeline.on_map(std::make_shared<Map>(*map), WallTime(20s));
+    see_map(WallTime(20s));
     map->shards[0].line_ups[0].members[2].complete = true;
-    timeline.on_map(map, WallTime(22s));
+    see_map(WallTime(22s));
 
     const boost::json::array events = status().at("timeline").as_array();
     ASSERT_EQ(events.size(), 2);

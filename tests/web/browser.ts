@@ -1,5 +1,5 @@
 // Drives a headless Chromium over its DevTools pipe. Set CHROMIUM if the program has another name.
-import { spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -33,16 +33,20 @@ export class Browser {
     readonly errors: unknown[] = [];
     readonly requested = new Set<string>();
     private readonly profile = mkdtempSync(join(tmpdir(), "tandem-chromium-"));
-    private readonly child = spawn(
-        process.env.CHROMIUM ?? "chromium",
-        [...flags, `--user-data-dir=${this.profile}`, "about:blank"],
-        { stdio: ["ignore", "ignore", "pipe", "pipe", "pipe"] },
-    );
+    private readonly child: ChildProcess;
     private readonly calls = new Map<number, (message: Message) => void>();
     private sessionId: string | undefined;
 
-    static async open(url: string): Promise<Browser> {
-        const browser = new Browser();
+    private constructor(moreFlags: string[]) {
+        this.child = spawn(
+            process.env.CHROMIUM ?? "chromium",
+            [...flags, ...moreFlags, `--user-data-dir=${this.profile}`, "about:blank"],
+            { stdio: ["ignore", "ignore", "pipe", "pipe", "pipe"] },
+        );
+    }
+
+    static async open(url: string, ...moreFlags: string[]): Promise<Browser> {
+        const browser = new Browser(moreFlags);
         browser.listen();
         const target = await browser.call("Target.createTarget", { url: "about:blank" });
         const attached = await browser.call("Target.attachToTarget", { ...(target as object), flatten: true });

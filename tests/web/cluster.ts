@@ -8,6 +8,7 @@ export interface Box {
     name: string;
     endpoint: string;
     group: number;
+    certificate: string;
 }
 
 export interface Types {

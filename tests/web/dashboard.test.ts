@@ -65,8 +65,9 @@ test("parked processes take the green away, and every one is listed", async () =
     const names = Array.from({ length: 32 }, (_, key) => `tally/broken${key}` as const);
     await Promise.all(names.map((name) => client.send(name, "Add", { amount: -1 })));
     await page.sees("#verdict.warn", /^33 processes parked/);
+    await page.sees("#parked-reasons", /33 × On Add: .*a negative amount/);
     await page.click("#parked");
-    await page.sees("#listing", "Parked: 33 of 33");
+    await page.sees("#listing", /a negative amount.*Parked: 33 of 33/s);
     assert.equal(await page.count("#listing a"), 33);
     await page.screenshot("parked");
     await page.click("#parked");
@@ -78,6 +79,31 @@ test("spaces around a name are ignored", async () => {
     await page.enter("#prefix", " tally/watched ");
     await page.sees("#listing", "tally/watched");
     await page.sees("#state", '"total": 4611686018427387907');
+});
+
+test("the table sorts by the column that is pressed, and both it and the output can be held still", async () => {
+    await client.send("tally/large", "Note", { text: "x".repeat(500_000) });
+    await page.enter("#prefix", "tally/");
+    await page.click("#listing button[value=memory]");
+    await page.sees("#listing tr:nth-child(2)", /^tally\/large.*500 kB/s);
+    await page.click("#listing tr:nth-child(2) a");
+    await page.sees("#process", /It is large, so it is read every \d s.*"total": 0/s);
+    await page.sees("#output", /^1 Note/);
+    await page.click("#hold-process");
+    await page.click("#hold-listing");
+    await client.send("tally/large", "Note", { text: "short" });
+    await sleep(6000);
+    await page.sees("#output", /^1 Note/);
+    await page.sees("#listing tr:nth-child(2)", /^tally\/large.*500 kB/s);
+    await page.click("#hold-process");
+    await page.click("#hold-listing");
+    await page.sees("#output", /^2 Note/);
+});
+
+test("the module shows, and a box's card takes the focus and says how its machine is doing", async () => {
+    await page.sees("#verdict", String((await client.status()).module));
+    await page.evaluate("document.querySelector('.box').focus()");
+    await page.sees(".box:focus", /CPU \d+% memory [1-9]\d*% disk \d+%\s+Drain it before switching off/);
 });
 
 test("any page can import the client from a box and send with it", async () => {
@@ -98,7 +124,9 @@ test("the page keeps going when its own box, the watched process's primary, dies
     await page.sees("#timeline", new RegExp(`copies.*${home.name}`, "s"));
     await page.sees("#verdict", /^Safe.*4 \/ 5/s);
     assert.doesNotMatch(await page.sees("#source"), new RegExp(home.name));
-    assert.notEqual(await page.count("#wait .mark.bad"), 0);
+    await page.sees(".box:first-child", "May be switched off");
+    await page.sees("#incidents", new RegExp(`${home.name}.* taken out`));
+    await eventually(async () => assert.notEqual(await page.count("#wait .mark.bad"), 0));
     await page.screenshot("failover");
     thaw(home);
     await page.sees("#verdict", /^Safe.*Boxes up\s+5 \/ 5/s);
@@ -132,6 +160,15 @@ test("with three boxes frozen it says stopped and the wait climbs, and a reload 
     await page.sees("#wait strong", /^no answer for/);
     frozen.forEach(thaw);
     await page.sees("#verdict", /^Safe.*Boxes up\s+5 \/ 5/s);
+    await page.click("#sign-out");
+});
+
+test("a page that opens afterwards says how long clients waited in the death and in the outage", async () => {
+    await page.enter("#token", token);
+    await page.sees("#incidents", /No box served for [\d.]+ s\..* Clients waited up to ([4-9]|\d\d)[.\d]* s/);
+    await page.sees("#incidents", new RegExp(`${home.name}.* taken out\\. Clients waited up to`));
+    await page.sees("#timeline", "admin DELETE /v1/tokens/viewer");
+    await page.screenshot("afterwards");
     await page.click("#sign-out");
 });
 

@@ -1,32 +1,35 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Milestone, Status } from "tandem-client";
-import { History } from "../../src/gateway/dashboard/history.js";
+import type { BoxStatus, Status } from "tandem-client";
+import { abridge } from "../../src/gateway/dashboard/abridge.js";
+import { switchingOff } from "../../src/gateway/dashboard/boxes.js";
+import { Rates } from "../../src/gateway/dashboard/rates.js";
 import { verdictOf } from "../../src/gateway/dashboard/verdict.js";
 import { box, figures, status } from "./statuses.js";
 
 test("a box that dies and restarts makes no spike in throughput", () => {
-    const history = new History();
+    const rates = new Rates();
     const mortal = [figures(50_000, 9000), figures(51_000, 9030), undefined, figures(500, 10), figures(1500, 30)];
-    mortal.forEach((second, step) => {
+    const totals = mortal.map((second, step) => {
         const boxes = [box(0, { figures: figures(1000 * step, 100 * step) }), box(1, { figures: second })];
-        history.add(status({ now_ms: 1000 * step, boxes }));
+        rates.add(status({ now_ms: 1000 * step, boxes }));
+        return rates.total;
     });
-    assert.deepEqual(
-        history.samples.map((sample) => sample.eventsPerSecond),
-        [130, 100, 100, 120],
-    );
+    assert.deepEqual(totals, [undefined, 130, 100, 100, 120]);
 });
 
-test("the timeline outlives the box that told it, and has each event once", () => {
-    const history = new History();
-    const failover = (name: string, at_ms: number): Milestone => ({ kind: "failover", box: name, at_ms, text: "" });
-    history.add(status({ timeline: [failover("b1", 1000), failover("b2", 9000)] }));
-    history.add(status({ timeline: [failover("b2", 9004), failover("b0", 9100), failover("b2", 20_000)] }));
-    assert.deepEqual(
-        history.milestones.map((milestone) => milestone.box),
-        ["b1", "b2", "b0", "b2"],
-    );
+test("a huge field hides none of those after it", () => {
+    const rows = Array.from({ length: 100_000 }, (_, id) => ({ id, tags: ["a", "b"] }));
+    const text = abridge({ rows, samples: Array(1e6).fill(1), note: "x".repeat(6e6), last: 2n ** 62n + 1n });
+    assert.match(text, /"rows": \[.*"samples": \[1, 1.* 999,950 more\].*"note".*"last": 4611686018427387905\n}$/s);
+    assert.ok(text.length < 20_000);
+});
+
+test("a box may be switched off only once nothing needs it", () => {
+    const may = (state: BoxStatus["state"], healthy: boolean): boolean =>
+        switchingOff(box(0, { state }), status({ healthy })) === "May be switched off";
+    assert.deepEqual([may("drained", true), may("down", true)], [true, true]);
+    assert.deepEqual([may("up", true), may("draining", true), may("down", false)], [false, false, false]);
 });
 
 test("only a healthy cluster is called safe", () => {

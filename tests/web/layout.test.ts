@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Browser } from "./browser.js";
 import { boxNamed, token } from "./cluster.js";
-import { box, status } from "./statuses.js";
+import { box, figures, status } from "./statuses.js";
 
 const home = boxNamed("b0").endpoint;
 
@@ -14,7 +14,7 @@ async function openOn(boxCount: number, nodeCount: number): Promise<Browser> {
         backups: 8,
         restarts: 0,
     }));
-    const boxes = Array.from({ length: boxCount }, (_, id) => box(id, { port, nodes }));
+    const boxes = Array.from({ length: boxCount }, (_, id) => box(id, { port, nodes, figures: figures(0, 0) }));
     boxes.push(box(boxCount, { port, state: "down", reachable: false }));
     const page = await Browser.open(home);
     await page.sees("#token");

@@ -10,6 +10,11 @@ export function figures(uptime_ms: number, events_logged: number): BoxFigures {
         journal_bytes: 0,
         longest_commit_ms: 9,
         longest_turn_ms: 1,
+        cpu_percent: 40,
+        memory_bytes: 64e9,
+        memory_available_bytes: 16e9,
+        disk_bytes: 1e12,
+        disk_available_bytes: 5e10,
     };
 }
 

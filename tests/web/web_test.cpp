@@ -14,15 +14,20 @@ void run_script(const std::string& name, const std::string& input = "") {
     EXPECT_THAT(outcome.out, testing::ContainsRegex(" pass [1-9]"));
 }
 
-void run_script_on_cluster(const std::string& name) {
-    const TestCluster cluster({.module = TALLY_MODULE, .nodes = 2});
+void run_script_on(const LocalCluster& cluster, const std::string& name) {
     boost::json::array boxes;
     for (const BoxId box : cluster.boxes()) {
-        boxes.push_back(
-            {{"name", cluster.name(box)}, {"endpoint", cluster.endpoint(box)}, {"group", cluster.pid(box)}});
+        boxes.push_back({{"name", cluster.name(box)},
+                         {"endpoint", cluster.endpoint(box)},
+                         {"group", cluster.pid(box)},
+                         {"certificate", cluster.config(box).keys.certificate}});
     }
     run_script(name,
                boost::json::serialize(boost::json::object{{"token", cluster.cluster_file().token}, {"boxes", boxes}}));
+}
+
+void run_script_on_cluster(const std::string& name) {
+    run_script_on(TestCluster({.module = TALLY_MODULE, .nodes = 2}), name);
 }
 
 TEST(Client, ReadsAndWritesItsFormats) {
@@ -51,6 +56,19 @@ TEST(Dashboard, WorksOutRatesAndVerdicts) {
 
 TEST(Dashboard, WatchesARealClusterInChromium) {
     run_script_on_cluster("dashboard");
+}
+
+// "127.2" is loopback to the resolver, but a host name to Tandem, which therefore serves clients over TLS.
+TEST(Dashboard, WorksOverHttps) {
+    const ClusterGround ground(5);
+    std::vector<BoxAddress> boxes = loopback_boxes(5, ground.ports.first());
+    for (BoxAddress& box : boxes) box.address = "127.2";
+    LocalCluster cluster({.folder = ground.scratch.path(),
+                          .spec = {.boxes = boxes, .nodes = 1, .module = TALLY_MODULE},
+                          .program = tandem_program()});
+    cluster.start_all();
+    cluster.wait_healthy();
+    run_script_on(cluster, "https");
 }
 
 TEST(Dashboard, StaysReadableForLargeClusters) {

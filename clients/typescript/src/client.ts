@@ -7,7 +7,16 @@ import { Outputs } from "./output.js";
 import { Positions } from "./positions.js";
 import { randomName } from "./random.js";
 import { Sender } from "./sender.js";
-import type { AnyTypes, Listing, ListOptions, OutputRecord, Process, ProcessType, Status } from "./types.js";
+import type {
+    AnyTypes,
+    ClusterHistory,
+    Listing,
+    ListOptions,
+    OutputRecord,
+    Process,
+    ProcessType,
+    Status,
+} from "./types.js";
 
 /** The contents of cluster.json will do. */
 export interface Access {
@@ -115,6 +124,11 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         const status = (await this.get("/v1/status")) as Status;
         if (!status.in_touch) this.boxes.leave();
         return status;
+    }
+
+    /** What has happened since then, in Unix milliseconds on the cluster's clock. */
+    async history(sinceMs = 0): Promise<ClusterHistory> {
+        return (await this.get(`/v1/history?since_ms=${Math.floor(sinceMs)}`)) as ClusterHistory;
     }
 
     /** Replaces the boxes to move to. Among those that have not failed, earlier ones are preferred. */

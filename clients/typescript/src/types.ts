@@ -48,6 +48,9 @@ export interface ProcessSummary {
     events: number;
     events_per_second: number;
     records: number;
+    cpu_ms_per_second: number;
+    memory_bytes: number;
+    mail: number;
     timers: number;
     pressed: boolean;
     parked: false | Parked;
@@ -60,7 +63,7 @@ export interface Process<State = unknown> extends ProcessSummary {
 export interface ListOptions {
     prefix?: string;
     parked?: boolean;
-    sort?: "name" | "busy" | "events";
+    sort?: "name" | "busy" | "events" | "cpu" | "memory" | "mail";
     limit?: number;
     after?: string;
 }
@@ -86,6 +89,11 @@ export interface BoxFigures {
     journal_bytes: Int64;
     longest_commit_ms: number;
     longest_turn_ms: number;
+    cpu_percent: number;
+    memory_bytes: number;
+    memory_available_bytes: number;
+    disk_bytes: number;
+    disk_available_bytes: number;
 }
 
 export interface BoxStatus {
@@ -109,6 +117,39 @@ export interface Milestone {
     text: string;
     box?: string;
     took_ms?: number;
+}
+
+export interface Incident {
+    at_ms: number;
+    until_ms: number;
+    longest_wait_ms: number;
+    outage_ms: number;
+    boxes: string[];
+    text: string;
+}
+
+export interface Action {
+    at_ms: number;
+    token: string;
+    box: string;
+    request: string;
+    status: number;
+}
+
+export interface ChartSample {
+    at_ms: number;
+    events_per_second: number;
+    longest_wait_ms: number;
+}
+
+/** docs/history.md says what each field means. */
+export interface ClusterHistory {
+    now_ms: number;
+    incidents: Incident[];
+    actions: Action[];
+    timeline: Milestone[];
+    step_ms: number;
+    samples: ChartSample[];
 }
 
 export interface Status {

@@ -1,11 +1,12 @@
 // A card for each box and a square for each node, so that a thousand nodes fit on a screen. Troubled boxes come first.
-import type { BoxStatus, NodeStatus, Status } from "tandem-client";
+import type { BoxFigures, BoxStatus, NodeStatus, Status } from "tandem-client";
 import { heading, html, show } from "./dom.js";
 import { clock, compact, countOf } from "./format.js";
 
-// With more boxes than this, a card has only a name and nodes, and the rest is in its tooltip.
+// With more boxes than this, a card has only a name and nodes, and the rest shows when it has the focus.
 const mostFullCards = 60;
 const shades = 3;
+const nearlyFull = 90;
 
 function conditionOf(box: BoxStatus): { label: string; tone: string; rank: number } {
     if (box.state === "down") return { label: "down", tone: "bad", rank: 0 };
@@ -19,6 +20,26 @@ function square(node: NodeStatus, place: number, mostPrimaries: number): Element
     return html("i", { class: `node ${shade}`, title });
 }
 
+/** Whether its machine may be switched off now. */
+export function switchingOff({ state }: BoxStatus, { healthy, can_lose }: Status): string {
+    if (state === "drained" || (state === "down" && healthy)) return "May be switched off";
+    if (state === "down") return "Keep its disk: repair is not done";
+    if (state === "draining") return "Keep it on until it is drained";
+    return can_lose > 0 ? "Drain it before switching off" : "Keep it on: none can be spared";
+}
+
+function machineUse(figures: BoxFigures): Element {
+    const share = (label: string, percent: number): Element =>
+        html("span", { class: percent >= nearlyFull ? "warn" : "" }, `${label} ${Math.round(percent) || 0}% `);
+    return html(
+        "small",
+        {},
+        share("CPU", figures.cpu_percent),
+        share("memory", 100 - (100 * figures.memory_available_bytes) / figures.memory_bytes),
+        share("disk", 100 - (100 * figures.disk_available_bytes) / figures.disk_bytes),
+    );
+}
+
 function card(box: BoxStatus, status: Status, rate: number | undefined, mostPrimaries: number): Element {
     const { label, tone } = conditionOf(box);
     const roles = [box.name === status.coordinator && "coordinator", status.etcd.seats.includes(box.name) && "etcd"];
@@ -27,15 +48,23 @@ function card(box: BoxStatus, status: Status, rate: number | undefined, mostPrim
         box.state === "down"
             ? `since ${clock(box.since_ms)}`
             : `${countOf(box.primaries, "shard", "shards")}${rate === undefined ? "" : ` · ${compact(Math.round(rate))}/s`}`;
-    const title = [`${box.name} at ${box.address}:${box.port} is ${label}`, box.fault, load, note]
+    const title = [
+        `${box.name} at ${box.address}:${box.port} is ${label}`,
+        box.fault,
+        load,
+        note,
+        switchingOff(box, status),
+    ]
         .filter(Boolean)
         .join("\n");
     return html(
         "li",
-        { class: `box ${tone}`, "data-box": box.name, title },
+        { class: `box ${tone}`, "data-box": box.name, title, tabindex: 0 },
         html("div", {}, html("b", {}, box.name), html("span", { class: "condition" }, label), html("small", {}, note)),
         html("div", { class: "nodes" }, ...(box.nodes ?? []).map((node, place) => square(node, place, mostPrimaries))),
         html("small", {}, [box.fault, load].filter(Boolean).join(" ")),
+        box.figures && machineUse(box.figures),
+        html("small", {}, switchingOff(box, status)),
     );
 }
 

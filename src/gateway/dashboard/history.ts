@@ -1,61 +1,82 @@
-// Turns successive statuses into rates and one timeline. Does no I/O.
-// Rates are taken box by box, on each box's own uptime, so that a death, a restart or another answering box makes no
-// false spike.
-import type { BoxFigures, Milestone, Status } from "tandem-client";
+// The cluster's own history: its incidents, and what operators and boxes did. Both lists have the newest first.
+import type { Action, Client, ClusterHistory, Incident, Milestone } from "tandem-client";
+import { type Headlines, showCharts } from "./charts.js";
+import { type Child, find, heading, html, muted, show } from "./dom.js";
+import { duration, moment } from "./format.js";
 
-export const historyMs = 5 * 60_000;
-const mostMilestones = 200;
-// Each box notes an event when it hears of it, so two boxes' times for it differ a little.
-const sameEventMs = 1000;
+const pauseMs = 2500;
+const mostEntries = 300;
+const tones: Record<string, string> = { failover: "bad", repaired: "good", founded: "warn" };
 
-export interface Sample {
+interface Entry {
     atMs: number;
-    eventsPerSecond: number;
-    longestWaitMs: number;
+    tone: string;
+    content: Child[];
 }
 
-export class History {
-    samples: Sample[] = [];
-    /** Oldest first. It outlives the box that told of it. */
-    milestones: Milestone[] = [];
-    /** Events a second, by box. */
-    readonly rates = new Map<string, number>();
-    private readonly figures = new Map<string, BoxFigures>();
+function incidentEntry({ at_ms, outage_ms, text }: Incident): Entry {
+    return { atMs: at_ms, tone: outage_ms > 0 ? "bad" : "warn", content: [text] };
+}
 
-    add(status: Status): void {
-        // A removed box's name may be a new box's too.
-        const boxes = status.boxes.filter((box) => box.state !== "removed");
-        for (const name of this.rates.keys()) if (!boxes.some((box) => box.name === name)) this.rates.delete(name);
-        for (const { name, figures } of boxes) this.addFigures(name, figures);
-        const atMs = status.now_ms;
-        this.samples = this.samples.filter((sample) => sample.atMs > atMs - historyMs && sample.atMs < atMs);
-        if (this.rates.size > 0) {
-            const eventsPerSecond = [...this.rates.values()].reduce((sum, rate) => sum + rate, 0);
-            this.samples.push({ atMs, eventsPerSecond, longestWaitMs: status.longest_wait_ms });
-        }
-        this.addMilestones(status.timeline);
+function actionEntry({ at_ms, token, request, status }: Action): Entry {
+    const content = [html("b", {}, token), " ", html("code", {}, request), status >= 300 && " (outcome unknown)"];
+    return { atMs: at_ms, tone: "operator", content };
+}
+
+function milestoneEntry({ at_ms, kind, text, took_ms }: Milestone): Entry {
+    return { atMs: at_ms, tone: tones[kind] ?? "muted", content: [text, !!took_ms && `, after ${duration(took_ms)}`] };
+}
+
+function list(entries: Entry[], nowMs: number): Element {
+    if (entries.length === 0) return muted("None in this period.");
+    const item = ({ atMs, tone, content }: Entry): Element =>
+        html(
+            "li",
+            {},
+            html("time", { class: "muted", title: new Date(atMs).toString() }, moment(atMs, nowMs)),
+            html("i", { class: `dot ${tone}` }),
+            html("span", {}, ...content),
+        );
+    const newest = entries
+        .sort((a, b) => a.atMs - b.atMs)
+        .slice(-mostEntries)
+        .reverse();
+    return html("ol", { class: "entries", tabindex: 0 }, ...newest.map(item));
+}
+
+/** Holds the history of the period that the page's menu names. */
+export class HistoryView {
+    private headlines: Headlines = { throughput: "", wait: "" };
+    private latest: ClusterHistory = {
+        now_ms: Date.now(),
+        step_ms: 0,
+        samples: [],
+        incidents: [],
+        actions: [],
+        timeline: [],
+    };
+    private next = { spanMs: 0, readAt: 0 };
+
+    drawCharts(headlines: Headlines): void {
+        this.headlines = headlines;
+        showCharts(this.latest, headlines);
     }
 
-    private addFigures(box: string, now: BoxFigures | undefined): void {
-        const before = this.figures.get(box);
-        if (now) this.figures.set(box, now);
-        if (!now || !before || now.uptime_ms < before.uptime_ms || now.events_logged < before.events_logged) {
-            this.rates.delete(box);
-        } else if (now.uptime_ms > before.uptime_ms) {
-            this.rates.set(
-                box,
-                (1000 * (now.events_logged - before.events_logged)) / (now.uptime_ms - before.uptime_ms),
-            );
-        }
-    }
-
-    private addMilestones(timeline: Milestone[]): void {
-        const isKnown = (told: Milestone): boolean =>
-            this.milestones.some(
-                ({ kind, box, at_ms }) =>
-                    kind === told.kind && box === told.box && Math.abs(at_ms - told.at_ms) < sameEventMs,
-            );
-        const all = this.milestones.concat(timeline.filter((told) => !isKnown(told)));
-        this.milestones = all.sort((a, b) => a.at_ms - b.at_ms).slice(-mostMilestones);
+    /** Reads it again if that is due, and no read is under way. */
+    async refresh(client: Client, nowMs: number, signal: AbortSignal): Promise<void> {
+        const spanMs = Number(find("#span", HTMLSelectElement).value);
+        if (this.next.readAt === Infinity || (spanMs === this.next.spanMs && performance.now() < this.next.readAt))
+            return;
+        this.next = { spanMs, readAt: Infinity };
+        // The verdict says so if no box answers.
+        const history = await client.history(Math.max(0, nowMs - spanMs)).catch(() => undefined);
+        this.next.readAt = performance.now() + pauseMs;
+        if (!history || signal.aborted) return;
+        this.latest = history;
+        this.drawCharts(this.headlines);
+        const { incidents, actions, timeline, now_ms } = history;
+        show("#incidents", heading("Incidents"), list(incidents.map(incidentEntry), now_ms));
+        const events = [...actions.map(actionEntry), ...timeline.map(milestoneEntry)];
+        show("#timeline", heading("What operators and boxes did"), list(events, now_ms));
     }
 }

@@ -1,32 +1,50 @@
-// The processes that match the search: the busiest, or those that are parked.
+// The processes that match the search, in the order of the column whose title was pressed.
 import type { Client, Listing, ListOptions, ProcessSummary } from "tandem-client";
 import { find, html, muted, show } from "./dom.js";
-import { grouped, messageOf } from "./format.js";
+import { bytes, grouped, messageOf } from "./format.js";
 import { linkTo } from "./process.js";
 import { repeat } from "./repeat.js";
 
-const busiestRows = 12;
+const usualRows = 12;
 // Each parked process needs an operator, so they are listed in full up to a size that a page can bear.
 const parkedRows = 1000;
 // A listing asks every shard, so it is the dearest thing that the page does.
 const pauseMs = 5000;
 
-function row({ name, box, events_per_second, events, parked, pressed }: ProcessSummary): Element {
+type Sort = NonNullable<ListOptions["sort"]>;
+
+const figures: { title: string; sort: Sort; textOf: (process: ProcessSummary) => string }[] = [
+    { title: "CPU", sort: "cpu", textOf: (process) => `${(process.cpu_ms_per_second / 10).toFixed(1)}%` },
+    { title: "Memory", sort: "memory", textOf: (process) => bytes(process.memory_bytes) },
+    { title: "Mail", sort: "mail", textOf: (process) => grouped(process.mail) },
+    { title: "Events/s", sort: "busy", textOf: (process) => grouped(process.events_per_second) },
+    { title: "Events", sort: "events", textOf: (process) => grouped(process.events) },
+];
+let order: Sort = "cpu";
+
+function row(process: ProcessSummary): Element {
+    const { name, box, parked, pressed } = process;
     const link = html("a", { href: linkTo(name), title: name }, name);
     const flag = parked
         ? html("span", { class: "bad" }, "parked ")
         : pressed && html("span", { class: "warn" }, "pressed ");
-    const cells = [box, grouped(events_per_second), grouped(events)].map((text) => html("td", {}, text));
-    return html("tr", {}, html("td", {}, flag, link), ...cells);
+    const reason = parked && html("small", { title: parked.reason }, parked.reason.split("\n")[0]);
+    const cells = [box, ...figures.map(({ textOf }) => textOf(process))].map((text) => html("td", {}, text));
+    return html("tr", { class: parked ? "parked" : "" }, html("td", {}, flag, link, reason), ...cells);
+}
+
+function columnTitle({ title, sort }: { title: string; sort: Sort }): Element {
+    const direction = sort === "name" ? "ascending" : "descending";
+    return html("th", { "aria-sort": sort === order ? direction : "none" }, html("button", { value: sort }, title));
 }
 
 function table({ processes, total, silent_shards }: Listing, parked: boolean): Element[] {
     const silent = silent_shards > 0 ? ` Shards that did not answer: ${grouped(silent_shards)}.` : "";
     if (processes.length === 0) return [muted(`No running process matches.${silent}`)];
-    const head = html("tr", {}, ...["Name", "Box", "Events/s", "Events"].map((title) => html("th", {}, title)));
+    const titles = [columnTitle({ title: "Name", sort: "name" }), html("th", {}, "Box"), ...figures.map(columnTitle)];
     return [
-        html("div", { class: "rows" }, html("table", {}, head, ...processes.map(row))),
-        muted(`${parked ? "Parked:" : "The busiest"} ${grouped(processes.length)} of ${grouped(total)}.${silent}`),
+        html("div", { class: "rows" }, html("table", {}, html("tr", {}, ...titles), ...processes.map(row))),
+        muted(`${parked ? "Parked:" : "The first"} ${grouped(processes.length)} of ${grouped(total)}.${silent}`),
     ];
 }
 
@@ -35,19 +53,33 @@ export function searchedName(): string {
     return find("#prefix", HTMLInputElement).value.trim();
 }
 
+export function offerSorting(relist: () => void): void {
+    find("#listing", HTMLElement).onclick = ({ target }) => {
+        if (!(target instanceof HTMLButtonElement)) return;
+        order = target.value as Sort;
+        relist();
+    };
+}
+
 /** Keeps the listing current, for what the search says now, until the signal fires. */
 export function watchListing(client: Client, signal: AbortSignal): void {
-    const prefix = searchedName();
     const parked = find("#parked", HTMLInputElement).checked;
-    const options: ListOptions = parked
-        ? { prefix, parked, limit: parkedRows }
-        : { prefix, sort: "busy", limit: busiestRows };
+    const options: ListOptions = {
+        prefix: searchedName(),
+        sort: order,
+        parked,
+        limit: parked ? parkedRows : usualRows,
+    };
+    let isShown = false;
+    const isHeld = (): boolean => isShown && find("#hold-listing", HTMLInputElement).checked;
     void repeat(pauseMs, signal, async () => {
-        if (document.hidden) return;
+        if (document.hidden || isHeld()) return;
         const content = await client.list(options).then(
             (listing) => table(listing, parked),
             (error: unknown) => [muted(messageOf(error))],
         );
-        if (!signal.aborted) show("#listing", ...content);
+        if (signal.aborted || isHeld()) return;
+        show("#listing", ...content);
+        isShown = true;
     });
 }

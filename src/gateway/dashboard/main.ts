@@ -1,12 +1,14 @@
 // Signs in, and then keeps every panel current through whichever box answers.
-import { type BoxStatus, Client, type Status, TandemError } from "tandem-client";
+import { Client, type Status, TandemError } from "tandem-client";
 import { showBoxes } from "./boxes.js";
-import { showHistory, showUnknownHistory } from "./charts.js";
 import { find, html, show } from "./dom.js";
-import { messageOf } from "./format.js";
-import { History } from "./history.js";
-import { searchedName, watchListing } from "./listing.js";
+import { endpointOf, Fallbacks } from "./fallbacks.js";
+import { duration, grouped, messageOf } from "./format.js";
+import { HistoryView } from "./history.js";
+import { offerSorting, searchedName, watchListing } from "./listing.js";
+import { ParkedView } from "./parked.js";
 import { linkTo, watchProcess } from "./process.js";
+import { Rates } from "./rates.js";
 import { repeat, restartable } from "./repeat.js";
 import { type Credentials, keep, offerSignIn, showSignedIn, signOut } from "./sign_in.js";
 import { showNoAnswer, showVerdict } from "./verdict.js";
@@ -15,10 +17,6 @@ const statusPauseMs = 900;
 const typingPauseMs = 200;
 // Long enough to try three boxes, and short enough that a stale verdict does not stand for long.
 const patienceMs = 3000;
-
-function endpointOf({ address, port }: BoxStatus): string {
-    return `${location.protocol}//${address.includes(":") ? `[${address}]` : address}:${port}`;
-}
 
 /** The page's own origin stays in, because behind a tunnel or a proxy it is the only way to the cluster. */
 function endpointsOf(status: Status): string[] {
@@ -29,7 +27,10 @@ function endpointsOf(status: Status): string[] {
 
 /** Only a refusal of the token signs out. Trouble in the cluster is when the page is needed most. */
 function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): void {
-    const history = new History();
+    const rates = new Rates();
+    const history = new HistoryView();
+    const parked = new ParkedView();
+    const fallbacks = new Fallbacks();
     let client: Client | undefined;
     let last: Status | undefined;
     let answeredAt = performance.now();
@@ -43,16 +44,21 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             signal.throwIfAborted();
             answeredAt = performance.now();
             endpoints = endpointsOf(last);
-            history.add(last);
-            showCluster(last, history);
+            rates.add(last);
+            void history.refresh(client, last.now_ms, signal);
+            void parked.refresh(client, last.parked, signal);
+            void fallbacks.check(last);
+            showCluster(last, rates, history, fallbacks);
         } catch (error) {
             if (signal.aborted) return;
             if (!client || (error instanceof TandemError && error.kind === "denied")) {
                 signOut(`${isShown ? "Signed out" : "Not signed in"}: ${messageOf(error)}`);
                 return;
             }
-            showNoAnswer(messageOf(error), last);
-            showUnknownHistory(history, last?.now_ms ?? Date.now(), performance.now() - answeredAt);
+            showNoAnswer(messageOf(error), last, fallbacks);
+            // The last figures before a silence are the most misleading, so they give way to its length.
+            const wait = `no answer for ${duration(performance.now() - answeredAt)}`;
+            history.drawCharts({ throughput: "unknown", wait });
             find("main", HTMLElement).classList.add("stale");
         }
         keep({ token, endpoints });
@@ -63,12 +69,15 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
     });
 }
 
-function showCluster(status: Status, history: History): void {
+function showCluster(status: Status, rates: Rates, history: HistoryView, fallbacks: Fallbacks): void {
     const source = status.boxes.find((box) => box.name === status.answered_by && box.state !== "removed");
     show("#source", "Live from ", source && html("a", { href: endpointOf(source) }, source.name));
-    showVerdict(status);
-    showHistory(history, status.now_ms);
-    showBoxes(status, history.rates);
+    showVerdict(status, fallbacks);
+    history.drawCharts({
+        throughput: rates.total === undefined ? "measuring…" : `${grouped(rates.total)} events/s`,
+        wait: duration(status.longest_wait_ms),
+    });
+    showBoxes(status, rates.byBox);
     find("main", HTMLElement).classList.remove("stale");
 }
 
@@ -77,7 +86,8 @@ function watchProcesses(client: Client, session: AbortSignal): void {
     const reopen = restartable(session, (signal) => watchProcess(client, signal));
     const search = find("#search", HTMLFormElement);
     let typing: ReturnType<typeof setTimeout> | undefined;
-    search.oninput = () => {
+    search.oninput = ({ target }) => {
+        if (target instanceof HTMLInputElement && target.id === "hold-listing" && target.checked) return;
         clearTimeout(typing);
         typing = setTimeout(relist, typingPauseMs);
     };
@@ -85,7 +95,11 @@ function watchProcesses(client: Client, session: AbortSignal): void {
         event.preventDefault();
         location.hash = linkTo(searchedName());
     };
-    window.onhashchange = reopen;
+    offerSorting(relist);
+    window.onhashchange = () => {
+        reopen();
+        find("#one-process", HTMLElement).scrollIntoView({ block: "center" });
+    };
     relist();
     reopen();
 }

@@ -1,28 +1,19 @@
 // One process: its state, and its output as it comes. The address's fragment says which, so a view can be linked to.
 import { type Client, type OutputRecord, type Parked, type Process, stringifyJson } from "tandem-client";
-import { facts, heading, html, muted, show } from "./dom.js";
-import { clipped, grouped, messageOf } from "./format.js";
+import { abridge } from "./abridge.js";
+import { facts, find, heading, html, muted, show } from "./dom.js";
+import { bytes, clipped, clock, grouped, messageOf } from "./format.js";
 import { repeat } from "./repeat.js";
 
 const mostRecords = 100;
 const recordChars = 2000;
-const stateChars = 50_000;
 const statePauseMs = 1000;
 // A state may be megabytes, and reading it costs its primary time. So a larger one is read less often.
-const stateCharsPerMs = 100;
+const stateBytesPerMs = 200;
 const redrawMs = 250;
 
 export function linkTo(process: string): string {
     return `#${new URLSearchParams({ process }).toString()}`;
-}
-
-/** Indented, but with an array of numbers on one line, or a history of samples would bury the other fields. */
-function readable(state: unknown): string {
-    return stringifyJson(state, 2).replace(/\[\n[\s\d,.eE+-]*\]/g, (numbers) => {
-        const items = numbers.slice(1, -1).trim().split(/,\s+/);
-        const more = items.length > 20 ? `, … ${grouped(items.length - 20)} more` : "";
-        return `[${items.slice(0, 20).join(", ")}${more}]`;
-    });
 }
 
 function parkedNotice({ reason, event, waiting }: Parked): Element {
@@ -39,6 +30,7 @@ function recordLines({ number, missed, type, body }: OutputRecord): Element[] {
 class ProcessView {
     private process: Process | undefined;
     private stateText = "";
+    private stateTitle = "State";
     private trouble = "Loading…";
     private nextReadAt = 0;
     private following = false;
@@ -52,6 +44,10 @@ class ProcessView {
         private readonly signal: AbortSignal,
     ) {}
 
+    readSoon(): void {
+        this.nextReadAt = 0;
+    }
+
     async read(): Promise<void> {
         if (document.hidden || performance.now() < this.nextReadAt) return;
         try {
@@ -59,9 +55,12 @@ class ProcessView {
             this.trouble = this.process
                 ? ""
                 : `No process named "${this.name}" is running. A process starts on its first message.`;
-            const state = this.process?.state;
-            this.stateText = this.process ? clipped(readable(state), stateChars) : "";
-            this.nextReadAt = performance.now() + stringifyJson(state).length / stateCharsPerMs;
+            this.stateText = this.process ? abridge(this.process.state) : "";
+            const pauseMs = (this.process?.memory_bytes ?? 0) / stateBytesPerMs;
+            this.nextReadAt = performance.now() + pauseMs;
+            const rarely =
+                pauseMs > 2 * statePauseMs ? `. It is large, so it is read every ${Math.round(pauseMs / 1000)} s` : "";
+            this.stateTitle = `State at ${clock(Date.now())}${rarely}`;
             if (!this.following) void this.follow(Math.max(0, (this.process?.records ?? 0) - mostRecords));
         } catch (error) {
             this.trouble = messageOf(error);
@@ -70,7 +69,7 @@ class ProcessView {
     }
 
     draw(): void {
-        if (!this.changed) return;
+        if (!this.changed || find("#hold-process", HTMLInputElement).checked) return;
         this.changed = false;
         const { process } = this;
         const summary =
@@ -80,10 +79,12 @@ class ProcessView {
                 Backups: process.boxes.slice(1).join(", "),
                 Shard: String(process.shard),
                 Events: grouped(process.events),
+                Memory: bytes(process.memory_bytes),
+                Mail: grouped(process.mail),
                 Timers: grouped(process.timers),
             });
         const lines = [...this.records].reverse().flatMap(recordLines);
-        const state = html("div", {}, html("h3", {}, "State"), html("pre", { id: "state" }, this.stateText));
+        const state = html("div", {}, html("h3", {}, this.stateTitle), html("pre", { id: "state" }, this.stateText));
         const output = html("div", {}, html("h3", {}, "Output, newest first"), html("ol", { id: "output" }, ...lines));
         show(
             "#process",
@@ -117,6 +118,8 @@ class ProcessView {
 /** Shows the process that the address names now, until the signal fires. */
 export function watchProcess(client: Client, signal: AbortSignal): void {
     const name = new URLSearchParams(location.hash.slice(1)).get("process");
+    find("#process-controls", HTMLElement).hidden = name === null;
+    find("#hold-process", HTMLInputElement).checked = false;
     if (name === null) {
         show(
             "#process",
@@ -126,6 +129,7 @@ export function watchProcess(client: Client, signal: AbortSignal): void {
         return;
     }
     const view = new ProcessView(client, name as `${string}/${string}`, signal);
+    find("#read-now", HTMLElement).onclick = () => view.readSoon();
     void repeat(statePauseMs, signal, () => view.read());
     void repeat(redrawMs, signal, () => view.draw());
 }

@@ -4,7 +4,18 @@
 import { find, show } from "./dom.js";
 
 const storageKey = "tandem-session";
-const panels = ["source", "verdict", "throughput", "wait", "timeline", "boxes", "listing", "process"];
+const panels = [
+    "source",
+    "verdict",
+    "throughput",
+    "wait",
+    "incidents",
+    "parked-reasons",
+    "timeline",
+    "boxes",
+    "listing",
+    "process",
+];
 
 export interface Credentials {
     token: string;

@@ -1,6 +1,7 @@
 // "Is it safe, how many more boxes can I lose, and what do I do?"
 import type { Status } from "tandem-client";
-import { facts, find, html, show } from "./dom.js";
+import { type Child, facts, find, html, show } from "./dom.js";
+import type { Fallbacks } from "./fallbacks.js";
 import { clock, countOf, grouped } from "./format.js";
 
 interface Verdict {
@@ -32,18 +33,19 @@ function adviceLine(line: string): Element {
     return html("li", {}, ...line.split("`").map((part, place) => (place % 2 === 1 ? html("code", {}, part) : part)));
 }
 
-function showBanner({ tone, title, detail }: Verdict, advice: string[], figures?: Element): void {
+function showBanner({ tone, title, detail }: Verdict, advice: string[], fallbacks: Fallbacks, figures?: Element): void {
+    const lines: Child[] = [...advice.map(adviceLine), fallbacks.areMissing && html("li", {}, ...fallbacks.advice())];
     document.title = `${title} · Tandem`;
     find("#verdict", HTMLElement).className = `panel ${tone}`;
     show(
         "#verdict",
         html("div", {}, html("h2", {}, title), html("p", {}, detail)),
         figures,
-        advice.length > 0 && html("ul", {}, ...advice.map((line) => adviceLine(line))),
+        lines.some(Boolean) && html("ul", {}, ...lines),
     );
 }
 
-export function showVerdict(status: Status): void {
+export function showVerdict(status: Status, fallbacks: Fallbacks): void {
     const { shards, etcd } = status;
     const boxes = status.boxes.filter((box) => box.state !== "removed");
     const up = boxes.filter((box) => box.state !== "down" && box.reachable);
@@ -56,13 +58,21 @@ export function showVerdict(status: Status): void {
         "etcd seats": etcd.quorum ? `${etcd.seats.length} / ${etcd.wanted}` : "no quorum",
         Processes: grouped(status.processes),
         Failovers: grouped(status.failovers),
+        Module: status.module ?? "none",
     });
-    showBanner(verdictOf(status), advice, figures);
+    showBanner(verdictOf(status), advice, fallbacks, figures);
 }
 
 /** An old "Safe" must never stay on the screen. */
-export function showNoAnswer(why: string, last: Status | undefined): void {
+export function showNoAnswer(why: string, last: Status | undefined, fallbacks: Fallbacks): void {
     const age = last ? ` What is below is from ${clock(last.now_ms)}.` : "";
-    const detail = `The cluster has stopped, or this page cannot reach a box that serves.${age}`;
-    showBanner({ tone: "bad", title: "No answer", detail }, [why]);
+    const verdict: Verdict =
+        last && fallbacks.areMissing
+            ? { tone: "warn", title: `No answer from ${last.answered_by}`, detail: "The other boxes may be well." }
+            : {
+                  tone: "bad",
+                  title: "No answer",
+                  detail: "The cluster has stopped, or this page cannot reach a box that serves.",
+              };
+    showBanner({ ...verdict, detail: verdict.detail + age }, [why], fallbacks);
 }

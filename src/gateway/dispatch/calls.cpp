@@ -182,6 +182,8 @@ void Calls::leave_series(const Call& call) {
 
 std::shared_ptr<Caller> Calls::release(Slot slot) {
     Call& call = slots_[slot];
+    waits_.add(now_ - call.made);
+    if (now_ - call.made > longest_wait_.second - longest_wait_.first) longest_wait_ = {call.made, now_};
     leave_queue(call);
     if (call.series != 0) leave_series(call);
     bytes_ -= call.payload.size();

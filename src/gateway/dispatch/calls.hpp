@@ -9,6 +9,7 @@
 
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/call_table.hpp"
+#include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
@@ -84,6 +85,9 @@ public:
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
+    [[nodiscard]] const WaitHistogram& waits() const { return waits_; }
+    // When the call that waited longest was made and ended, of those that have ended since this was last called.
+    std::pair<Instant, Instant> take_longest_wait() { return std::exchange(longest_wait_, {}); }
     [[nodiscard]] Instant now() const { return now_; }
     // The shard has a primary, and has not let a request time out since it last answered.
     [[nodiscard]] bool in_touch(ShardId shard) const;
@@ -210,6 +214,8 @@ private:
     std::vector<ShardId> waiting_shards_;
     std::size_t bytes_ = 0;
     std::uint64_t resends_ = 0;
+    std::pair<Instant, Instant> longest_wait_;
+    WaitHistogram waits_;
     Buffer payload_;
     Buffer outbox_;
 };

@@ -23,6 +23,7 @@ private:
 }  // namespace
 
 void Reply::send(const Response& response) const {
+    if (note_) note_(response.status);
     if (const auto responder = responder_.lock()) responder->respond(response);
 }
 

@@ -38,6 +38,9 @@ class Reply {
 public:
     explicit Reply(std::weak_ptr<Responder> responder) : responder_(std::move(responder)) {}
 
+    // Holds for later copies too, and even if the client has gone.
+    void when_sent(std::function<void(Status)> note) { note_ = std::move(note); }
+
     void send(const Response& response) const;
     void json(std::string body) const;
     // {"status":"WORD"}
@@ -51,6 +54,7 @@ public:
 
 private:
     std::weak_ptr<Responder> responder_;
+    std::function<void(Status)> note_;
 };
 
 // Lasts until the handler returns. A handler either sees to it that the reply is used, or throws a Refusal.

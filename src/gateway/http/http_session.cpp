@@ -7,6 +7,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <charconv>
 
+#include "gateway/http/actions.hpp"
 #include "gateway/http/browsers.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
@@ -190,6 +191,7 @@ private:
         std::string body = std::move(request.body());
         release_body();
         Exchange exchange{services_, token_, target_, request, body, reply()};
+        record_if_action(*route_, request.target(), exchange);
         route_->handle(exchange);
     }
 

@@ -6,6 +6,7 @@
 #include "gateway/http/process_json.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
+#include "protocol/process_order.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -24,7 +25,10 @@ ProcessOrder order_named(std::string_view name) {
     if (name == "name") return ProcessOrder::name;
     if (name == "busy") return ProcessOrder::busiest;
     if (name == "events") return ProcessOrder::most_events;
-    throw Refusal(fmt::format("sort: expected name, busy or events, got {}", excerpt(name)));
+    if (name == "cpu") return ProcessOrder::most_cpu;
+    if (name == "memory") return ProcessOrder::most_memory;
+    if (name == "mail") return ProcessOrder::most_mail;
+    throw Refusal(fmt::format("sort: expected name, busy, events, cpu, memory or mail, got {}", excerpt(name)));
 }
 
 Query query_of(const Exchange& exchange) {
@@ -56,10 +60,7 @@ public:
 
 private:
     [[nodiscard]] bool comes_before(const ProcessSummary& one, const ProcessSummary& other) const {
-        const auto weight = [&](const ProcessSummary& process) -> std::uint64_t {
-            if (query_.order == ProcessOrder::name) return 0;
-            return query_.order == ProcessOrder::busiest ? process.events_per_second : process.events;
-        };
+        const auto weight = [&](const ProcessSummary& process) { return listing_weight(process, query_.order); };
         return weight(one) != weight(other) ? weight(one) > weight(other) : one.name < other.name;
     }
 

@@ -22,11 +22,12 @@ public:
         return figures;
     }
 
-    std::uint64_t total(std::atomic<std::uint64_t> Figures::*figure) {
+    // `figure` picks one of a gateway's Figures.
+    std::uint64_t total(const auto& figure) {
         const std::lock_guard lock(mutex_);
         std::uint64_t sum = 0;
         for (const auto& entry : all_) {
-            if (const auto figures = entry.lock()) sum += (*figures).*figure;
+            if (const auto figures = entry.lock()) sum += std::invoke(figure, *figures);
         }
         return sum;
     }
@@ -60,6 +61,21 @@ public:
     void add(double value, std::string_view labels = {}) {
         text_ += labels.empty() ? fmt::format("tandem_{} {}\n", name_, value)
                                 : fmt::format("tandem_{}{{{}}} {}\n", name_, labels, value);
+    }
+    void add_histogram(std::string_view name, std::string_view help, const WaitHistogram& waits,
+                       std::string_view labels) {
+        using Seconds = std::chrono::duration<double>;
+        text_ += fmt::format("# HELP tandem_{0} {1}\n# TYPE tandem_{0} histogram\n", name, help);
+        std::uint64_t count = 0;
+        for (std::size_t bucket = 0; bucket < waits.counts.size(); ++bucket) {
+            count += waits.counts[bucket];
+            const std::string bound = bucket == WaitHistogram::bounds
+                                          ? "+Inf"
+                                          : fmt::format("{}", Seconds(WaitHistogram::bound(bucket)).count());
+            text_ += fmt::format("tandem_{}_bucket{{{},le=\"{}\"}} {}\n", name, labels, bound, count);
+        }
+        text_ += fmt::format("tandem_{0}_sum{{{1}}} {2}\ntandem_{0}_count{{{1}}} {3}\n", name, labels,
+                             Seconds(waits.sum).count(), count);
     }
     [[nodiscard]] const std::string& text() const { return text_; }
 
@@ -102,6 +118,11 @@ constexpr auto box_metrics = std::to_array<Metric>({
     {"box_backups", "/backups", "Other shards of which the box has a copy."},
     {"box_uptime_seconds", "/figures/uptime_ms", "Time since the host started."},
     {"box_clock_error_seconds", "/figures/clock_error_ms", "The box's clock, less the cluster's."},
+    {"box_cpu_percent", "/figures/cpu_percent", "How busy the machine's processors were in the last second."},
+    {"box_memory_bytes", "/figures/memory_bytes", "The machine's memory."},
+    {"box_memory_available_bytes", "/figures/memory_available_bytes", "How much of it programs could still have."},
+    {"box_disk_bytes", "/figures/disk_bytes", "The size of the file system that has the data folder."},
+    {"box_disk_available_bytes", "/figures/disk_available_bytes", "How much of it is free."},
     {"box_log_lines_dropped_total", "/figures/log_lines_dropped", "Lines that the log's reader did not take in time."},
     {"box_events_logged_total", "/figures/events_logged", "Events put in order by the box's primaries."},
     {"box_messages_taken_total", "/figures/messages_taken", "Messages taken from other shards."},
@@ -186,6 +207,13 @@ void add_gateway_figures(Exposition& out, std::string_view box) {
     add("gateway_pending_requests", "Requests that no shard has answered yet.", &Figures::pending_calls);
     add("gateway_resends_total", "Requests sent to a shard again.", &Figures::resends);
     add("gateway_refusals_total", "Client requests and inputs turned down by the gateway.", &Figures::refusals);
+
+    WaitHistogram waits{.sum = Duration(registry().total(&Figures::waited_us))};
+    for (std::size_t bucket = 0; bucket < waits.counts.size(); ++bucket) {
+        waits.counts[bucket] = registry().total([=](const Figures& figures) { return figures.waits[bucket].load(); });
+    }
+    out.add_histogram("gateway_wait_seconds", "From a request's arrival until its shard answered, or it was given up.",
+                      waits, label("box", box));
 }
 
 }  // namespace

@@ -29,10 +29,11 @@ void append_process_members(const Services& services, const ProcessSummary& proc
     std::ranges::transform(holders.boxes, std::back_inserter(boxes), json_string);
     out.append(fmt::format(
         R"("name":{},"box":{},"boxes":[{}],"spare":{},"shard":{},"events":{},"events_per_second":{},"records":{},)"
-        R"("timers":{},"pressed":{},"parked":)",
+        R"("cpu_ms_per_second":{},"memory_bytes":{},"mail":{},"timers":{},"pressed":{},"parked":)",
         json_string(process.name), boxes.empty() ? "null" : boxes.front(), fmt::join(boxes, ","),
         holders.spare ? json_string(*holders.spare) : "null", shard, process.events, process.events_per_second,
-        process.records, process.timers, process.pressed));
+        process.records, process.cpu_per_second / std::chrono::milliseconds(1), process.memory_bytes, process.mail,
+        process.timers, process.pressed));
     if (process.parked) return append_parking(services.catalog, *process.parked, out);
     out.append("false");
 }

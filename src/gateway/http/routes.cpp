@@ -30,6 +30,7 @@ constexpr auto routes = std::to_array<Route>({
     even_out_of_touch({verb::post, "/v1/session", post_session, read}),
 
     even_out_of_touch({verb::get, "/v1/status", get_status, read, whole_cluster}),
+    even_out_of_touch({verb::get, "/v1/history", get_history, read, whole_cluster, "since_ms"}),
     even_out_of_touch({verb::get, "/metrics", get_metrics, read, whole_cluster}),
     {verb::get, "/v1/ping", get_ping, anyone},
     {verb::get, "/v1/map", get_map, read, whole_cluster},

@@ -45,6 +45,7 @@ void list_producers(Exchange& exchange);
 void get_producer(Exchange& exchange);
 void forget_producer(Exchange& exchange);
 void get_status(Exchange& exchange);
+void get_history(Exchange& exchange);
 void get_ping(Exchange& exchange);
 void get_map(Exchange& exchange);
 void get_shards(Exchange& exchange);

@@ -20,6 +20,7 @@
 #include "base/page.hpp"
 #include "host/node/clean_crash.hpp"
 #include "host/node/seal.hpp"
+#include "runtime/execute/cpu_samples.hpp"
 
 namespace tandem {
 namespace {
@@ -27,7 +28,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::nanoseconds cpu_limit = 1s;
-constexpr std::chrono::nanoseconds check_interval = 10ms;  // A handler can fill 100 MiB in this time.
+constexpr std::chrono::nanoseconds check_interval = CpuSamples::interval;  // A handler can fill 100 MiB in this time.
 // On top of the limits, while a state is destroyed, loaded or saved. A tree of small numbers is the dearest kind.
 constexpr std::chrono::nanoseconds cpu_per_state_kib = 125us;
 constexpr long memory_per_state = 32;
@@ -66,6 +67,7 @@ class Guard {
 public:
     void attach(const Activity& activity, NodePipe& pipe, const GuardOptions& options) {
         activity_ = &activity;
+        activity.cpu_samples = &cpu_samples_;
         pipe_ = &pipe;
         options_ = options;
         too_much_memory_ =
@@ -99,6 +101,7 @@ public:
     // User code is measured from the first check that finds it running, so it always gets at least its limits.
     void on_check() {
         if (!in_user_code() || is_trimming_ || reason_size_ != 0) return;
+        if (activity_->in_step()) cpu_samples_.add(activity_->process, steady_now());
         const std::chrono::nanoseconds cpu = os::cpu_time();
         const long resident = resident_kib(statm_);
         if (const std::uint64_t serial = activity_->serial; serial != watched_.serial) {
@@ -224,6 +227,7 @@ private:
     std::string too_much_memory_;
     os::File statm_{"/proc/self/statm", O_RDONLY};
     Watched watched_;
+    CpuSamples cpu_samples_;
     std::atomic<bool> must_trim_ = false;
     std::atomic<bool> is_trimming_ = false;  // That time is not the step's.
     bool failed_in_step_ = false;

@@ -14,6 +14,8 @@
 
 namespace tandem {
 
+class CpuSamples;
+
 struct Chore {
     enum class Kind : std::uint8_t { destroying, loading, saving };
 
@@ -59,6 +61,7 @@ struct Activity {
     mutable std::string_view crash_reason;
 
     Chore chore;
+    mutable const CpuSamples* cpu_samples = nullptr;  // The guard's, if the node has one.
 };
 
 }  // namespace tandem

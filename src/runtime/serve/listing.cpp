@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "protocol/process_order.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/cpu_samples.hpp"
 
 namespace tandem::runtime {
 namespace {
 
 // Those to be listed first are the least.
 struct Candidate {
-    std::uint64_t calm = 0;
-    std::uint64_t youth = 0;
+    ListingWeight lightness;
     std::string_view name;
     std::uint32_t place = 0;
     friend auto operator<=>(const Candidate&, const Candidate&) = default;
@@ -28,22 +29,43 @@ Parking describe_parking(const Turn& turn, const Ties& ties, const Parked& parke
     return parking;
 }
 
-}  // namespace
+CpuSamples::Shares cpu_shares(const Turn& turn) {
+    const CpuSamples* const samples = turn.workspace.activity.cpu_samples;
+    return samples == nullptr ? CpuSamples::Shares() : samples->shares(steady_now());
+}
 
-ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail) {
-    ProcessSummary summary{.name = process.name,
-                           .events = process.events,
-                           .events_per_second = process.rate.per_second(turn.shard.now),
-                           .records = process.latest_record(),
-                           .timers = process.timers ? process.timers->size() : 0,
-                           .pressed = process.pressed};
+// All that a listing can be sorted by.
+ProcessSummary measure(const Turn& turn, const Process& process, const CpuSamples::Shares& cpu) {
+    return {.events = process.events,
+            .events_per_second = process.rate.per_second(turn.shard.now),
+            .cpu_per_second = cpu.of(process.name),
+            .memory_bytes = process.audited_size + (process.ties ? process.ties->mail_bytes : 0),
+            .mail = process.ties ? process.ties->mail.size() : 0};
+}
+
+ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail, const CpuSamples::Shares& cpu) {
+    ProcessSummary summary = measure(turn, process, cpu);
+    summary.name = process.name;
+    summary.records = process.latest_record();
+    summary.timers = process.timers ? process.timers->size() : 0;
+    summary.pressed = process.pressed;
     if (const Ties* const ties = process.ties.get(); ties != nullptr && ties->parked) {
         summary.parked = describe_parking(turn, *ties, *ties->parked, detail);
     }
     return summary;
 }
 
+}  // namespace
+
+ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail) {
+    const CpuSamples* const samples = turn.workspace.activity.cpu_samples;
+    ProcessSummary summary = summarize(turn, process, detail, {});
+    if (samples != nullptr) summary.cpu_per_second = samples->share_of(process.name, steady_now());
+    return summary;
+}
+
 answer::Processes list_processes(const Turn& turn, const request::List& list) {
+    const CpuSamples::Shares cpu = cpu_shares(turn);
     answer::Processes page;
     std::vector<Candidate> candidates;
     turn.shard.processes.peek_at_each([&](const Process& process) {
@@ -51,16 +73,15 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
         if (list.parked_only && !process.is_parked()) return;
         ++page.matching;
         if (process.name <= list.after) return;
-        const std::uint64_t rate = list.order == ProcessOrder::busiest ? process.rate.per_second(turn.shard.now) : 0;
-        const std::uint64_t events = list.order == ProcessOrder::name ? 0 : process.events;
-        candidates.push_back({~rate, ~events, turn.shard.processes.name_at(process.place), process.place});
+        const auto [first, second] = listing_weight(measure(turn, process, cpu), list.order);
+        candidates.push_back({{~first, ~second}, turn.shard.processes.name_at(process.place), process.place});
     });
     const auto count = std::min<std::ptrdiff_t>({std::ssize(candidates), list.limit, limits::listed_processes});
     std::ranges::partial_sort(candidates, candidates.begin() + count);
     candidates.resize(static_cast<std::size_t>(count));
     for (const Candidate& candidate : candidates) {
         turn.shard.processes.peek(candidate.place, [&](const Process& process) {
-            page.processes.push_back(summarize(turn, process, Detail::brief));
+            page.processes.push_back(summarize(turn, process, Detail::brief, cpu));
         });
     }
     return page;

@@ -195,15 +195,15 @@ private:
         CLI::App& ps = remote(app_, "ps", "List processes", [this](Session& session) { cli::ps(session, ps_); });
         ps.add_option("PREFIX,--prefix", ps_.prefix, "Only names that start so, such as meter/");
         ps.add_flag("--parked", ps_.parked, "Only those whose handler failed");
-        ps.add_option("--sort", ps_.sort, "The order")
-            ->check(CLI::IsMember({"name", "busy", "events"}))
-            ->capture_default_str();
+        const CLI::IsMember orders({"name", "busy", "events", "cpu", "memory", "mail"});
+        ps.add_option("--sort", ps_.sort, "The order")->check(orders)->capture_default_str();
         ps.add_option("--limit", ps_.limit, "How many")->check(CLI::Range(1U, most_listed))->capture_default_str();
         ps.add_option("--after", ps_.after, "The next page: only names after this one");
 
         CLI::App& top = remote(app_, "top", "Show the busiest boxes and processes, live",
                                [this](Session& session) { cli::top(session, top_); });
         top.add_option("PREFIX,--prefix", top_.prefix, "Only names that start so");
+        top.add_option("--sort", top_.sort, "The order of the processes")->check(orders)->capture_default_str();
         top.add_option("--limit", top_.limit, "How many of each")
             ->check(CLI::Range(1U, most_listed))
             ->capture_default_str();
@@ -211,6 +211,11 @@ private:
             ->check(CLI::Range(0.1, most_seconds).description(""))
             ->capture_default_str();
         top.add_option("-n,--count", top_.count, "Stop after so many; by default one, or at a terminal never");
+
+        remote(app_, "history", "Show incidents, how long clients waited, and what operators did",
+               [this](Session& session) { cli::history(session, hours_); })
+            .add_option("--hours", hours_, "Only so far back; by default all that is kept")
+            ->check(CLI::Range(0.0, most_seconds).description(""));
     }
 
     void add_process_commands() {
@@ -377,6 +382,7 @@ private:
     UpOptions up_;
     PsOptions ps_;
     TopOptions top_;
+    std::optional<double> hours_;
     SendOptions send_;
     TailOptions tail_;
     AddBoxOptions add_box_;

@@ -29,11 +29,13 @@ std::string state_of(const json::value& process) {
 
 void print_processes(const json::value& listing) {
     Table table;
-    table.add({"NAME", "BOX", "SHARD", "EVENTS", "EVENTS/S", "RECORDS", "STATE"});
+    table.add({"NAME", "BOX", "SHARD", "EVENTS", "EVENTS/S", "RECORDS", "CPU", "MEMORY", "MAIL", "STATE"});
     for (const json::value& process : list_at(listing, "processes")) {
         table.add({text_at(process, "name"), text_at(process, "box"), text_at(process, "shard"),
                    grouped(count_at(process, "events")), grouped(count_at(process, "events_per_second")),
-                   grouped(count_at(process, "records")), state_of(process)});
+                   grouped(count_at(process, "records")),
+                   fmt::format("{:.1f}%", static_cast<double>(count_at(process, "cpu_ms_per_second")) / 10),
+                   grouped(count_at(process, "memory_bytes")), grouped(count_at(process, "mail")), state_of(process)});
     }
     table.print();
 }
@@ -49,6 +51,11 @@ std::uint64_t rate_of(const json::value& before, const json::value& now, std::st
     return elapsed_ms == 0 ? 0 : rise(counter) * ms_per_second / elapsed_ms;
 }
 
+std::uint64_t percent_used(const json::value& box, const std::string& resource) {
+    const std::uint64_t all = count_at(field(box, "figures"), resource + "_bytes");
+    return all == 0 ? 0 : 100 - 100 * count_at(field(box, "figures"), resource + "_available_bytes") / all;
+}
+
 json::array busiest_boxes(const json::value& before, const json::value& now, std::size_t limit) {
     const json::array& earlier = list_at(before, "boxes");
     json::array boxes;
@@ -61,7 +68,10 @@ json::array busiest_boxes(const json::value& before, const json::value& now, std
                          {"primaries", count_at(box, "primaries")},
                          {"events_per_second", rate_of(then, box, "events_logged")},
                          {"journal_bytes_per_second", rate_of(then, box, "journal_bytes")},
-                         {"longest_commit_ms", count_at(field(box, "figures"), "longest_commit_ms")}});
+                         {"longest_commit_ms", count_at(field(box, "figures"), "longest_commit_ms")},
+                         {"cpu_percent", count_at(field(box, "figures"), "cpu_percent")},
+                         {"memory_percent", percent_used(box, "memory")},
+                         {"disk_percent", percent_used(box, "disk")}});
     }
     std::ranges::stable_sort(boxes, std::greater(),
                              [](const json::value& box) { return count_at(box, "events_per_second"); });
@@ -73,11 +83,12 @@ void print_picture(const json::value& status, const json::array& boxes, const js
     say("{} {}.", verdict_of(status), count_of(count_at(status, "processes"), "process", "processes"));
     say_line("");
     Table table;
-    table.add({"BOX", "STATE", "PRIMARIES", "EVENTS/S", "JOURNAL B/S", "LONGEST COMMIT"});
+    table.add({"BOX", "STATE", "PRIMARIES", "EVENTS/S", "JOURNAL B/S", "LONGEST COMMIT", "CPU", "MEMORY", "DISK"});
     for (const json::value& box : boxes) {
         table.add({text_at(box, "name"), text_at(box, "state"), grouped(count_at(box, "primaries")),
                    grouped(count_at(box, "events_per_second")), grouped(count_at(box, "journal_bytes_per_second")),
-                   text_at(box, "longest_commit_ms") + " ms"});
+                   text_at(box, "longest_commit_ms") + " ms", text_at(box, "cpu_percent") + "%",
+                   text_at(box, "memory_percent") + "%", text_at(box, "disk_percent") + "%"});
     }
     table.print();
     say_line("");
@@ -113,7 +124,7 @@ void top(Session& session, const TopOptions& options) {
         std::this_thread::sleep_for(std::chrono::duration<double>(options.interval_seconds));
         json::value status = session.status();
         const json::value listing =
-            list_processes(session, {.prefix = options.prefix, .sort = "busy", .limit = options.limit}).json();
+            list_processes(session, {.prefix = options.prefix, .sort = options.sort, .limit = options.limit}).json();
         const json::array boxes = busiest_boxes(before, status, options.limit);
         if (session.wants_json()) {
             say_json({{"healthy", field(status, "healthy")},

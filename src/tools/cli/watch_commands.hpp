@@ -25,10 +25,14 @@ void ps(Session& session, const PsOptions& options);
 
 struct TopOptions {
     std::string prefix;
+    std::string sort = "cpu";
     std::uint32_t limit = 10;
     double interval_seconds = 1;
     std::optional<std::uint64_t> count;  // By default one picture, or at a terminal no end.
 };
 void top(Session& session, const TopOptions& options);
+
+// By default all that is kept.
+void history(Session& session, std::optional<double> hours);
 
 }  // namespace tandem::cli

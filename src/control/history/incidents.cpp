@@ -1,0 +1,137 @@
+#include "control/history/incidents.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+#include "control/history/milestone_json.hpp"
+
+namespace tandem {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+
+constexpr Duration same_incident = 2s;
+constexpr Duration same_wait = 1s;  // Boxes note a few times a second whether they serve.
+
+// A client whose request was waiting as the outage began waits on through it, and then for its shard to start.
+Incident outage_between(WallTime from, WallTime to, const std::vector<Period>& waits) {
+    WallTime first = from;
+    WallTime last = to;
+    for (const Period& wait : waits) {
+        if (wait.to < from - same_wait || wait.from > to + same_wait) continue;
+        if (wait.from < from) first = std::min(first, std::max(wait.from, std::min(wait.to, from) - wait.longest_wait));
+        if (wait.to > to) last = std::max(last, std::min(wait.to, std::max(wait.from, to) + wait.longest_wait));
+    }
+    return {.from = first, .to = last, .longest_wait = last - first, .outage = to - from};
+}
+
+std::string in_words(Duration length) {
+    return length < 1s ? fmt::format("{} ms", length / 1ms) : fmt::format("{:.1f} s", length / 1.0s);
+}
+
+std::string in_words(const Incident& incident) {
+    constexpr std::size_t most_named = 5;
+    std::string words;
+    if (incident.outage > 0s) words += fmt::format("No box served for {}. ", in_words(incident.outage));
+    if (incident.boxes.size() > most_named) {
+        words += fmt::format("{} boxes were taken out. ", incident.boxes.size());
+    } else if (!incident.boxes.empty()) {
+        words += fmt::format("{} {} taken out. ", fmt::join(incident.boxes, ", "),
+                             incident.boxes.size() > 1 ? "were" : "was");
+    }
+    if (incident.longest_wait < 1ms) return words + "No request was kept waiting.";
+    return words + fmt::format("Clients waited up to {}.", in_words(incident.longest_wait));
+}
+
+json::object to_json(const Incident& incident) {
+    return {{"at_ms", unix_ms(incident.from)},
+            {"until_ms", unix_ms(incident.to)},
+            {"longest_wait_ms", incident.longest_wait / 1ms},
+            {"outage_ms", incident.outage / 1ms},
+            {"boxes", json::value_from(incident.boxes)},
+            {"text", in_words(incident)}};
+}
+
+json::object to_json(const OperatorAction& action) {
+    return {{"at_ms", unix_ms(action.at)},
+            {"token", action.token},
+            {"box", action.box},
+            {"request", action.request},
+            {"status", action.status}};
+}
+
+json::object to_json(const ChartSample& sample) {
+    return {{"at_ms", unix_ms(sample.at)},
+            {"events_per_second", sample.rates / std::max<std::uint64_t>(sample.readings, 1)},
+            {"longest_wait_ms", sample.longest_wait / 1ms}};
+}
+
+// Nobody may have been running to chart an outage, so its wait is drawn in afterwards.
+std::vector<ChartSample> chart_of(const ClusterHistory& history, const std::vector<Incident>& incidents,
+                                  Duration step) {
+    ClusterHistory charted{.fine = history.fine, .coarse = history.coarse};
+    ClusterHistory outages;
+    for (const Incident& incident : incidents) {
+        if (incident.outage == 0s) continue;
+        const WallTime at = incident.to - incident.to.time_since_epoch() % step;
+        outages.coarse.push_back({.at = at, .longest_wait = incident.longest_wait});
+    }
+    if (step == ClusterHistory::fine_step) std::swap(outages.fine, outages.coarse);
+    charted.merge(outages);
+    return step == ClusterHistory::fine_step ? charted.fine : charted.coarse;
+}
+
+template <class Entry>
+json::array list_since(WallTime since, const std::vector<Entry>& entries, WallTime Entry::*end) {
+    json::array listed;
+    for (const Entry& entry : entries) {
+        if (entry.*end >= since) listed.push_back(to_json(entry));
+    }
+    return listed;
+}
+
+}  // namespace
+
+std::vector<Incident> incidents_in(const ClusterHistory& history) {
+    std::vector<Incident> parts;
+    for (std::size_t next = 1; next < history.served.size(); ++next) {
+        parts.push_back(outage_between(history.served[next - 1].to, history.served[next].from, history.waits));
+    }
+    for (const Period& wait : history.waits) parts.push_back({wait.from, wait.to, wait.longest_wait});
+    for (const Milestone& milestone : history.milestones) {
+        if (milestone.kind == "failover") parts.push_back({milestone.at, milestone.at, {}, {}, {milestone.box}});
+    }
+    std::ranges::stable_sort(parts, {}, &Incident::from);
+
+    std::vector<Incident> incidents;
+    for (const Incident& part : parts) {
+        if (incidents.empty() || part.from > incidents.back().to + same_incident)
+            incidents.push_back({part.from, part.to});
+        Incident& whole = incidents.back();
+        whole.to = std::max(whole.to, part.to);
+        whole.longest_wait = std::max(whole.longest_wait, part.longest_wait);
+        whole.outage += part.outage;
+        for (const std::string& box : part.boxes) {
+            if (std::ranges::count(whole.boxes, box) == 0) whole.boxes.push_back(box);
+        }
+    }
+    return incidents;
+}
+
+std::string history_json(const ClusterHistory& history, WallTime since, WallTime now) {
+    const std::vector<Incident> incidents = incidents_in(history);
+    const Duration step =
+        now - since <= ClusterHistory::fine_span + 1min ? ClusterHistory::fine_step : ClusterHistory::coarse_step;
+    return json::serialize(
+        json::object{{"now_ms", unix_ms(now)},
+                     {"incidents", list_since(since, incidents, &Incident::to)},
+                     {"actions", list_since(since, history.actions, &OperatorAction::at)},
+                     {"timeline", list_since(since, history.milestones, &Milestone::at)},
+                     {"step_ms", step / 1ms},
+                     {"samples", list_since(since, chart_of(history, incidents, step), &ChartSample::at)}});
+}
+
+}  // namespace tandem

@@ -1,0 +1,22 @@
+// Reads a history as an operator would: what went wrong at about the same time is one incident.
+#pragma once
+
+#include "control/history/history.hpp"
+
+namespace tandem {
+
+struct Incident {
+    WallTime from;
+    WallTime to;
+    Duration longest_wait{};         // For a client that asked at the worst moment, and kept trying.
+    Duration outage{};               // How long no box served.
+    std::vector<std::string> boxes;  // That were taken out.
+};
+
+// Oldest first.
+std::vector<Incident> incidents_in(const ClusterHistory& history);
+
+// The JSON of docs/history.md. It leaves out what ended before `since`.
+std::string history_json(const ClusterHistory& history, WallTime since, WallTime now);
+
+}  // namespace tandem

@@ -1,0 +1,143 @@
+#include "control/history/historian.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "base/os/file.hpp"
+#include "control/history/history_file.hpp"
+#include "control/history/incidents.hpp"
+#include "support/temp_folder.hpp"
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Three boxes, of which the first coordinates.
+class HistorianTest : public testing::Test {
+protected:
+    struct Box {
+        Historian historian;
+        bool is_running = true;
+        ClientWaits waits;
+    };
+
+    void run_for(Duration length) {
+        for (const Instant end = now.steady + length; now.steady < end;) {
+            now = {now.steady + 250ms, now.wall + 250ms};
+            for (Box& box : boxes) {
+                if (box.is_running) box.historian.on_waits(box.waits, now);
+            }
+            if (now.steady.time_since_epoch() % Historian::interval == 0s) exchange();
+        }
+    }
+
+    void exchange() {
+        if (!boxes[0].is_running) return;
+        boxes[0].historian.chart_throughput(now);
+        for (BoxId id = 0; id < boxes.size(); ++id) {
+            if (!boxes[id].is_running) continue;
+            const errand::TellHistory told = boxes[id].historian.tell(100);
+            if (id != 0 && boxes[id].waits.refusing_since) continue;
+            wholes += told.is_whole ? 1 : 0;
+            boxes[id].historian.on_answer(boxes[0].historian.answer(id, told, now.steady));
+        }
+    }
+
+    [[nodiscard]] std::vector<Incident> incidents(BoxId box) const {
+        return incidents_in(boxes[box].historian.history());
+    }
+
+    Moment now{Instant(1h), WallTime(1000h)};
+    std::array<Box, 3> boxes;
+    int wholes = 0;
+};
+
+TEST_F(HistorianTest, AnOutageCountsFromTheFirstWaitingRequestToTheLastAnswer) {
+    run_for(10s);
+    boxes[1].waits.oldest_request = now.steady;
+    run_for(1s);
+    for (Box& box : boxes) box.waits = {.refusing_since = now.steady};
+    run_for(18s);
+    for (Box& box : boxes) box.waits = {};
+    boxes[2].waits.oldest_request = now.steady;
+    run_for(2s);
+    boxes[2].waits = {};
+    run_for(10min);
+
+    for (const BoxId box : {0, 1, 2}) {
+        ASSERT_EQ(incidents(box).size(), 1);
+        EXPECT_EQ(incidents(box)[0].longest_wait, 21s);
+        EXPECT_EQ(incidents(box)[0].outage, 18'250ms);
+    }
+}
+
+TEST_F(HistorianTest, ABoxThatIsCutOffOrFrozenMakesNoOutageAndCatchesUp) {
+    run_for(5s);
+    boxes[1].waits.refusing_since = boxes[2].waits.oldest_request = now.steady;
+    boxes[2].is_running = false;
+    boxes[0].historian.add({.actions = {{.at = now.wall, .token = "ann"}}});
+    run_for(30s);
+    boxes[1].waits = {};
+    boxes[2].is_running = true;
+    run_for(250ms);
+    boxes[2].waits = {.longest_ended = {now.steady - 30s, now.steady}};
+    run_for(5s);
+
+    for (const BoxId box : {0, 1, 2}) {
+        EXPECT_THAT(incidents(box), testing::IsEmpty());
+        EXPECT_EQ(boxes[box].historian.history().actions.size(), 1);
+    }
+}
+
+TEST_F(HistorianTest, AFailoverThatEveryBoxSeesIsOneIncidentWithItsShortWait) {
+    run_for(5s);
+    boxes[1].waits.longest_ended = {now.steady - 80ms, now.steady};
+    run_for(1s);
+    for (Box& box : boxes) {
+        box.historian.on_milestones({{.at = now.wall, .kind = "failover", .box = "b9", .map_version = 7}}, now);
+        run_for(250ms);
+    }
+    run_for(3s);
+
+    EXPECT_EQ(boxes[2].historian.history().milestones.size(), 1);
+    ASSERT_EQ(incidents(2).size(), 1);
+    EXPECT_EQ(incidents(2)[0].longest_wait, 80ms);
+    EXPECT_THAT(incidents(2)[0].boxes, testing::ElementsAre("b9"));
+}
+
+TEST_F(HistorianTest, ItKeepsADayOfChartsAndSendsOnlyNews) {
+    ClusterHistory old;
+    for (int count = 2000; count > 0; --count) {
+        old.actions.push_back({.at = now.wall - count * 1s});
+        old.coarse.push_back({.at = now.wall - count * 1min, .readings = 1, .rates = 7});
+    }
+    boxes[1].historian.add(old);
+    run_for(10s);
+    wholes = 0;
+    run_for(2min);
+
+    EXPECT_EQ(wholes, 0);
+    const auto day = boost::json::parse(history_json(boxes[2].historian.history(), {}, now.wall));
+    EXPECT_EQ(day.at("actions").as_array().size(), 1000);
+    EXPECT_EQ(day.at("samples").as_array().size(), 24 * 60);
+    EXPECT_EQ(day.at_pointer("/samples/0/events_per_second"), 7);
+    EXPECT_EQ(day.at("samples").as_array().back().at("events_per_second"), 300);
+}
+
+TEST(HistoryFile, KeepsTheLastSecondAndSurvivesDamage) {
+    const support::TempFolder folder;
+    HistoryFile file(folder.path());
+    ClusterHistory history{.actions = {{.token = "ann"}}, .served = {{WallTime(1s), WallTime(2s)}}};
+    file.save(history);
+    history.served[0].to = WallTime(3s);
+    file.save(history);
+    EXPECT_EQ(file.load(), history);
+
+    os::replace_file(folder / "history", "not a history");
+    EXPECT_EQ(file.load(), ClusterHistory{.served = history.served});
+}
+
+}  // namespace
+}  // namespace tandem
