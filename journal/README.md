@@ -52,6 +52,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
 - [Splitting shards](splitting-shards.md)
+- [Upgrading box by box](rolling-upgrades.md)
 - [Backups and restores](backups.md)
 - [A position names its history](eras.md)
 

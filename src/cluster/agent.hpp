@@ -48,7 +48,7 @@ struct AgentConfig {
     std::uint64_t incarnation = 0;  // Random, not zero, and fresh at each start. Also seeds the agent's other draws.
     std::size_t known_boxes = 0;    // Boxes to look for until there is a map.
     ClusterTuning tuning;
-    std::uint16_t nodes = 0;
+    Equipment equipment{.protocol = newest_protocol};
 };
 
 // When a box first saw a version of the map.

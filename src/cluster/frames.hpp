@@ -8,6 +8,7 @@
 
 #include "base/wire.hpp"
 #include "cluster/lane_report.hpp"
+#include "cluster/map/map.hpp"
 
 namespace tandem::agent_frame {
 
@@ -55,7 +56,7 @@ struct Report {
     Duration disk_stall{};
     Duration lane_stall{};
     std::vector<Petition> petitions;
-    std::uint16_t nodes = 0;
+    Equipment equipment;
 };
 
 // Asks for a Report at once.

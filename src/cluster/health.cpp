@@ -107,6 +107,13 @@ void advise(const Map& map, std::size_t serving, Health& health) {
         advice.push_back(
             fmt::format("{} shards are being copied. Their acknowledgements wait for that.", health.degraded));
     }
+    if (const auto [newest, behind] = survey_programs(map); newest > map.protocol) {
+        advice.push_back(
+            behind.empty()
+                ? "Every box has the new program. Run `tandem upgrade` once you are sure that none need go back."
+                : fmt::format("An upgrade is under way. Still to be restarted with the new program: {}.",
+                              fmt::join(behind, ", ")));
+    }
     std::map<std::string_view, std::size_t> zones;
     for (const Box& box : map.boxes) {
         if (box.serves() && !box.zone.empty()) ++zones[box.zone];
@@ -124,6 +131,19 @@ void advise(const Map& map, std::size_t serving, Health& health) {
 }
 
 }  // namespace
+
+ProgramSurvey survey_programs(const Map& map) {
+    ProgramSurvey survey{map.protocol};
+    for (const Box& box : map.boxes) {
+        if (box.counts() && can_run(box.equipment.protocol, map.protocol))
+            survey.newest = std::max(survey.newest, box.equipment.protocol);
+    }
+    for (const Box& box : map.boxes) {
+        if (box.counts() && survey.newest > map.protocol && box.equipment.protocol != survey.newest)
+            survey.behind.push_back(box.name);
+    }
+    return survey;
+}
 
 Health health_of(const Map& map) {
     const auto serving = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves));

@@ -29,6 +29,12 @@ struct Health {
     std::vector<std::string> advice;  // Sentences for an operator. Empty if all is well.
 };
 
+struct ProgramSurvey {
+    Protocol newest = 0;              // That the cluster can reach in one step, and some box has.
+    std::vector<std::string> behind;  // The boxes that count and lack it.
+};
+ProgramSurvey survey_programs(const Map& map);
+
 Health health_of(const Map& map);
 
 std::string_view word_for(BoxState state);

@@ -20,6 +20,13 @@ void require_same(std::string_view key, const auto& configured, const auto& stor
 }  // namespace
 
 void require_agreement(const BoxConfig& config, const Map& map) {
+    if (!can_run(newest_protocol, map.protocol)) {
+        throw std::runtime_error(
+            fmt::format("the cluster runs protocol {}, and Tandem {} cannot, since its own is {}. {}", map.protocol,
+                        program_version(), newest_protocol,
+                        map.protocol > newest_protocol ? "No box can go back after `tandem upgrade`"
+                                                       : "Go through each version in between, with `tandem upgrade`"));
+    }
     require_same("'shards'", config.shards, map.first_shard_count());
     require_same("'lanes'", config.lanes, map.lanes);
     require_same("'spares'", config.spares, map.spares);

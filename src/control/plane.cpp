@@ -63,7 +63,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       agent_({.self = config.self,
               .incarnation = incarnation_,
               .known_boxes = config.boxes.size(),
-              .nodes = static_cast<std::uint16_t>(config.nodes)},
+              .equipment = {static_cast<std::uint16_t>(config.nodes), newest_protocol, std::string(program_version())}},
              *this, steady_now()),
       store_(config, data,
              {.self = config.self,

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/layout.hpp"
+#include "base/version.hpp"
 #include "base/wire.hpp"
 
 namespace tandem {
@@ -116,8 +117,13 @@ struct Split {
     bool is_orphan = false;  // An operator has accepted a loss in this shard, so it waits for its parent no longer.
 };
 
+// The cluster's, as its primary knew it. What follows is replayed by the highest so far.
+struct UseProtocol {
+    Protocol protocol = 0;
+};
+
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split>;
+                         Divergence, Split, UseProtocol>;
 
 }  // namespace event
 

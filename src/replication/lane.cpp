@@ -144,7 +144,7 @@ void Lane::on_map(MapPtr map) {
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
     lane_.has_election = true;
     for (Membership* membership : memberships_) {
-        if (membership->primary) touch(membership->replica.shard())->primary->follow_splits();
+        if (membership->primary) touch(membership->replica.shard())->primary->on_map();
     }
     for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) {
         if (is_known(from)) dispatch(from, frames.view());

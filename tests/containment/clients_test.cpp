@@ -57,7 +57,7 @@ private:
 
 TEST_F(Clients, NoInnerPortTalksToAPeerWithoutTheClustersCertificate) {
     // Of a format that no host takes, so that even the caller with good keys only gets the reason.
-    const std::string hello = wire::encode(net::Hello{.format = 0});
+    const std::string hello = wire::encode(net::Hello{.protocol = 0});
     Buffer packet;
     net::put_packet_header(packet, hello);
     packet.append(hello);

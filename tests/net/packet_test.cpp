@@ -44,7 +44,8 @@ TEST(PacketReader, YieldsExactlyThePacketsBeforeAFlippedBit) {
 }
 
 TEST(Hello, OneThatIsCutShortOrTooLongIsMalformed) {
-    const std::string hello = wire::encode(Hello{link_format, wire::Fixed64{7}, 2, Service::bulk, {300, 1}, {2, 0}});
+    const std::string hello =
+        wire::encode(Hello{newest_protocol, wire::Fixed64{7}, 2, Service::bulk, {300, 1}, {2, 0}});
     EXPECT_TRUE(wire::decode<Hello>(hello));
     EXPECT_FALSE(wire::decode<Hello>(hello + "x"));
     for (std::size_t size = 0; size < hello.size(); ++size) EXPECT_FALSE(wire::decode<Hello>(hello.substr(0, size)));

@@ -19,7 +19,7 @@ LocalCluster::Options options_for(const ClusterShape& shape, const ClusterGround
                      .lanes = shape.lanes,
                      .module = shape.module,
                      .journal_bytes = shape.journal_bytes},
-            .program = tandem_program()};
+            .program = shape.program};
 }
 
 // A crash in a handler is some tests' very purpose, so SEGV and stack overflow are not among these.
@@ -33,7 +33,9 @@ bool has_sanitizer_report(const std::string& log) {
 }  // namespace
 
 TestCluster::TestCluster(const ClusterShape& shape)
-    : ClusterGround(shape.boxes), LocalCluster(options_for(shape, *this)), client_(cluster_file(), patience) {
+    : ClusterGround(shape.boxes + shape.more_boxes),
+      LocalCluster(options_for(shape, *this)),
+      client_(cluster_file(), patience) {
     start_all();
     wait_healthy(patience);
 }

@@ -24,11 +24,13 @@ struct ClusterShape {
     LaneId lanes = 1;
     std::uint32_t shards = 0;  // Zero: four for each node.
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
+    std::size_t more_boxes = 2;  // For which ports are kept free.
+    std::filesystem::path program = tandem_program();
 };
 
 // A base class, so that these exist before the cluster and outlast it.
 struct ClusterGround {
-    explicit ClusterGround(std::size_t boxes) : ports((boxes + 2) * ports_per_box) {}
+    explicit ClusterGround(std::size_t boxes) : ports(boxes * ports_per_box) {}
     TempFolder scratch;
     FreePorts ports;
 };
@@ -44,7 +46,7 @@ public:
 
     // Freezes the box, and kills it once the others have noticed, so that no reset gives its death away.
     void kill_silently(BoxId box);
-    // For `tandem box add`: there is room for two more boxes.
+    // For `tandem box add`: there is room for `more_boxes`.
     [[nodiscard]] std::uint16_t port_for(BoxId box) const { return ports.first() + box * ports_per_box; }
 
     // These go through whichever box answers, and throw if the cluster refuses.

@@ -1,10 +1,11 @@
 #include "cluster/coordinator/changes.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <limits>
 #include <utility>
 
+#include "cluster/health.hpp"
 #include "cluster/map/shard_edits.hpp"
 
 namespace tandem {
@@ -140,6 +141,15 @@ Refusal make(Map& map, const change::EndDeploy& end) {
 Refusal make(Map& map, const change::SplitShards& split) {
     if (split.to > most_shards) return fmt::format("a cluster has {} shards at most", most_shards);
     map.shards_wanted = std::max(map.shards_wanted, split.to);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
+    const auto [newest, behind] = survey_programs(map);
+    if (!behind.empty()) {
+        return fmt::format("these boxes have not been started with the new program yet: {}", fmt::join(behind, ", "));
+    }
+    map.protocol = std::max(map.protocol, newest);
     return std::nullopt;
 }
 

@@ -62,8 +62,11 @@ struct SplitShards {
     std::uint32_t to = 0;
 };
 
-using Any =
-    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards>;
+// Raises the cluster's protocol to its boxes' newest, if they all have the same.
+struct Upgrade {};
+
+using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
+                         SplitShards, Upgrade>;
 
 }  // namespace change
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/version.hpp"
 #include "cluster/map/shard_plan.hpp"
 
 namespace tandem {
@@ -16,6 +17,14 @@ enum class BoxState : std::uint8_t { down, up, draining, drained, removed };
 
 // Why a box was last taken down.
 enum class BoxFault : std::uint8_t { none, silent, restarted, stuck_disk, stuck_lane, unreachable };
+
+// What a host says of itself. All is zero or empty until it has.
+struct Equipment {
+    std::uint16_t nodes = 0;
+    Protocol protocol = 0;  // The newest that its program runs.
+    std::string version;
+    friend bool operator==(const Equipment&, const Equipment&) = default;
+};
 
 struct Box {
     std::string name;
@@ -30,7 +39,7 @@ struct Box {
     WallTime since;            // When `state` last changed.
     bool enlisted = false;     // From its founding or its first admission, until it has been drained.
     std::string zone;          // Empty if it names none.
-    std::uint16_t nodes = 0;   // Zero until its host has said.
+    Equipment equipment;
 
     [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
     // It runs, but was not keeping up, so it leads nothing for now.
@@ -86,6 +95,7 @@ struct Map {
     std::uint32_t standbys = 0;           // So many of the last `shards` own nothing yet. They are the next children.
     std::uint32_t shards_wanted = 0;      // By an operator, or for the cluster's growth.
     std::uint32_t nodes_planned_for = 0;  // How many there were when that was last considered.
+    Protocol protocol = newest_protocol;
 
     // Of those that own a range.
     [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards.size()) - standbys; }

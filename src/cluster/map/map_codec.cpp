@@ -46,6 +46,13 @@ bool well_formed(const Map& map) {
            std::ranges::all_of(map.lost, [&](ShardId shard) { return shard < map.shards.size(); });
 }
 
+// A later program may have added fields at the end. This one need only learn that it cannot run that protocol.
+std::optional<Map> read_known_part(ByteView plain) {
+    wire::Reader reader(plain);
+    auto map = reader.get<Map>();
+    return reader.ok() ? std::optional(std::move(map)) : std::nullopt;
+}
+
 }  // namespace
 
 std::string encode_map(const Map& map) {
@@ -66,7 +73,7 @@ MapPtr decode_map(ByteView bytes) {
     if (size > largest_map) return nullptr;
     std::string plain(size, '\0');
     if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) return nullptr;
-    auto map = envelope->format == format_version ? wire::decode<Map>(plain) : convert_map_of_0_4(plain);
+    auto map = envelope->format == format_version ? read_known_part(plain) : convert_map_of_0_4(plain);
     if (!map || !well_formed(*map)) return nullptr;
     return std::make_shared<const Map>(std::move(*map));
 }

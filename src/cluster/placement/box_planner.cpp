@@ -23,13 +23,14 @@ public:
             report->recorded == box(id).incarnation) {
             record_restart(id, report->incarnation);
         }
-        if (report != nullptr && report->incarnation == box(id).incarnation && report->nodes != box(id).nodes)
-            draft_.edit().boxes[id].nodes = report->nodes;
+        if (report != nullptr && report->incarnation == box(id).incarnation && report->equipment != box(id).equipment)
+            draft_.edit().boxes[id].equipment = report->equipment;
         if (box(id).serves() && condition.fault != BoxFault::none) take_down(id, condition.fault, condition.evidence);
     }
 
     void note_recovery(BoxId id, const Condition& condition) {
-        const bool ready = condition.well && condition.report->incarnation == box(id).incarnation;
+        const bool ready = condition.well && condition.report->incarnation == box(id).incarnation &&
+                           can_run(condition.report->equipment.protocol, draft_.map().protocol);
         if (box(id).state == BoxState::down && ready && (condition.well_for >= probation(id) || is_needed(id))) {
             set_state(id, BoxState::up).fault = BoxFault::none;
         }

@@ -20,12 +20,14 @@ std::vector<Placement::Slot> Placement::slots_in(const Map& map) {
     const auto has_joined = [](const Box& box) { return box.incarnation != 0 && box.state != BoxState::removed; };
     unsigned fewest_nodes = std::numeric_limits<std::uint16_t>::max();
     for (const Box& box : map.boxes) {
-        if (has_joined(box) && box.nodes != 0) fewest_nodes = std::min<unsigned>(fewest_nodes, box.nodes);
+        if (has_joined(box) && box.equipment.nodes != 0)
+            fewest_nodes = std::min<unsigned>(fewest_nodes, box.equipment.nodes);
     }
     std::vector<Slot> slots;
     for (const BoxId id : box_ids(map.boxes.size())) {
         if (!has_joined(map.boxes[id])) continue;
-        const unsigned count = std::clamp((map.boxes[id].nodes + fewest_nodes / 2) / fewest_nodes, 1U, most_slots);
+        const unsigned count =
+            std::clamp((map.boxes[id].equipment.nodes + fewest_nodes / 2) / fewest_nodes, 1U, most_slots);
         for (Slot nth = 0; nth < count; ++nth) slots.push_back(nth << 16U | id);
     }
     return slots;

@@ -15,9 +15,9 @@ void follow_growth(Draft& draft) {
     std::uint32_t nodes = 0;
     for (const Box& box : map.boxes) {
         if (!box.counts()) continue;
-        if (box.nodes == 0) return;  // It has yet to say.
+        if (box.equipment.nodes == 0) return;  // It has yet to say.
         ++boxes;
-        nodes += box.nodes;
+        nodes += box.equipment.nodes;
     }
     if (nodes == 0 || 4 * nodes < 5 * map.nodes_planned_for) return;
     Map& next = draft.edit();

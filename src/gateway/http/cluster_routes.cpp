@@ -89,6 +89,12 @@ void post_split(Exchange& exchange) {
     make_change(exchange, change::SplitShards{static_cast<std::uint32_t>(to)}, "splitting");
 }
 
+void post_upgrade(Exchange& exchange) {
+    make_change(exchange, change::Upgrade{}, [](const Map& map) {
+        return json::object{{"status", "upgraded"}, {"protocol", map.protocol}};
+    });
+}
+
 void post_recover(Exchange& exchange) {
     change::Recover recover;
     read_json_fields(exchange.body, {{"gone", &recover.gone}});

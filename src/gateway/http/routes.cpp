@@ -45,6 +45,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/boxes", add_box, admin, whole_cluster},
     {verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster},
     {verb::post, "/v1/split", post_split, admin, whole_cluster},
+    {verb::post, "/v1/upgrade", post_upgrade, admin, whole_cluster},
     {verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster},
     even_out_of_touch({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),
     {verb::post, "/v1/tokens", add_token, admin, whole_cluster},

@@ -4,16 +4,14 @@
 #include <string>
 
 #include "base/ids.hpp"
+#include "base/version.hpp"
 #include "base/wire.hpp"
 #include "io/net/listener.hpp"
 
 namespace tandem::net {
 
-// Covers the frames of every service too, so it rises with any change that an older host would misread.
-constexpr std::uint32_t link_format = 5;
-
 struct Hello {
-    std::uint32_t format = link_format;  // First in every format, so that a mismatch can be named.
+    Protocol protocol = newest_protocol;  // Its program's. First in every version, so that a mismatch can be named.
     wire::Fixed64 cluster{};
     LaneId lanes = 0;
     Service service{};

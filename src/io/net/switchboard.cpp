@@ -110,7 +110,7 @@ public:
             Route& route = attachment->routes[peer];
             if (route.connections != connections_seen || route.outgoing) return;
             route.outgoing = std::make_shared<Call>(io_.get_executor(), tls_.native_handle());
-            const Hello hello{link_format, cluster_, lanes_, line.service, {self_, line.lane}, peer};
+            const Hello hello{newest_protocol, cluster_, lanes_, line.service, {self_, line.lane}, peer};
             asio::co_spawn(io_, place_call(attachment, route.outgoing, hello), asio::detached);
         });
     }
@@ -223,8 +223,12 @@ private:
 
     // Worded for the caller's log. Empty if there is none.
     [[nodiscard]] std::string objection_to(const Call& call, ByteView packet) const {
-        if (const auto format = wire::Reader(packet).get<std::uint32_t>(); format != link_format) {
-            return fmt::format("it speaks link format {}, not {}; run one version of Tandem", link_format, format);
+        const auto protocol = wire::Reader(packet).get<Protocol>();
+        if (!can_run(std::max(protocol, newest_protocol), std::min(protocol, newest_protocol))) {
+            return fmt::format(
+                "it runs Tandem {}, whose protocol {} is too far from this program's {}. Only neighbouring versions "
+                "run together",
+                program_version(), newest_protocol, protocol);
         }
         const auto hello = wire::decode<Hello>(packet);
         if (!hello || hello->from.lane >= hello->lanes) return "it found the greeting malformed";

@@ -17,6 +17,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     seal();
     replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes);
     log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
+    follow_protocol();
     close_entry();
 }
 
@@ -130,6 +131,15 @@ void Primary::on(const from_node::Inherited& inherited) {
     if (serving->ownership.awaits_seed) lane_.announce({replica_.shard(), term(), true});
     own(*serving, inherited.taken, inherited.ownership);
     follow_splits();
+}
+
+void Primary::on_map() {
+    follow_protocol();
+    follow_splits();
+}
+
+void Primary::follow_protocol() {
+    if (protocol_ != lane_.map->protocol) log(event::UseProtocol{protocol_ = lane_.map->protocol});
 }
 
 void Primary::follow_splits() {

@@ -33,8 +33,8 @@ public:
     void on(Endpoint from, const peer::Ack& ack) { replicator_->on(from.box, ack); }
     void on(Endpoint from, const peer::Status& status);
     void on_new_primary_of(ShardId shard);
-    // Logs the splits that the map has and the log lacks.
-    void follow_splits();
+    // Logs what the map has and the log lacks.
+    void on_map();
     // The node and the disk.
     void on(const from_node::Inherited& inherited);
     void on(const from_node::WantsSplit& wants) { wish_ = wants.wish; }
@@ -77,6 +77,8 @@ private:
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
     void seal();
+    void follow_protocol();
+    void follow_splits();
     void own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership);
     void log_confirmed(Service& service);
     Service* service();
@@ -104,6 +106,7 @@ private:
     std::string agenda_;
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
+    Protocol protocol_ = first_rolling_protocol;  // The log has at least that.
     std::optional<SplitWish> wish_;
     std::optional<Step> park_logged_;
     LogIndex divergence_logged_at_{};

@@ -59,6 +59,8 @@ public:
         if (shard_.splitting) hand_over(turn_, confirmed);
     }
 
+    void operator()(const event::UseProtocol& use) { shard_.protocol = std::max(shard_.protocol, use.protocol); }
+
     void operator()(const event::Split& split) { on_split(turn_, split); }
 
     void operator()(const event::Park& /*park*/) {}

@@ -318,6 +318,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     wire::put(out, shard.losses);
     Cuts::save(shard, out);
     save_splitting(shard, out);
+    wire::put(out, shard.protocol);
     wire::put(out, shard.era);
     shard.recent_inputs.save(out);
     wire::put(out, shard.was_restored, shard.hold != nullptr);
@@ -356,6 +357,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.losses = in.get<AllowedLosses>();
         Cuts::load(shard, in);
         load_splitting(shard, in, workspace);
+        shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.
         in.read(shard.era);
         shard.recent_inputs.load(in);
         in.read(shard.was_restored);

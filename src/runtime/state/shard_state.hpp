@@ -40,9 +40,10 @@ struct ShardState {
     Era era = 0;                        // Of the records that are emitted now.
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
-    bool in_format_2 = false;           // It is replaying a log of 0.4.0, and must yield what that did.
-    bool has_cuts = false;              // Whether `cuts` is set, which lies in a cold cache line.
-    std::unique_ptr<Hold> hold;         // Set from the start of a restore until the release.
+    Protocol protocol = first_rolling_protocol;
+    bool in_format_2 = false;    // It is replaying a log of 0.4.0, and must yield what that did.
+    bool has_cuts = false;       // Whether `cuts` is set, which lies in a cold cache line.
+    std::unique_ptr<Hold> hold;  // Set from the start of a restore until the release.
     std::unique_ptr<Splitting> splitting;
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.

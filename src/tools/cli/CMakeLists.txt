@@ -1,7 +1,6 @@
 find_package(CLI11 REQUIRED)
 tandem_library(cli tandem_config tandem_host tandem_launch tandem_module tandem_replay tandem_rest tandem_scaffold)
 target_link_libraries(tandem_cli PRIVATE CLI11::CLI11)
-target_compile_definitions(tandem_cli PRIVATE TANDEM_VERSION="${PROJECT_VERSION}")
 
 add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)

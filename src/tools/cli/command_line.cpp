@@ -1,4 +1,5 @@
 #include "tools/cli/command_line.hpp"
+#include "base/version.hpp"
 
 #include <CLI/CLI.hpp>
 #include <functional>
@@ -28,7 +29,7 @@ constexpr double most_seconds = 1e6;
 class CommandLine {
 public:
     CommandLine() {
-        app_.set_version_flag("--version", "tandem " TANDEM_VERSION);
+        app_.set_version_flag("--version", "tandem " + std::string(program_version()));
         app_.require_subcommand(0, 1);
         app_.footer("`tandem COMMAND --help` explains a command.");
         app_.add_option("--cluster", session_.cluster_file, "The cluster.json that `up` or `init` wrote")
@@ -283,6 +284,9 @@ private:
     }
 
     void add_box_commands() {
+        remote(app_, "upgrade",
+               "Switch on what is new, once every box runs the new program. No box can go back afterwards",
+               upgrade_cluster);
         remote(app_, "split", "Split shards while they run, and wait until that is done",
                [this](Session& session) { split_shards(session, split_to_); })
             .add_option("--to", split_to_, "How many shards there should be, at least")

@@ -40,6 +40,7 @@ public:
     void stop_all();   // At once, without draining. Returns when every process is gone.
 
     void start(BoxId box);
+    void use_program(std::filesystem::path program) { options_.program = std::move(program); }  // For later starts.
     void freeze(BoxId box);  // Silence: the box's connections stay open and nothing answers.
     void thaw(BoxId box);
     void kill(BoxId box);     // Returns when all its processes are gone.

@@ -15,6 +15,7 @@ namespace tandem::sim {
 struct Machine {
     Disk disk;
     Duration clock_error{};
+    Protocol protocol = newest_protocol;  // What its next host claims as its newest.
 };
 
 // Where a host runs.

@@ -23,6 +23,7 @@ Map new_cluster(const Options& options) {
     const std::string module = fmt::format("{:016x}", static_cast<std::uint64_t>(Options::first_module));
     Map map = first_map(std::move(founders), options.shards, options.lanes, module);
     map.spares = options.spares;
+    map.protocol = options.protocol;
     return map;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/version.hpp"
 #include "cluster/tuning.hpp"
 #include "protocol/requests.hpp"
 #include "replication/tuning.hpp"
@@ -19,6 +20,7 @@ struct Options {
     NodeId nodes_per_lane = 2;
     std::uint32_t shards = 10;
     std::uint8_t spares = 1;
+    Protocol protocol = newest_protocol;   // That the cluster is founded with.
     BoxId zones = 0;                       // The founders are dealt out among so many, in turn.
     std::shared_ptr<const Module> module;  // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.

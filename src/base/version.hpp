@@ -1,0 +1,24 @@
+// Which programs can run in one cluster. docs/formats.md says how a change is made under a new protocol.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tandem {
+
+// Covers all that boxes must agree on: frames, the map, what is stored, and what replaying a log yields. A cluster
+// runs one protocol, which its map names and only `tandem upgrade` raises.
+using Protocol = std::uint32_t;
+
+constexpr Protocol first_rolling_protocol = 6;  // Earlier programs ran only beside their own kind.
+constexpr Protocol newest_protocol = 6;
+
+// A program runs its newest protocol and the one before.
+constexpr bool can_run(Protocol newest_of_program, Protocol of_cluster) {
+    return of_cluster >= first_rolling_protocol && of_cluster <= newest_of_program &&
+           of_cluster + 1 >= newest_of_program;
+}
+
+std::string_view program_version();
+
+}  // namespace tandem
