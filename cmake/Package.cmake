@@ -42,6 +42,7 @@ install(TARGETS ${exported} tandem_check_module EXPORT TandemTargets
         RUNTIME DESTINATION lib/tandem COMPONENT sdk)
 install(EXPORT TandemTargets NAMESPACE Tandem:: DESTINATION lib/cmake/Tandem COMPONENT sdk)
 set(package_files ${CMAKE_CURRENT_LIST_DIR}/TandemConfig.cmake ${CMAKE_CURRENT_LIST_DIR}/TandemModule.cmake
+                  ${CMAKE_CURRENT_LIST_DIR}/TandemZones.cmake
                   ${CMAKE_CURRENT_LIST_DIR}/module.exports ${PROJECT_BINARY_DIR}/TandemConfigVersion.cmake)
 install(FILES ${package_files} DESTINATION lib/cmake/Tandem COMPONENT sdk)
 

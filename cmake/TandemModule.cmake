@@ -1,3 +1,5 @@
+include(${CMAKE_CURRENT_LIST_DIR}/TandemZones.cmake)
+
 # tandem_add_module(NAME SOURCE...): builds NAME.so, which `tandem up --module` and `tandem deploy` take.
 # The build fails if the code could behave differently on two boxes.
 function(tandem_add_module name)
@@ -18,6 +20,7 @@ function(tandem_add_unchecked_module name)
     add_library(${name} MODULE ${ARGN})
     set_target_properties(${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
     target_link_libraries(${name} PRIVATE Tandem::sdk Tandem::math)
+    tandem_link_zones(${name})
     tandem_fix_arithmetic(${name})
     # Debug information tells the check which globals are const. A sanitizer's runtime would be a forbidden import.
     target_compile_options(${name} PRIVATE -g2 -gz -fno-sanitize=all
@@ -30,6 +33,7 @@ endfunction()
 function(tandem_add_static_module name)
     add_library(${name} STATIC ${ARGN})
     target_link_libraries(${name} PUBLIC Tandem::sdk)
+    tandem_link_zones(${name})
     tandem_fix_arithmetic(${name})
     target_compile_definitions(${name} PRIVATE TANDEM_MODULE_ENTRY=${name})
 endfunction()

@@ -76,6 +76,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A shard converts states at once and messages on delivery](switching-code.md)
 - [A deploy is checked before the map hears of it](deploys-that-lose-nothing.md)
 - [Enumerators are matched by name, and the compiler supplies the names](enumerators-by-name.md)
+- [Variants, dates, libraries' types and time zones](fields-and-zones.md)
 
 ## Clients and operators
 

@@ -4,10 +4,9 @@
 #include <stdexcept>
 
 #include "tandem/describer.hpp"
+#include "tandem/zone.hpp"
 
 namespace tandem {
-
-using Time = std::chrono::sys_time<std::chrono::microseconds>;
 
 // Valid while the handler runs. A call that is turned down, such as a send to a malformed name, throws
 // std::invalid_argument.
@@ -26,6 +25,9 @@ public:
     [[nodiscard]] std::string_view sender() const { return {node_.sender.data, node_.sender.size}; }
     // Never goes back, and stands still while a handler runs.
     [[nodiscard]] Time now() const { return Time(std::chrono::microseconds(node_.now_us)); }
+    // By its IANA name, such as "Europe/Berlin". The rules are part of the module, and so the same on every box.
+    // NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+    [[nodiscard]] Zone zone(std::string_view name) const { return Zone(name); }
     std::uint64_t random() { return node_.calls->random(&node_); }
 
     // Arrives exactly once, after this process's earlier messages to the same receiver.

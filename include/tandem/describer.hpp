@@ -11,6 +11,8 @@ std::string unit_of() {
     if constexpr (Duration<T> || Time<T>) {
         const std::string fraction = T::period::den == 1 ? "" : "/" + std::to_string(T::period::den);
         return std::to_string(T::period::num) + fraction + (Time<T> ? " s since the epoch" : " s");
+    } else if constexpr (Calendar<T>) {
+        return std::string(SavedAs<T>::calendar_unit);
     } else {
         return {};
     }
@@ -19,6 +21,11 @@ std::string unit_of() {
 class Describer {
 public:
     description::Module& module() { return module_; }
+
+    template <Adapted T>
+    description::TypeId type() requires(!Calendar<T>) {
+        return type<Saved<T>>();
+    }
 
     template <class T>
     description::TypeId type() {

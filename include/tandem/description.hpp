@@ -26,8 +26,9 @@ enum class Kind : std::uint8_t {
     set,        // Any number of distinct parts[0].
     map,        // From parts[0] to parts[1].
     optional,   // Nothing, or parts[0].
-    pair,       // parts[0] and parts[1].
+    tuple,      // Each of the parts. A pair is one too.
     structure,  // Named parts.
+    variant,    // One of the named parts.
 };
 
 struct Part {
@@ -40,7 +41,7 @@ TANDEM_FIELDS(Part, name, type, initial)
 struct Type {
     Kind kind = Kind::boolean;
     std::uint64_t size = 0;
-    std::string name;  // A struct's name, or the unit of a number that is a duration or a time.
+    std::string name;  // A struct's name, or the unit of a number that is a duration, a time or a date.
     std::vector<Part> parts;
 };
 TANDEM_FIELDS(Type, kind, size, name, parts)

@@ -3,8 +3,9 @@
 //
 //   bool, 8-bit integer   one byte               string                  length, bytes
 //   wider integer         varint (zigzag)        vector, deque, set, map count, items
-//   float, double         its bytes              array, pair, struct     items or fields, in order
+//   float, double         its bytes              array, tuple, struct    items or fields, in order
 //   optional              0, or 1 and the value  struct with no fields   one zero byte
+//   variant               its index, the value   with SavedAs            what `save` returns
 //
 // Numbers that are the items of an array, vector, deque or set keep their full width, so they are copied as a block.
 #pragma once
@@ -54,26 +55,37 @@ template <class T>
 void put(abi::Output& out, const T& value);
 
 template <class T>
+void put_item(abi::Output& out, const T& item) {
+    if constexpr (Adapted<T>) {
+        put_item(out, SavedAs<T>::save(item));
+    } else if constexpr (Number<T>) {
+        put_bytes(out, &item, sizeof item);
+    } else {
+        detail::put(out, item);
+    }
+}
+
+template <class T>
 void put_items(abi::Output& out, const T& items) {
     using Item = typename T::value_type;
     if constexpr (NumberBlock<T>) {
         put_bytes(out, items.data(), items.size() * sizeof(Item));
-    } else if constexpr (Number<Item>) {
-        for (const Item& item : items) put_bytes(out, &item, sizeof item);
     } else if constexpr (kind_of<T> == Kind::map) {
         for (const auto& [key, mapped] : items) {
             detail::put(out, key);
             detail::put(out, mapped);
         }
     } else {
-        for (const auto& item : items) detail::put<Item>(out, item);
+        for (const auto& item : items) put_item<Item>(out, item);
     }
 }
 
 template <class T>
 void put(abi::Output& out, const T& value) {
     constexpr Kind kind = kind_of<T>;
-    if constexpr (kind == Kind::boolean || kind == Kind::floating || (Number<T> && sizeof(T) == 1)) {
+    if constexpr (Adapted<T>) {
+        detail::put(out, SavedAs<T>::save(value));
+    } else if constexpr (kind == Kind::boolean || kind == Kind::floating || (Number<T> && sizeof(T) == 1)) {
         put_bytes(out, &value, sizeof value);
     } else if constexpr (kind == Kind::signed_integer) {
         put_varint(out, zigzag(plain(value)));
@@ -82,9 +94,11 @@ void put(abi::Output& out, const T& value) {
     } else if constexpr (kind == Kind::optional) {
         detail::put(out, value.has_value());
         if (value) detail::put(out, *value);
-    } else if constexpr (kind == Kind::pair) {
-        detail::put(out, value.first);
-        detail::put(out, value.second);
+    } else if constexpr (kind == Kind::tuple) {
+        std::apply([&](const auto&... elements) { (detail::put(out, elements), ...); }, value);
+    } else if constexpr (kind == Kind::variant) {
+        put_varint(out, value.index());
+        std::visit([&](const auto& alternative) { detail::put(out, alternative); }, value);
     } else if constexpr (kind == Kind::structure) {
         // No value is empty, so a count can never exceed the bytes that follow it.
         if constexpr (std::is_empty_v<T>) detail::put(out, false);
@@ -149,9 +163,32 @@ private:
 template <class T>
 void get(Input& in, T& value);
 
+// `get_saved(in, saved)` reads what `save` returned.
+template <Adapted T, class Get>
+void get_adapted(Input& in, T& value, Get get_saved) {
+    Saved<T> saved{};
+    get_saved(in, saved);
+    try {
+        if (in.ok()) value = SavedAs<T>::load(std::move(saved));
+    } catch (const std::bad_alloc&) {
+        throw;
+    } catch (const std::exception&) {
+        in.fail();
+    }
+}
+
+template <class T, std::size_t... Index>
+void get_alternative(Input& in, T& variant, std::index_sequence<Index...> /*indices*/) {
+    const std::uint64_t index = in.varint();
+    if (index >= sizeof...(Index)) return in.fail();
+    ((index == Index ? detail::get(in, variant.template emplace<Index>()) : void()), ...);
+}
+
 template <class T>
 void get_item(Input& in, T& item) {
-    if constexpr (Number<T>) {
+    if constexpr (Adapted<T>) {
+        get_adapted(in, item, &get_item<Saved<T>>);
+    } else if constexpr (Number<T>) {
         in.copy_to(&item, sizeof item);
     } else {
         detail::get(in, item);
@@ -180,7 +217,7 @@ void get_items(Input& in, T& items) {
         if constexpr (!is_array<T>) items.resize(in.count(sizeof(Item)));
         in.copy_to(items.data(), items.size() * sizeof(Item));
     } else if constexpr (is_array<T>) {
-        for (Item& item : items) detail::get(in, item);
+        for (Item& item : items) get_item(in, item);
     } else {
         items.clear();
         for (std::size_t count = in.count(1); count > 0 && in.ok(); --count) append_item(in, items);
@@ -190,7 +227,9 @@ void get_items(Input& in, T& items) {
 template <class T>
 void get(Input& in, T& value) {
     constexpr Kind kind = kind_of<T>;
-    if constexpr (std::is_same_v<T, bool>) {
+    if constexpr (Adapted<T>) {
+        get_adapted(in, value, &detail::get<Saved<T>>);
+    } else if constexpr (std::is_same_v<T, bool>) {
         value = in.flag();
     } else if constexpr (kind == Kind::boolean || kind == Kind::floating || (Number<T> && sizeof(T) == 1)) {
         in.copy_to(&value, sizeof value);
@@ -205,9 +244,10 @@ void get(Input& in, T& value) {
     } else if constexpr (kind == Kind::optional) {
         value.reset();
         if (in.flag()) detail::get(in, value.emplace());
-    } else if constexpr (kind == Kind::pair) {
-        detail::get(in, value.first);
-        detail::get(in, value.second);
+    } else if constexpr (kind == Kind::tuple) {
+        std::apply([&](auto&... elements) { (detail::get(in, elements), ...); }, value);
+    } else if constexpr (kind == Kind::variant) {
+        get_alternative(in, value, std::make_index_sequence<std::variant_size_v<T>>());
     } else if constexpr (kind == Kind::structure) {
         if (std::is_empty_v<T> && in.flag()) in.fail();
         for_each_field<T>([&](const auto& field) { detail::get(in, value.*field.member); });

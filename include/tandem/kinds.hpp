@@ -7,15 +7,20 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "tandem/description.hpp"
 #include "tandem/names.hpp"
+#include "tandem/saved_as.hpp"
 
 namespace tandem::detail {
 
 using description::Kind;
+
+TANDEM_FIELDS(std::monostate)
 
 template <class T, template <class...> class Template>
 inline constexpr bool is_a = false;
@@ -32,7 +37,8 @@ concept Duration = is_a<T, std::chrono::duration>;
 template <class T>
 concept Time = is_a<T, std::chrono::time_point>;
 template <class T>
-concept Number = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> || Duration<T> || Time<T>;
+concept Number = !Adapted<T> &&
+                 ((std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> || Duration<T> || Time<T>);
 
 // The plain number that stands for a Number. It has the same bytes.
 template <Number T>
@@ -71,8 +77,9 @@ constexpr void explain_refusal() {
     static_assert(!std::is_array_v<T>, "Tandem cannot save a C array. Use std::array.");
     static_assert(!std::is_const_v<T>, "Tandem cannot restore a const member. Drop the const, or make it static.");
     static_assert(explained,
-                  "Tandem cannot save this type. Give a struct TANDEM_FIELDS, or use a number, bool, enum, string, "
-                  "duration, time, or std::array, vector, deque, map, set, optional or pair.");
+                  "Tandem cannot save this type. Give a struct TANDEM_FIELDS, give another's type tandem::SavedAs, "
+                  "or use a number, bool, enum, string, duration, time, date, or std::array, vector, deque, map, set, "
+                  "optional, pair, tuple or variant.");
 }
 
 // Only a container's items are saved, so nothing else about it may differ from one to the next.
@@ -92,6 +99,9 @@ constexpr Kind classify() {
     if constexpr (std::is_const_v<T>) {
         explain_refusal<T>();
         return Kind::boolean;
+    } else if constexpr (Adapted<T>) {
+        static_assert(!HasFields<T>, "Give this type TANDEM_FIELDS or tandem::SavedAs, but not both.");
+        return classify<Saved<T>>();
     } else if constexpr (std::is_same_v<T, bool>) {
         return Kind::boolean;
     } else if constexpr (Number<T>) {
@@ -115,8 +125,11 @@ constexpr Kind classify() {
         return Kind::map;
     } else if constexpr (is_a<T, std::optional>) {
         return Kind::optional;
-    } else if constexpr (is_a<T, std::pair>) {
-        return Kind::pair;
+    } else if constexpr (is_a<T, std::pair> || is_a<T, std::tuple>) {
+        static_assert(std::tuple_size_v<T> != 0, "Tandem cannot save a tuple of no elements.");
+        return Kind::tuple;
+    } else if constexpr (is_a<T, std::variant>) {
+        return Kind::variant;
     } else if constexpr (HasFields<T>) {
         return Kind::structure;
     } else {
@@ -130,9 +143,46 @@ inline constexpr Kind kind_of = classify<T>();
 
 template <class T>
 constexpr std::uint64_t size_of() {
+    if constexpr (Calendar<T>) return sizeof(Saved<T>);
     if constexpr (Number<T>) return sizeof(T);
     if constexpr (is_array<T>) return std::tuple_size<T>::value;
     return 0;
+}
+
+// What JSON calls an alternative of a variant, and what a deploy matches it by. A number that widens keeps its name.
+template <class T>
+constexpr std::string_view name_as_alternative() {
+    if constexpr (Calendar<T>) {
+        return SavedAs<T>::calendar_unit;
+    } else if constexpr (Adapted<T>) {
+        return name_as_alternative<Saved<T>>();
+    } else if constexpr (HasFields<T>) {
+        return name_of<T>;
+    } else if constexpr (std::is_enum_v<T>) {
+        return qualified_name<T>().substr(qualified_name<T>().rfind(':') + 1);
+    } else if constexpr (Duration<T> || Time<T>) {
+        return Time<T> ? "time" : "duration";
+    } else {
+        constexpr std::array by_kind{"bool", "int", "uint",     "float", "string", "list",   "list",
+                                     "list", "map", "optional", "tuple", "",       "variant"};
+        return by_kind.at(static_cast<std::size_t>(kind_of<T>));
+    }
+}
+
+template <class... Alternatives, class Visitor>
+constexpr void for_each_alternative(Tag<std::variant<Alternatives...>> /*variant*/, Visitor&& visit) {
+    constexpr auto count = [](std::string_view name) {
+        return (int{name == name_as_alternative<Alternatives>()} + ...);
+    };
+    static_assert(((count(name_as_alternative<Alternatives>()) == 1) && ...),
+                  "Tandem could not tell two alternatives of this variant apart in JSON or across a deploy. "
+                  "Wrap each in a struct with a name of its own.");
+    (visit(name_as_alternative<Alternatives>(), Tag<Alternatives>{}), ...);
+}
+
+template <template <class...> class Tuple, class... Elements, class Visitor>
+constexpr void for_each_element(Tag<Tuple<Elements...>> /*tuple*/, Visitor&& visit) {
+    (visit("", Tag<Elements>{}), ...);
 }
 
 // Calls `visit(name, Tag<Part>{})` for each type that a T is made of.
@@ -144,9 +194,10 @@ constexpr void for_each_part(Visitor&& visit) {
     } else if constexpr (kind == Kind::map) {
         visit("", Tag<typename T::key_type>{});
         visit("", Tag<typename T::mapped_type>{});
-    } else if constexpr (kind == Kind::pair) {
-        visit("", Tag<typename T::first_type>{});
-        visit("", Tag<typename T::second_type>{});
+    } else if constexpr (kind == Kind::tuple) {
+        for_each_element(Tag<T>{}, visit);
+    } else if constexpr (kind == Kind::variant) {
+        for_each_alternative(Tag<T>{}, visit);
     } else if constexpr (kind == Kind::array || kind == Kind::list || kind == Kind::set || kind == Kind::optional) {
         visit("", Tag<typename T::value_type>{});
     }
@@ -192,7 +243,9 @@ constexpr void for_each_batch(Visitor&& visit, std::index_sequence<Batch...> /*b
 template <class T, class... Enclosing>
 constexpr std::uint64_t shape_of() {
     ShapeHash hash;
-    if constexpr ((std::is_same_v<T, Enclosing> || ...)) {  // A type that holds itself, such as a tree.
+    if constexpr (Adapted<T> && !Calendar<T>) {
+        return shape_of<Saved<T>, Enclosing...>();
+    } else if constexpr ((std::is_same_v<T, Enclosing> || ...)) {  // A type that holds itself, such as a tree.
         (hash.add(std::is_same_v<T, Enclosing>), ...);
     } else {
         hash.add(static_cast<std::uint64_t>(kind_of<T>));
@@ -202,6 +255,7 @@ constexpr std::uint64_t shape_of() {
                 hash.add(static_cast<std::uint64_t>(number));
             }
         }
+        if constexpr (Calendar<T>) hash.add(SavedAs<T>::calendar_unit);
         if constexpr (std::is_enum_v<T>) {
             for_each_batch<T>([&](auto batch) { hash.add(shape_of_batch<T, batch()>); }, Batches());
         }

@@ -18,6 +18,7 @@ namespace tandem {
 struct TestOptions {
     std::uint64_t seed = 1;  // Decides the network's and disks' delays, and ctx.random().
     int boxes = 5;
+    std::optional<Time> start{};  // What now() is once the cluster has started. By default, a fixed day in 2027.
 };
 
 class TestCluster {
@@ -47,6 +48,9 @@ public:
     void run_for(std::chrono::microseconds time);
     // Waits until every input is saved, then sets all clocks forward: far quicker than running for days.
     void skip(std::chrono::microseconds time);
+
+    // What a handler that ran at this moment would get from ctx.now().
+    [[nodiscard]] Time now() const;
 
     // Boxes are numbered from 0.
     int primary_of(std::string_view process);

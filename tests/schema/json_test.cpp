@@ -171,6 +171,17 @@ TEST_F(Json, MutatedTextIsJudgedAsBoostJudgesItAndNeverYieldsABadMessage) {
     EXPECT_GT(accepted_count, 50);
 }
 
+bool has_only_known_values(const Everything& value) {
+    const auto is_in_calendar = [](auto date) { return date.ok() || SavedAs<decltype(date)>::save(date) == 0; };
+    const auto is_known = [](const auto& choice) {
+        return !std::holds_alternative<Mode>(choice) || std::get<Mode>(choice) <= Mode::on;
+    };
+    const auto is_dated = [&](const auto& item) { return is_in_calendar(item.first) && is_in_calendar(item.second); };
+    const std::chrono::year_month month = value.months[0];
+    return value.mode <= Mode::on && std::get<Mode>(value.three) <= Mode::on && is_in_calendar(month) &&
+           std::ranges::all_of(value.choices, is_known) && std::ranges::all_of(value.by_date, is_dated);
+}
+
 TEST_F(Json, MutatedBytesPassValidationExactlyWhenTheModuleCanDecodeThem) {
     std::mt19937 random(2);
     int accepted_count = 0;
@@ -179,7 +190,7 @@ TEST_F(Json, MutatedBytesPassValidationExactlyWhenTheModuleCanDecodeThem) {
         const bool valid = !validate_input(schema, schema.processes()[0], bytes);
         out.clear();
         const std::optional<Everything> decoded = decode_message<Everything>(bytes);
-        ASSERT_EQ(valid, decoded && decoded->mode <= Mode::on) << round;
+        ASSERT_EQ(valid, decoded && has_only_known_values(*decoded)) << round;
         ASSERT_EQ(decoded.has_value(), !message_to_json(schema, bytes, out)) << round;
         ASSERT_TRUE(decoded ? boost_accepts(out.view()) : out.empty()) << out.view();
         accepted_count += valid ? 1 : 0;

@@ -52,9 +52,13 @@ struct Everything {
     std::optional<std::int32_t> maybe;
     std::pair<std::string, std::uint16_t> both;
     Tree tree;
+    std::tuple<std::int32_t, std::string, Mode> three;
+    std::vector<std::variant<std::monostate, Phase, std::int64_t, std::string, Mode>> choices;
+    std::map<std::chrono::year_month_day, std::chrono::month> by_date;
+    std::array<std::chrono::year_month, 1> months{};
 };
 TANDEM_FIELDS(Everything, flag, tiny, big, huge, ratio, mode, text, delay, when, fixed, phases, recent, bits, ids,
-              by_name, by_number, by_phase, maybe, both, tree)
+              by_name, by_number, by_phase, maybe, both, tree, three, choices, by_date, months)
 
 inline Everything filled() {
     return {true,
@@ -76,7 +80,11 @@ inline Everything filled() {
             {{{1, 2}, true}},
             10,
             {"b", 65535},
-            {{{}, {}}}};
+            {{{}, {}}},
+            {-1, "c", Mode::on},
+            {{}, Phase{4, 5}, std::int64_t{-6}, "d", Mode::on},
+            {{std::chrono::year(2028) / 2 / 29, std::chrono::December}},
+            {std::chrono::year(-44) / 3}};
 }
 
 inline constexpr std::string_view filled_json =
@@ -84,7 +92,9 @@ inline constexpr std::string_view filled_json =
     R"("text":"é\"\n","delay":-5,"when":1700000000,"fixed":[-1,2],"phases":[{"amps":-3,"volts":1.1}],)"
     R"("recent":[-4,5],"bits":[true,false],"ids":[6,7],"by_name":{"a":-8},"by_number":{"-9":{}},)"
     R"("by_phase":[[{"amps":1,"volts":2},true]],"maybe":10,"both":["b",65535],)"
-    R"("tree":{"children":[{"children":[]},{"children":[]}]}})";
+    R"("tree":{"children":[{"children":[]},{"children":[]}]},"three":[-1,"c",1],)"
+    R"("choices":[{"monostate":{}},{"Phase":{"amps":4,"volts":5}},{"int":-6},{"string":"d"},{"Mode":1}],)"
+    R"("by_date":{"2028-02-29":12},"months":["-0044-03"]})";
 
 // One process, "p", with this state and these messages.
 template <class State, class... Messages>

@@ -1,5 +1,5 @@
 # Takes the examples out of the manual, so that they are built and run exactly as they are shown.
-foreach(page writing-processes deploying)
+foreach(page writing-processes deploying money time)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/${page}.md)
     file(READ ${PROJECT_SOURCE_DIR}/docs/${page}.md text)
     string(APPEND manual "${text}")
@@ -16,7 +16,7 @@ endfunction()
 example_with("struct Silence" meters)
 example_with("keep_output_for" keeping)
 example_with("struct MeterV1" upgraded)
-example_with("TEST" test)
+example_with("TEST.Meter" test)
 
 # The later examples leave out what the first has shown.
 string(REGEX REPLACE "TANDEM_MODULE.*" "" types "${meters}")
@@ -35,3 +35,20 @@ foreach(example meters keeping upgraded)
     tandem_add_module(manual_${example} ${examples}/${example}.cpp)
     add_dependencies(test_kit_test manual_${example})
 endforeach()
+
+# A page that shows a whole module, which has the process `type`, and then a test of it.
+function(whole_example name type)
+    example_with("struct ${type}" module)
+    example_with("TEST.${type}" test)
+    string(REGEX REPLACE "TANDEM_MODULE.*" "" types "${module}")
+    file(GENERATE OUTPUT ${examples}/${name}.cpp CONTENT "${module}")
+    file(GENERATE OUTPUT ${examples}/${name}_test.cpp
+         CONTENT "#include <gtest/gtest.h>\n#include <tandem/test_kit.hpp>\n${types}${test}")
+    tandem_add_static_module(tested_${name} ${examples}/${name}.cpp)
+    tandem_add_module(manual_${name} ${examples}/${name}.cpp)
+    target_sources(test_kit_test PRIVATE ${examples}/${name}_test.cpp)
+    target_link_libraries(test_kit_test PRIVATE tested_${name})
+    add_dependencies(test_kit_test manual_${name})
+endfunction()
+whole_example(billing Customer)
+whole_example(shops Shop)

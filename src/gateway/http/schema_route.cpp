@@ -5,6 +5,7 @@
 #include <boost/json/value.hpp>
 
 #include "gateway/http/routes.hpp"
+#include "module/schema/calendar.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -43,8 +44,10 @@ public:
                 return fmt::format("map<{}, {}>", part(0), part(1));
             case Kind::optional:
                 return fmt::format("optional<{}>", part(0));
-            case Kind::pair:
-                return fmt::format("pair<{}, {}>", part(0), part(1));
+            case Kind::tuple:
+                return spell_parts(type.parts.size() == 2 ? "pair" : "tuple", type);
+            case Kind::variant:
+                return spell_parts("variant", type);
             case Kind::structure:
                 break;
         }
@@ -53,7 +56,18 @@ public:
     }
 
 private:
+    // An alternative's name is given where it is not its type's.
+    std::string spell_parts(std::string_view kind, const schema::Type& type) {
+        std::vector<std::string> parts;
+        for (const auto& part : type.parts) {
+            const std::string spelt = spell(part.type);
+            parts.push_back(part.name.empty() || part.name == spelt ? spelt : part.name + ": " + spelt);
+        }
+        return fmt::format("{}<{}>", kind, fmt::join(parts, ", "));
+    }
+
     static std::string spell_number(std::string_view kind, const schema::Type& type) {
+        if (schema::is_calendar(type)) return type.name;
         return fmt::format("{}{}{}", kind, 8 * type.size, type.name.empty() ? "" : " (" + type.name + ")");
     }
 

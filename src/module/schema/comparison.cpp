@@ -52,6 +52,7 @@ private:
         }
         if (!visited_.emplace(from_id, to_id).second) return;
         if (to.kind == Kind::structure) return compare_fields(from, to, place.path);
+        if (to.kind == Kind::variant) return compare_alternatives(from, to, place);
         for (std::size_t part = 0; part < to.parts.size(); ++part) {
             compare(from.parts[part].type, to.parts[part].type, {place.path + "[]", place.field});
         }
@@ -72,6 +73,19 @@ private:
         for (const auto& field : from.parts) {
             if (find_field(to, field.name) != nullptr || is_dropped(drops_, from, field.name)) continue;
             note(Effect::loss, place_of(field), "is removed");
+        }
+    }
+
+    void compare_alternatives(const Type& from, const Type& to, const Place& place) {
+        for (const auto& earlier : from.parts) {
+            if (const auto* const later = find_field(to, earlier.name)) {
+                compare(earlier.type, later->type, {place.path + "." + earlier.name, place.field});
+            } else {
+                note(Effect::loss, place, "can no longer be " + earlier.name);
+            }
+        }
+        for (const auto& later : to.parts) {
+            if (find_field(from, later.name) == nullptr) note(Effect::none, place, "can now be " + later.name);
         }
     }
 

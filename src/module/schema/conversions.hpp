@@ -13,6 +13,7 @@ inline bool converts(const Type& from, const Type& to) {
     if (is_integer(from) && is_integer(to)) return lowest(to) <= lowest(from) && highest(to) >= highest(from);
     if (to.kind == Kind::list) return is_sequence(from);
     if (from.kind != to.kind) return false;
+    if (to.kind == Kind::tuple) return to.parts.size() == from.parts.size();
     return from.kind == Kind::floating ? to.size >= from.size : to.size == from.size;
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "module/schema/calendar.hpp"
 #include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
@@ -87,6 +88,8 @@ private:
             const std::uint64_t bits = by_name ? number_named(*named, json_.string()) : integer(type);
             require_enumerator(*named, bits);
             write_integer(out_, type, width, bits);
+        } else if (is_integer(type) && is_calendar(type)) {
+            write_integer(out_, type, width, calendar(type));
         } else if (is_integer(type)) {
             write_integer(out_, type, width, integer(type));
         } else if (type.kind == Kind::floating) {
@@ -103,8 +106,10 @@ private:
             const bool present = json_.peek() != JsonKind::null;
             write_raw(out_, present);
             present ? value(type.parts[0].type, Width::compact) : json_.null();
-        } else if (type.kind == Kind::pair) {
-            two_items(type);
+        } else if (type.kind == Kind::tuple) {
+            elements(type);
+        } else if (type.kind == Kind::variant) {
+            variant(type);
         } else {
             collection(type);
         }
@@ -131,6 +136,32 @@ private:
             throw BadValue(fmt::format("{} is out of range ({} to {})", shortened(text), lowest(type), highest(type)));
         }
         return *bits;
+    }
+
+    std::uint64_t calendar(const Type& type) {
+        if (is_date(type)) {
+            expect(JsonKind::string, type);
+            return parse_date(type, json_.string());
+        }
+        const std::uint64_t bits = integer(type);
+        require_in_calendar(type, bits);
+        return bits;
+    }
+
+    void variant(const Type& type) {
+        expect(JsonKind::object, type);
+        const auto mistake = [&] {
+            return BadValue(fmt::format("expected exactly one of these members: {}", names_in(type.parts)));
+        };
+        const description::Part* held = nullptr;
+        json_.object([&](std::string_view key) {
+            if (std::exchange(held, find_field(type, key)) != nullptr || held == nullptr) throw mistake();
+            write_alternative(out_, type, *held);
+            path_.enter(held->name);
+            value(held->type, Width::compact);
+            path_.leave();
+        });
+        if (held == nullptr) throw mistake();
     }
 
     void floating(const Type& type) {
@@ -187,19 +218,21 @@ private:
         if (out_.size() - start_ > largest_encoding) throw BadValue("the message is too large once defaults fill it");
     }
 
-    // A pair, or one entry of a map.
-    void two_items(const Type& type, std::set<std::string>* keys = nullptr) {
+    // A tuple, or one entry of a map.
+    void elements(const Type& type, std::set<std::string>* keys = nullptr) {
         expect(JsonKind::array, type);
         std::size_t count = 0;
         json_.array([&] {
-            if (count == 2) throw BadValue("expected 2 items, found more");
+            if (count == type.parts.size()) throw BadValue(fmt::format("expected {} items, found more", count));
             const std::size_t start = out_.size();
             path_.enter(count);
             value(type.parts[count].type, Width::compact);
             if (count++ == 0 && keys != nullptr) require_new(*keys, start);
             path_.leave();
         });
-        if (count != 2) throw BadValue(fmt::format("expected 2 items, found {}", count));
+        if (count != type.parts.size()) {
+            throw BadValue(fmt::format("expected {} items, found {}", type.parts.size(), count));
+        }
     }
 
     void collection(const Type& type) {
@@ -221,7 +254,7 @@ private:
         json_.array([&] {
             const std::size_t start = out_.size();
             path_.enter(count++);
-            type.kind == Kind::map ? two_items(type, &keys) : value(type.parts[0].type, Width::full);
+            type.kind == Kind::map ? elements(type, &keys) : value(type.parts[0].type, Width::full);
             if (type.kind == Kind::set) require_new(keys, start);
             path_.leave();
         });
@@ -250,7 +283,9 @@ private:
     }
 
     [[nodiscard]] std::uint64_t integer_key(TypeId id, std::string_view key) const {
+        if (is_date(schema_.type(id))) return parse_date(schema_.type(id), key);
         const std::optional<std::uint64_t> bits = integer_in_range(key, schema_.type(id));
+        if (bits && is_calendar(schema_.type(id))) require_in_calendar(schema_.type(id), *bits);
         if (const Enum* const named = schema_.enum_of(id)) {
             if (!bits) return number_named(*named, key);
             require_enumerator(*named, *bits);

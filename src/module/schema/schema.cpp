@@ -23,7 +23,8 @@ bool has_valid_shape(const Type& type) {
     }
     if (type.kind == Kind::array) return parts == 1 && type.size > 0 && type.size < largest_fixed_size;
     if (type.kind == Kind::boolean || type.kind == Kind::text) return parts == 0;
-    if (type.kind == Kind::map || type.kind == Kind::pair) return parts == 2;
+    if (type.kind == Kind::map) return parts == 2;
+    if (type.kind == Kind::tuple || type.kind == Kind::variant) return parts != 0;
     if (is_sequence(type) || type.kind == Kind::optional) return parts == 1;
     return type.kind == Kind::structure;
 }
@@ -76,8 +77,10 @@ std::size_t measure(const std::vector<Type>& types, TypeId id, std::size_t depth
     } else if (type.kind == Kind::array) {
         const TypeId item = type.parts[0].type;
         size = type.size * (is_number(types[item]) ? types[item].size : measure(types, item, depth + 1, sizes));
-    } else if (type.kind == Kind::pair || type.kind == Kind::structure) {
+    } else if (type.kind == Kind::tuple || type.kind == Kind::structure) {
         for (const auto& part : type.parts) size += measure(types, part.type, depth + 1, sizes);
+    } else if (type.kind == Kind::variant) {
+        size = 1 + measure(types, type.parts[0].type, depth + 1, sizes);
     }
     require_sound(size < largest_fixed_size);
     return sizes[id] = std::max<std::size_t>(size, 1);

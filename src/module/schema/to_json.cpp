@@ -1,6 +1,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "module/schema/calendar.hpp"
 #include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/utf8.hpp"
@@ -76,8 +77,12 @@ private:
             out_.append(in_.flag() ? "true" : "false");
         } else if (type.kind == Kind::optional) {
             in_.flag() ? value(type.parts[0].type, Width::compact) : out_.append("null");
-        } else if (type.kind == Kind::pair) {
-            two_items(type);
+        } else if (type.kind == Kind::tuple) {
+            elements(type);
+        } else if (type.kind == Kind::variant) {
+            write_raw(out_, '{');
+            member(read_alternative(in_, type));
+            write_raw(out_, '}');
         } else {
             collection(type);
         }
@@ -87,6 +92,7 @@ private:
     void integer(TypeId id, Width width, std::string_view quote) {
         const Type* type = &schema_.type(id);
         std::uint64_t bits = read_integer(in_, *type, width);
+        if (is_date(*type)) return append_json_string(spell_date(*type, bits), out_);
         if (const Enum* const later = current_enum(id)) {
             const std::optional<std::uint64_t> renumbered = renumber(*schema_.enum_of(id), *later, bits);
             if (!renumbered) return append_json_string(spell_enumerator(*schema_.enum_of(id), bits), out_);
@@ -130,8 +136,8 @@ private:
         path_.leave();
     }
 
-    void two_items(const Type& type) {
-        for (std::size_t place = 0; place < 2; ++place) {
+    void elements(const Type& type) {
+        for (std::size_t place = 0; place < type.parts.size(); ++place) {
             write_raw(out_, place == 0 ? '[' : ',');
             path_.enter(place);
             value(type.parts[place].type, Width::compact);
@@ -156,7 +162,7 @@ private:
             if (type.kind != Kind::map) {
                 value(type.parts[0].type, Width::full);
             } else {
-                as_object ? member(type) : two_items(type);
+                as_object ? member(type) : elements(type);
             }
             path_.leave();
         }

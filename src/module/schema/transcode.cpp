@@ -32,6 +32,8 @@ private:
             out_.append(skip_value(from_, from_id, from_width, in, path_));
         } else if (to.kind == Kind::structure) {
             structure(in, from, to);
+        } else if (to.kind == Kind::variant) {
+            variant(in, from, to);
         } else {
             items(in, from, to);
         }
@@ -66,6 +68,18 @@ private:
         if (!present) return;
         value(in, was_optional ? from.parts[0].type : from_id, was_optional ? Width::compact : from_width,
               to.parts[0].type, Width::compact);
+    }
+
+    void variant(Input& in, const Type& from, const Type& to) {
+        const description::Part& held = read_alternative(in, from);
+        const description::Part* const later = find_field(to, held.name);
+        if (later == nullptr) {
+            throw BadValue(fmt::format("it holds {}, but the variant has only: {}", held.name, names_in(to.parts)));
+        }
+        write_alternative(out_, to, *later);
+        path_.enter(held.name);
+        value(in, held.type, Width::compact, later->type, Width::compact);
+        path_.leave();
     }
 
     void structure(Input& in, const Type& from, const Type& to) {
@@ -123,10 +137,10 @@ private:
         }
     }
 
-    // A pair is walked as a map of one entry.
+    // A tuple is walked as a map of one entry.
     void items(Input& in, const Type& from, const Type& to) {
-        const std::size_t count = from.kind == Kind::pair ? 1 : read_count(in, from);
-        if (to.kind != Kind::array && to.kind != Kind::pair) wire::put_varint(out_, count);
+        const std::size_t count = from.kind == Kind::tuple ? 1 : read_count(in, from);
+        if (to.kind != Kind::array && to.kind != Kind::tuple) wire::put_varint(out_, count);
         if (is_sequence(from) && keeps_bytes(from.parts[0].type, to.parts[0].type)) {
             return out_.append(in.take(count * from_.type(from.parts[0].type).size));
         }

@@ -1,5 +1,6 @@
 #include "module/schema/walk.hpp"
 
+#include "module/schema/calendar.hpp"
 #include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 
@@ -14,10 +15,15 @@ const Enum* enum_to_check(const Schema& schema, TypeId id, const Path& path) {
     return path.origin() == Origin::client ? schema.enum_of(id) : nullptr;
 }
 
+bool is_date_to_check(const Type& type, const Path& path) {
+    return path.origin() == Origin::client && is_calendar(type);
+}
+
 void skip_items(const Schema& schema, const Type& type, Input& in, Path& path) {
     const std::size_t count = read_count(in, type);
     const Type& first = schema.type(type.parts[0].type);
-    if (is_sequence(type) && is_number(first) && enum_to_check(schema, type.parts[0].type, path) == nullptr) {
+    if (is_sequence(type) && is_number(first) && !is_date_to_check(first, path) &&
+        enum_to_check(schema, type.parts[0].type, path) == nullptr) {
         in.take(count * first.size);
         return;
     }
@@ -32,8 +38,8 @@ void skip_items(const Schema& schema, const Type& type, Input& in, Path& path) {
 void skip_parts(const Schema& schema, const Type& type, Input& in, Path& path) {
     if (type.parts.empty() && in.flag()) in.fail();
     for (const auto& part : type.parts) {
-        type.kind == Kind::pair ? path.enter(static_cast<std::size_t>(&part - type.parts.data()))
-                                : path.enter(part.name);
+        type.kind == Kind::tuple ? path.enter(static_cast<std::size_t>(&part - type.parts.data()))
+                                 : path.enter(part.name);
         skip_value(schema, part.type, Width::compact, in, path);
         path.leave();
     }
@@ -90,6 +96,17 @@ void write_floating(Buffer& out, const Type& type, double value) {
     type.size == sizeof(float) ? write_raw(out, static_cast<float>(value)) : write_raw(out, value);
 }
 
+const description::Part& read_alternative(Input& in, const Type& variant) {
+    const std::uint64_t index = in.varint();
+    if (index >= variant.parts.size()) in.fail();
+    require_ok(in);
+    return variant.parts[index];
+}
+
+void write_alternative(Buffer& out, const Type& variant, const description::Part& alternative) {
+    wire::put_varint(out, static_cast<std::uint64_t>(&alternative - variant.parts.data()));
+}
+
 void require_ok(const Input& in) {
     if (!in.ok()) throw BadValue("the bytes are cut short or out of range");
 }
@@ -107,6 +124,7 @@ ByteView skip_value(const Schema& schema, TypeId id, Width width, Input& in, Pat
         // Zero is what a C++ client's field holds until it is set.
         const Enum* const named = bits == 0 ? nullptr : enum_to_check(schema, id, path);
         if (named != nullptr) require_enumerator(*named, bits);
+        if (is_date_to_check(type, path)) require_in_calendar(type, bits);
     } else if (type.kind == Kind::floating) {
         in.take(type.size);
     } else if (type.kind == Kind::boolean) {
@@ -115,8 +133,13 @@ ByteView skip_value(const Schema& schema, TypeId id, Width width, Input& in, Pat
         in.take(in.count(1));
     } else if (type.kind == Kind::optional) {
         if (in.flag()) skip_value(schema, type.parts[0].type, Width::compact, in, path);
-    } else if (type.kind == Kind::pair || type.kind == Kind::structure) {
+    } else if (type.kind == Kind::tuple || type.kind == Kind::structure) {
         skip_parts(schema, type, in, path);
+    } else if (type.kind == Kind::variant) {
+        const description::Part& held = read_alternative(in, type);
+        path.enter(held.name);
+        skip_value(schema, held.type, Width::compact, in, path);
+        path.leave();
     } else {
         skip_items(schema, type, in, path);
     }
@@ -139,6 +162,7 @@ const description::Part* find_field(const Type& structure, std::string_view name
 }
 
 std::string describe(const Type& type) {
+    if (is_calendar(type)) return type.name;
     const std::string unit = type.name.empty() ? "" : " in units of " + type.name;
     switch (type.kind) {
         case Kind::boolean:
@@ -161,8 +185,10 @@ std::string describe(const Type& type) {
             return "map";
         case Kind::optional:
             return "optional";
-        case Kind::pair:
-            return "pair";
+        case Kind::tuple:
+            return type.parts.size() == 2 ? "pair" : fmt::format("tuple of {}", type.parts.size());
+        case Kind::variant:
+            return "variant";
         case Kind::structure:
             break;
     }

@@ -111,6 +111,10 @@ inline std::size_t read_count(Input& in, const Type& type) {
     return type.kind == Kind::array ? type.size : in.count(1);
 }
 
+// The alternative that a variant holds.
+const description::Part& read_alternative(Input& in, const Type& variant);
+void write_alternative(Buffer& out, const Type& variant, const description::Part& alternative);
+
 void require_ok(const Input& in);
 void require_finished(const Input& in);
 

@@ -10,6 +10,8 @@
 namespace tandem::runtime {
 namespace {
 
+constexpr const char* unloadable = "the module refuses a value in the message: its SavedAs::load threw";
+
 // The gateway has seen a deploy go ahead before this shard has. Converting the input back would lose its new fields.
 bool must_await_switch(const ShardState& shard, const request::Input& input) {
     if (shard.prepared == nullptr) return false;
@@ -148,7 +150,7 @@ private:
     void apply() {
         turn_.workspace.reply.clear();
         if (!deliver(turn_, *process_, {Cause::input, {}, input_.message, key_.low, input_.seq})) {
-            return answer(answer::Refused{check_input(turn_, input_).value_or("the message is malformed")});
+            return answer(answer::Refused{check_input(turn_, input_).value_or(unloadable)});
         }
         const ByteView reply = turn_.workspace.reply.view();
         if (input_.seq == 0) {

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 Cluster::Cluster(Options options)
     : options_(std::move(options)),
-      world_(options_.seed, options_.wake_delay, options_.trace),
+      world_(options_.seed, options_.wake_delay, options_.trace, options_.start),
       network_(world_, options_, *this),
       machines_(options_.boxes),
       hosts_(options_.boxes),

@@ -24,6 +24,7 @@ struct Options {
     BoxId zones = 0;                       // The founders are dealt out among so many, in turn.
     std::shared_ptr<const Module> module;  // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
+    WallTime start = World::first_day;                                      // What the clocks show at first.
     Trace trace = Trace::off;
     Instant (*handler_clock)() = nullptr;  // Without one, no handler ever seems slow.
 

@@ -66,12 +66,14 @@ enum class Trace : std::uint8_t { off, events, frames };
 
 class World {
 public:
-    World(std::uint64_t seed, Duration wake_delay, Trace trace)
-        : random_(seed), wake_delay_(wake_delay), trace_(trace) {}
+    static constexpr WallTime first_day{std::chrono::seconds(1'800'000'000)};
+
+    World(std::uint64_t seed, Duration wake_delay, Trace trace, WallTime start)
+        : start_(start), random_(seed), wake_delay_(wake_delay), trace_(trace) {}
 
     [[nodiscard]] Instant now() const { return now_; }
     // What a perfect clock would show.
-    [[nodiscard]] WallTime true_time() const { return first_day + now_.time_since_epoch(); }
+    [[nodiscard]] WallTime true_time() const { return start_ + now_.time_since_epoch(); }
     Random& random() { return random_; }
 
     // For what belongs to no box, such as clients and faults.
@@ -100,11 +102,11 @@ private:
         Thread* thread = nullptr;
         bool operator>(const Turn& other) const { return std::tie(at, order) > std::tie(other.at, other.order); }
     };
-    static constexpr WallTime first_day{std::chrono::seconds(1'800'000'000)};
 
     [[nodiscard]] std::string stamped(std::string_view line) const;
     void add_problem(std::string_view problem);
 
+    WallTime start_;
     Random random_;
     Duration wake_delay_;
     Trace trace_;

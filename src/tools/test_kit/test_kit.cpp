@@ -10,15 +10,22 @@ using namespace std::chrono_literals;
 
 constexpr Duration patience = 60s;
 constexpr int most_boxes = 1000;
+constexpr Duration time_to_start = 2 * patience;
+constexpr std::chrono::sys_days earliest_start = 1971y / 1 / 1;
+constexpr std::chrono::sys_days latest_start = 2100y / 1 / 1;
 
 sim::Options simulator_options(abi::Entry module, const TestOptions& options) {
     if (std::cmp_less(options.boxes, copies_per_shard) || options.boxes > most_boxes) {
         throw std::invalid_argument(fmt::format("a test cluster has {} to {} boxes", copies_per_shard, most_boxes));
     }
+    if (options.start && (*options.start < earliest_start || *options.start >= latest_start)) {
+        throw std::invalid_argument("a test cluster starts between the years 1971 and 2099");
+    }
     return {.seed = options.seed,
             .boxes = static_cast<BoxId>(options.boxes),
             .shards = static_cast<std::uint32_t>(2 * options.boxes),
-            .module = Module::linked(module)};
+            .module = Module::linked(module),
+            .start = options.start ? *options.start - time_to_start : sim::Options().start};
 }
 
 }  // namespace
@@ -99,7 +106,9 @@ private:
 };
 
 TestCluster::TestCluster(abi::Entry module, TestOptions options)
-    : simulation_(std::make_unique<Simulation>(module, options)) {}
+    : simulation_(std::make_unique<Simulation>(module, options)) {
+    if (options.start) skip(*options.start - now());
+}
 
 TestCluster::~TestCluster() = default;
 
@@ -118,6 +127,11 @@ void TestCluster::skip(std::chrono::microseconds time) {
     const Duration step = std::max(time - for_boxes_to_agree, Duration{});
     for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).clock_error += step;
     run_for(time - step);
+}
+
+Time TestCluster::now() const {
+    sim::Cluster& cluster = simulation_->cluster;
+    return cluster.world().true_time() + cluster.machine(0).clock_error;
 }
 
 int TestCluster::primary_of(std::string_view process) {

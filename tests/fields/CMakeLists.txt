@@ -1,0 +1,10 @@
+tandem_test(fields tandem_test_cluster tandem_client tandem_schema UNITS "Zones.*:Dates.*:Variants.*:SavedAs.*")
+tandem_link_zones(fields_test)
+target_compile_definitions(fields_test PRIVATE ZONEINFO="${TANDEM_ZONEINFO}")
+
+foreach(version RANGE 1 2)
+    tandem_add_module(contracts${version} contracts.cpp)
+    target_compile_definitions(contracts${version} PRIVATE VERSION=${version})
+    target_compile_definitions(fields_test PRIVATE CONTRACTS${version}="$<TARGET_FILE:contracts${version}>")
+    add_dependencies(fields_test contracts${version})
+endforeach()
