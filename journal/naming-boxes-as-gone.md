@@ -48,4 +48,5 @@ recovery. Each answer carries it, a client repeats the highest that it has seen,
 
 When the two sides meet, nothing that a removed box says is believed. Before, its map was taken if its version was higher, as it is once that side
 has founded etcd twice, and the recovery would have been undone (read in the code). The removed box sees from its own map whether it went on without
-the others, and since when, and both statuses say so. They give a time and not a list of inputs, since `tandem replay` reads those from its files.
+the others, and since when, and both statuses say so. They give a time, and the command that lists the inputs from then on. The list itself can be as long as a journal, so it is not in the status.
+`tandem inputs` reads the entries without running them, which reaches back past the snapshots, but cannot tell which inputs were refused.

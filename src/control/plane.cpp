@@ -268,6 +268,7 @@ void Control::Plane::turn() {
     const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
     clock_offset_ = agent_.clock_offset();
     const bool may_serve = agent_.may_serve(now) && !began_again_ && !expulsions_.is_expelled();
+    if (may_serve) clock_steps_.note(clock_offset_, now);  // Before that, it may be this box's clock alone.
     in_touch_until_ = may_serve ? now + ClusterTuning().out_of_touch : Instant();
     notice_newest_map();
     desk_.tick(now);
@@ -333,6 +334,7 @@ Surroundings Control::Plane::surroundings(Instant moment) {
     for (const Box& box : store_.seats().boxes()) latest = std::max(latest, box.since);
     return {.clock_error = own_clock() - now(),
             .cluster_clock_behind = std::max(latest - now(), Duration()),
+            .cluster_clock_step = clock_steps_.recent(),
             .log_lines_dropped = os::log_lines_dropped(),
             .seat_trouble = store_.seats().trouble(moment)};
 }

@@ -101,6 +101,7 @@ private:
     std::mutex reports_mutex_;
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;
+    ClockSteps clock_steps_;
     std::atomic<Instant> in_touch_until_{};
     std::vector<std::atomic<Instant>> answered_pings_{std::size_t{std::numeric_limits<BoxId>::max()} + 1};
 };

@@ -7,6 +7,7 @@ namespace tandem {
 namespace {
 
 constexpr std::chrono::seconds far_off{2};
+constexpr std::chrono::seconds longest_unnoticed_cut{15};
 
 std::int64_t seconds(Duration length) {
     return std::chrono::round<std::chrono::seconds>(std::chrono::abs(length)).count();
@@ -21,9 +22,11 @@ std::string second_cluster(const ClusterView& view) {
     }
     return fmt::format(
         "Named as gone, but only cut off: {}. They ran as a second cluster from {:%F %T} UTC, and the inputs that they "
-        "acknowledged from then on are lost. Stop them, see those inputs with `tandem replay NAME --data PATH` there, "
+        "acknowledged from then on are lost. Stop them, list those inputs with `tandem inputs --since {:%FT%T}Z --data "
+        "PATH` on each, "
         "and have them sent again.",
-        fmt::join(names, ", "), fmt::gmtime(seconds(since.time_since_epoch())));
+        fmt::join(names, ", "), fmt::gmtime(seconds(since.time_since_epoch())),
+        fmt::gmtime(seconds((since - longest_unnoticed_cut).time_since_epoch())));
 }
 
 }  // namespace
@@ -47,6 +50,12 @@ std::vector<std::string> site_advice(const ClusterView& view, const std::map<Box
                 fmt::format("The cluster's clock is {} s before a time that it has already recorded. Check the clocks "
                             "of all boxes.",
                             seconds(around.cluster_clock_behind)));
+        }
+        if (box == view.self && std::chrono::abs(around.cluster_clock_step) >= far_off) {
+            lines.push_back(fmt::format(
+                "The cluster's clock has jumped {} s {} within the last hour. Unless that was a correction, check the "
+                "clocks of all boxes.",
+                seconds(around.cluster_clock_step), around.cluster_clock_step > Duration() ? "ahead" : "back"));
         }
     }
     return lines;

@@ -202,6 +202,17 @@ TEST(NamedAsGone, AMajorityThatRanOnIsLeftByClientsAndIsNamedWhenTheTwoMeet) {
     EXPECT_TRUE(comes_to_say(cluster, 4, "only cut off: b0, b1, b2, b3. They ran as a second cluster from 20"));
     EXPECT_TRUE(comes_to_say(cluster, 0, "only cut off: b0"));
     EXPECT_EQ(read_at(cluster, 0), 503);
+
+    const std::string advice = serialize(status_at(cluster, 4).at("advice"));
+    std::vector<std::string> command{"inputs", "--since", advice.substr(advice.find("--since ") + 8, 20)};
+    for (BoxId box = 0; box < 4; ++box) command.insert(command.end(), {"--data", cluster.data(box)});
+    const boost::json::value lost = run_tandem(command).json();  // One line, though four boxes have it.
+    EXPECT_EQ(lost.at("to"), "tally/a");
+    EXPECT_EQ(serialize(lost.at("message")), R"({"type":"Add","body":{"amount":1}})");
+    command[2] = "2100-01-01T00:00:00Z";
+    EXPECT_EQ(run_tandem(command).out, "");
+    command[2] = "yesterday";
+    EXPECT_THAT(run_tandem(command), fails_with("expected a time"));
 }
 
 }  // namespace

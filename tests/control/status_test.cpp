@@ -100,6 +100,18 @@ TEST_F(StatusTest, WrongClocksAndADiskTooFullForEtcdAreNamed) {
     EXPECT_THAT(advice, testing::Not(HasSubstr("should pass")));
 }
 
+TEST_F(StatusTest, AJumpOfTheClustersClockIsNamedForAnHour) {
+    ClockSteps steps;
+    const Instant start;
+    steps.note(5s, start);
+    steps.note(65s, start + 1s);
+    steps.note(65s, start + 59min);
+    figures[0].surroundings.cluster_clock_step = steps.recent();
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("The cluster's clock has jumped 60 s ahead"));
+    steps.note(65s, start + 61min);
+    EXPECT_EQ(steps.recent(), 0s);
+}
+
 TEST_F(StatusTest, WithoutAQuorumItNamesTheMissingBoxesAndTheWayOut) {
     view.quorum = false;
     view.heard[4] = false;

@@ -157,6 +157,8 @@ def clocks(stage: Stage) -> None:
         in_turn(stage, lambda: faults.pause_box(stage, box, 1))
     set_clocks(stage, 60)
     time.sleep(LONG_ENOUGH)
+    surroundings.await_advice(stage, "The cluster's clock has jumped 60 s ahead")
+    stage.expect(stage.metric("clock_seconds") > time.time() + 30, "the metrics hide the cluster's clock")
     set_clocks(stage, -60)
     time.sleep(LONG_ENOUGH)
     with dead(stage, primary(stage)):  # Its successor must run on from the log, which is ahead of every clock.

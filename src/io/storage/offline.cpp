@@ -77,4 +77,14 @@ Holdings read_holdings(const fs::path& data, ShardId shard) {
     return {};
 }
 
+void for_each_logged_entry(const fs::path& data, const std::function<void(const Entry&)>& visit) {
+    for (const Folder& lane : lanes_of(data)) {
+        scan_journal(lane, {.other_shards = true}, [&](const ByShard<Found>& found) {
+            for (const auto& [shard, of_shard] : found) {
+                for_each_entry(of_shard.entries, [&](const Entry& entry, ByteView /*bytes*/) { visit(entry); });
+            }
+        });
+    }
+}
+
 }  // namespace tandem::storage

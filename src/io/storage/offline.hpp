@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "protocol/store.hpp"
 
@@ -10,5 +11,8 @@ namespace tandem::storage {
 // The shard's snapshot and the entries after it, perhaps with repeats. Both are empty if the box has nothing of the
 // shard. Throws if `data` is not a box's data folder.
 Holdings read_holdings(const std::filesystem::path& data, ShardId shard);
+
+// All that the journals hold, also before the snapshots. They come in any order, perhaps with repeats.
+void for_each_logged_entry(const std::filesystem::path& data, const std::function<void(const Entry&)>& visit);
 
 }  // namespace tandem::storage

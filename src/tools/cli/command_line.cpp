@@ -366,6 +366,14 @@ private:
             ->type_name("PATH")
             ->allow_extra_args(false);
         replay.add_flag("--run-faults", replay_.run_faults, "Also run an event that crashed, for a debugger to catch");
+        CLI::App& inputs = command(app_, "inputs", "List the inputs that a box's journal still holds",
+                                   [this] { return cli::list_inputs(replay_.data, inputs_since_); });
+        inputs.add_option("--since", inputs_since_, "In UTC, such as 2027-01-15T08:00:00Z")
+            ->required()
+            ->type_name("TIME");
+        inputs.add_option("--data", replay_.data, "A box's data folder; may be repeated")
+            ->required()
+            ->type_name("PATH");
         command(app_, "bench", "Load a cluster, inject a fault and check every answer", nullptr);  // Run by main.
 
         heading_ = "";  // Hides those that only Tandem itself runs.
@@ -381,6 +389,7 @@ private:
                   "tandem"};
     std::map<const CLI::App*, std::function<int()>> actions_;
     std::string heading_;
+    std::string inputs_since_;
 
     SessionOptions session_;
     UpOptions up_;

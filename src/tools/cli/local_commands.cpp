@@ -17,6 +17,8 @@
 #include "io/config/founding_mark.hpp"
 #include "tools/cli/supervisor.hpp"
 #include "tools/cli/terminal.hpp"
+#include "tools/replay/logged_inputs.hpp"
+#include "tools/replay/narrator.hpp"
 #include "tools/replay/replay.hpp"
 #include "tools/scaffold/scaffold.hpp"
 
@@ -138,6 +140,18 @@ int new_project(const std::filesystem::path& folder, bool json) {
         say_json({{"project", std::filesystem::absolute(folder).string()}});
     } else {
         say("Wrote a project. {} says how to build, test and run it.", (folder / "README.md").string());
+    }
+    return EXIT_SUCCESS;
+}
+
+int list_inputs(const std::vector<std::filesystem::path>& data, const std::string& since) {
+    std::tm fields{};
+    const char* const rest = ::strptime(since.c_str(), "%Y-%m-%dT%H:%M:%SZ", &fields);
+    if (rest == nullptr || *rest != '\0')
+        throw std::runtime_error("--since: expected a time in UTC, such as 2027-01-15T08:00:00Z");
+    const WallTime from(std::chrono::seconds(::timegm(&fields)));
+    if (const WallTime complete = list_logged_inputs(data, from, say_line); complete > from) {
+        complain(fmt::format("the journals may lack inputs from before {}", time_text(complete)));
     }
     return EXIT_SUCCESS;
 }

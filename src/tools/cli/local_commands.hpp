@@ -15,6 +15,7 @@ struct ReplayArguments {
     bool run_faults = false;
 };
 int replay(const ReplayArguments& arguments, const std::filesystem::path& cluster_file, bool json);
+int list_inputs(const std::vector<std::filesystem::path>& data, const std::string& since);
 
 int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json);
 

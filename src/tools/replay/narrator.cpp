@@ -19,20 +19,9 @@ namespace {
 constexpr std::size_t longest_text = 400;
 constexpr std::size_t most_changes_as_text = 20;
 
-std::string json_string(std::string_view text) {
-    Buffer json;
-    schema::append_json_string(text, json);
-    return std::string(json.view());
-}
-
 std::string shortened(std::string_view text) {
     if (text.size() <= longest_text) return std::string(text);
     return fmt::format("{}... ({} bytes)", text.substr(0, longest_text), text.size());
-}
-
-std::string time_text(WallTime time) {
-    const auto second = std::chrono::floor<std::chrono::seconds>(time);
-    return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(second.time_since_epoch().count()), (time - second).count());
 }
 
 std::string state_json(const runtime::Process* process) {
@@ -46,6 +35,17 @@ std::string state_json(const runtime::Process* process) {
 }
 
 }  // namespace
+
+std::string json_string(std::string_view text) {
+    Buffer json;
+    schema::append_json_string(text, json);
+    return std::string(json.view());
+}
+
+std::string time_text(WallTime time) {
+    const auto second = std::chrono::floor<std::chrono::seconds>(time);
+    return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(second.time_since_epoch().count()), (time - second).count());
+}
 
 void Narrator::begin() {
     say_state("begin", shard_.position == Position{} ? "At the beginning" : "In the latest snapshot");

@@ -10,6 +10,9 @@ extern "C" void tandem_replay_event(std::uint64_t number);
 
 namespace tandem {
 
+std::string json_string(std::string_view text);
+std::string time_text(WallTime time);
+
 class Narrator final : public runtime::Observer {
 public:
     Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Programs& programs)

@@ -1,0 +1,110 @@
+#include "tools/replay/logged_inputs.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "cluster/map/map_codec.hpp"
+#include "control/map_journal.hpp"
+#include "io/storage/offline.hpp"
+#include "module/module.hpp"
+#include "module/schema/json.hpp"
+#include "module/stored_file.hpp"
+#include "protocol/input_notes.hpp"
+#include "protocol/requests.hpp"
+#include "tools/replay/narrator.hpp"
+
+namespace tandem {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Journals {
+public:
+    explicit Journals(WallTime since) : since_(since) {}
+
+    void read(const fs::path& data) {
+        storage::for_each_logged_entry(data, [&](const Entry& entry) {
+            Start& start = starts_[entry.shard];
+            start = std::min(start, {entry.position.index, entry.time});
+            if (entry.time >= since_) events_.try_emplace({entry.time, entry.shard, entry.position}, entry.events);
+        });
+        const MapPtr map = decode_map(read_journaled_map(data));
+        if (!map) return;
+        for (const std::string& name : map->modules.known) {
+            const auto file = modules_.contains(name) ? std::nullopt : read_stored_module(data / "modules", name);
+            if (file) modules_.emplace(name, Module::load(copy_to_memory(*file)));
+        }
+    }
+
+    [[nodiscard]] WallTime complete_from() const {
+        WallTime from = since_;
+        for (const auto& [shard, start] : starts_) {
+            if (start.index > LogIndex{1}) from = std::max(from, start.time);
+        }
+        return from;
+    }
+
+    void list(const std::function<void(std::string_view)>& say) {
+        Buffer scratch;
+        for (const auto& [place, packed] : events_) {
+            const auto on_request = [&, time = std::get<WallTime>(place)](const event::Request& request) {
+                wire::Reader payload(request.payload);
+                if (payload.varint() != wire::tag_of<request::Any, request::Input>) return;
+                const auto input = payload.get<request::Input>();
+                InputNotes notes;
+                if (!payload.ok() || !notes.read(payload.rest()) || input.message.empty()) return;
+                if (!notes.producer.empty()) producers_.try_emplace(input.producer, notes.producer);
+                if (listed_.emplace(input.process, input.producer, input.seq).second) say(line_of(input, time));
+            };
+            wire::for_each_frame<event::Any>(unpack_events(packed, scratch).value_or(""),
+                                             wire::Overloaded{on_request, [](const auto& /*other*/) {}});
+        }
+    }
+
+private:
+    struct Start {
+        LogIndex index{~std::uint64_t{0}};
+        WallTime time;
+        friend auto operator<=>(const Start&, const Start&) = default;
+    };
+
+    // A producer's name is logged only with its first input to a process.
+    [[nodiscard]] std::string line_of(const request::Input& input, WallTime time) const {
+        std::string line = fmt::format(R"({{"time":"{}","to":{},"message":{})", time_text(time),
+                                       json_string(input.process), message_json(input.message));
+        if (input.seq == 0) return line + "}";
+        const auto name = producers_.find(input.producer);
+        return fmt::format(R"({},"producer":{},"seq":{}}})", line,
+                           name == producers_.end() ? "null" : json_string(name->second), input.seq);
+    }
+
+    [[nodiscard]] std::string message_json(ByteView message) const {
+        for (const auto& [name, module] : modules_) {
+            Buffer json;
+            if (!schema::message_to_json(module->schema(), message, json)) return std::string(json.view());
+        }
+        return "null";
+    }
+
+    WallTime since_;
+    std::map<ShardId, Start> starts_;  // Each shard's earliest entry.
+    // By time first, so that a process's inputs stay in order where its shard has split.
+    std::map<std::tuple<WallTime, ShardId, Position>, std::string> events_;
+    std::map<std::string, std::shared_ptr<const Module>> modules_;
+    std::map<ProducerId, std::string> producers_;
+    std::set<std::tuple<std::string, ProducerId, std::uint64_t>> listed_;
+};
+
+}  // namespace
+
+WallTime list_logged_inputs(const std::vector<fs::path>& data_folders, WallTime since,
+                            const std::function<void(std::string_view)>& say) {
+    Journals journals(since);
+    for (const fs::path& data : data_folders) journals.read(data);
+    journals.list(say);
+    return journals.complete_from();
+}
+
+}  // namespace tandem
