@@ -11,7 +11,7 @@ misses 90 records, and believes 90 that never happened. After older disks the cl
 | The shard's term | A cluster on older disks uses the same terms again |
 | **The time at which the term began, kept by each output that grows in it** | Chosen. Every way of going back begins a new term at a new time |
 
-That time is an *era*. An output keeps the first record of each of its last 32, so they travel with the process through a backup or a split. A reader keeps the
+That time is an *era*. An output keeps the first record of each of its last 32, and of any earlier one in which a reader could resume without a gap. They travel with the process through a backup or a split. A reader keeps the
 latest era that it has heard of. If its number lies beyond the end of that era, it goes back to that end. If the output never had the era, the reader goes back to the
 end of the one before, or to its start if the reader is within it. A restore raises a count above the time, since the original may run on and begin later terms.
 

@@ -74,6 +74,22 @@ TEST_F(Outputs, FiveMinutesAndAThousandRecordsAreKept) {
     EXPECT_EQ(late.after + reports_in(late.records).size(), 3000);
 }
 
+TEST_F(Outputs, AForkIsFoundHoweverManyFailoversFollowIt) {
+    for (int era = 0; era < 40; ++era) {
+        rig.run(a, {{emit, 2}});
+        rig.fail_over();
+    }
+    const std::vector<EraStart> eras = subscribe(0).eras;
+    ASSERT_THAT(eras, SizeIs(40));
+    EXPECT_EQ(find_fork(eras, 80, 3, eras[0].era), 2);
+
+    rig.run(a, {{emit, 3000}});
+    rig.serve(6min);
+    rig.fail_over();
+    rig.run(a, {{emit, 1}});
+    EXPECT_THAT(subscribe(0).eras, SizeIs(32));
+}
+
 TEST_F(Outputs, ABurstIsLeftForItsReadersToFetch) {
     subscribe(std::nullopt);
     const std::uint64_t id = rig.last_id();

@@ -16,7 +16,10 @@ bool OutputLog::needs_new_block() const {
 }
 
 void OutputLog::begin(Era era) {
-    if (earlier_eras_.size() + 1 == limits::output_eras) earlier_eras_.erase(earlier_eras_.begin());
+    // An era goes only once a reader that is still in it would be told of a gap.
+    const RecordNumber first_kept = blocks_.empty() ? latest_ + 1 : blocks_.front().first;
+    while (earlier_eras_.size() + 1 >= limits::output_eras && earlier_eras_[1].first < first_kept)
+        earlier_eras_.erase(earlier_eras_.begin());
     if (era_.era != 0) earlier_eras_.push_back(era_);
     era_ = {era, latest_ + 1};
 }
