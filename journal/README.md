@@ -49,6 +49,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Trimming the journal, saving snapshots and reading both back](trimming-and-reading.md)
 - [Snapshots that cost what changed](increments.md)
 - [Knowing that a journal has lost its tail](lost-tails.md)
+- [Noticing disks from different moments](old-disks.md)
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
 - [Splitting shards](splitting-shards.md)

@@ -96,4 +96,4 @@ knowledge of the loss, since a restart always begins an epoch. A number's varint
 The operator should also be told, since the old messages are beyond help. One shard's disks cannot show it: three members that lag look just like two old disks and a
 slow one, which loses nothing. Two shards can: a receiver that confirms a number which its sender has just jumped over has taken a parcel that this history never
 sent. An alert on that rule was tried and taken out again. It fired with every disk sound in 22 of 192 simulated seeds, and why is not known; splits are the suspect.
-So shards stop only if their own logs have a hole, as eight did in one run of `live_copies`, and otherwise go on without a word.
+So shards stop only if their own logs have a hole, as eight did in one run of `live_copies`. The alert now comes from [comparing disks](old-disks.md) instead.

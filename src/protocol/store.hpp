@@ -28,6 +28,12 @@ struct Holdings {
     BinPtr bin;
 };
 
+// Counts how often a lane's disk has recorded its progress. It falls only if the disk goes back in time.
+struct DiskAge {
+    std::uint64_t at_start = 0;  // Of this run. Zero for a new disk.
+    std::uint64_t now = 0;
+};
+
 class Store {
 public:
     virtual ~Store() = default;
@@ -49,6 +55,10 @@ public:
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
     virtual void drop(ShardId shard) = 0;
+
+    [[nodiscard]] virtual DiskAge age() const { return {}; }
+    // Remembers the age of that box's disk, through restarts. True, once, if it has fallen but the disk is not new.
+    virtual bool witness(BoxId /*box*/, DiskAge /*age*/) { return false; }
 };
 
 // Completions, delivered later on the lane's thread and never from inside a call to Store.

@@ -84,8 +84,9 @@ struct LaneContext {
         return outbox;
     }
     void add_heartbeat(Endpoint to, Buffer& outbox) {
-        const auto heartbeat = peers.on_sending(to, now);
+        auto heartbeat = peers.on_sending(to, now);
         if (!heartbeat) return;
+        if (peers.is_partner(to)) heartbeat->disk = store.age();
         wire::put_frame<peer::Any>(outbox, *heartbeat);
         constexpr std::size_t ethernet_bytes = 1500;
         if (peers.wants_padding(to.box))

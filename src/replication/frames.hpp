@@ -9,6 +9,7 @@
 #include "protocol/entry.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "protocol/node_frames.hpp"
+#include "protocol/store.hpp"
 
 namespace tandem::peer {
 
@@ -18,6 +19,7 @@ struct Heartbeat {
     Instant echo;    // The receiver's latest stamp, which shows that the link works both ways.
     Duration gap{};  // The sender's next packet follows within this time. Zero in an answer to a heartbeat.
     std::uint64_t map_version = 0;
+    DiskAge disk;
 };
 
 // Makes a heartbeat's packet large. A link that loses only large packets does not show which of its ends is at fault,

@@ -275,6 +275,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
+            if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);
         } else if constexpr (std::is_same_v<Frame, Leads>) {
             if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
                 lane_.routes.learn(frame.shard, frame.by, frame.is_new);

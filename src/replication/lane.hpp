@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/context.hpp"
+#include "replication/repair/old_disks.hpp"
 #include "replication/repair/transfer.hpp"
 
 namespace tandem {
@@ -76,6 +77,7 @@ private:
 
     LaneContext lane_;
     Uploads uploads_;
+    OldDisks old_disks_;
     std::vector<std::unique_ptr<Membership>> by_shard_;
     std::vector<Membership*> memberships_;
     std::vector<bool> may_have_files_;

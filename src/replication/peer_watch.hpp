@@ -21,6 +21,7 @@ public:
 
     void follow(const Map& map, std::vector<Endpoint> partners, Instant now);
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return partners_; }
+    [[nodiscard]] bool is_partner(Endpoint lane) { return of(lane).is_partner; }
     void watch_relays(std::vector<Endpoint> relays, Instant now);
 
     void on_work(Instant now) { worked_at_ = now; }

@@ -92,7 +92,9 @@ def post_letters(stage: Stage, batch: str) -> list[str]:
 
 
 def live_copies(stage: Stage) -> None:
-    """Every data folder is restored from a live copy, each made a second after the last. No new message is lost."""
+    """Every data folder is restored from a live copy, each made a second after the last.
+
+    The status says so, and no new message is lost."""
     def keep_posting() -> None:
         while not copied.is_set():
             post_letters(stage, "old")
@@ -119,6 +121,7 @@ def live_copies(stage: Stage) -> None:
         for box in stage.boxes:
             faults.harm_disk(stage, box, disks.old)
     stage.until("the cluster to go on", is_going_on)
+    stage.until("an alert", lambda: "have gone back in time" in json.dumps(stage.ask("/v1/status")["alerts"]))
     stage.settle()
     for courier in post_letters(stage, "new"):
         stage.until(f"every new letter to reach {courier}", partial(has_all_letters, courier))

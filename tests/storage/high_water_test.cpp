@@ -51,6 +51,27 @@ TEST_F(HighWaterTest, ALossInTheMiddleIsOnlyAHole) {
     EXPECT_EQ(indexes(1), (Indexes{1, 2, 5, 6}));
 }
 
+TEST_F(HighWaterTest, ADisksAgeRisesThroughARestart) {
+    append(1);
+    settle();
+    const DiskAge before = store->age();
+    EXPECT_GT(before.now, 0U);
+    reopen();
+    EXPECT_GE(store->age().at_start, before.now);
+}
+
+TEST_F(HighWaterTest, AnotherDiskThatHasGoneBackIsNoticedOnceAndAfterARestart) {
+    for (const BoxId box : {1, 2, 3, 4}) EXPECT_FALSE(store->witness(box, {10, 50}));
+    append(1);
+    settle();
+    reopen();
+    EXPECT_FALSE(store->witness(1, {50, 51}));
+    EXPECT_FALSE(store->witness(2, {0, 1}));  // An empty disk shows in other ways.
+    EXPECT_TRUE(store->witness(3, {40, 60}));
+    EXPECT_FALSE(store->witness(3, {40, 61}));
+    EXPECT_TRUE(store->witness(4, {10, 11}));  // From a copy that was made while it was stopped.
+}
+
 TEST_F(HighWaterTest, ATornWriteIsNoLoss) {
     flip(write_three_unmarked_blocks(), 5 * page_bytes);
     EXPECT_FALSE(may_lack_after_restart(1));

@@ -112,6 +112,8 @@ public:
         keeper_.post([this, shard] { snapshots_.drop(shard); });
     }
 
+    HighWater& high_water() { return high_water_; }
+
     void flush() {
         if (failure_) return;
         if (!due_.empty() && due_.is_turn(steady_now())) completions_.doorbell().ring();
@@ -436,6 +438,14 @@ void DiskStore::read(ShardId shard, std::uint64_t ticket) {
 
 void DiskStore::drop(ShardId shard) {
     parts_->drop(shard);
+}
+
+DiskAge DiskStore::age() const {
+    return parts_->high_water().age();
+}
+
+bool DiskStore::witness(BoxId box, DiskAge age) {
+    return parts_->high_water().witness(box, age);
 }
 
 void DiskStore::flush() {

@@ -49,6 +49,8 @@ public:
     void note_snapshot_due(ShardId shard) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
+    [[nodiscard]] DiskAge age() const override;
+    bool witness(BoxId box, DiskAge age) override;
 
     // Starts the next write, unless one is in flight or nothing was appended. Call it at the end of every turn.
     void flush();

@@ -24,9 +24,14 @@ constexpr Position end_of(Term term) {
 }  // namespace
 
 struct HighWater::Stored {
+    struct Witnessed {
+        BoxId box = 0;
+        DiskAge age;
+    };
     std::vector<ShardPosition> shards;
     Position others;
     std::vector<Tail> tails;
+    std::vector<Witnessed> witnessed;
 };
 
 Position HighWater::Positions::of(ShardId shard) const {
@@ -67,6 +72,8 @@ bool HighWater::load() {
     for (const auto& [shard, position] : newest->shards) inherited_.by_shard[shard] = position;
     inherited_.others = newest->others;
     inherited_tails_ = std::move(newest->tails);
+    for (const auto& [box, age] : newest->witnessed) witnessed_[box] = age;
+    age_ = age_at_start_ = writes_;
     return true;
 }
 
@@ -126,6 +133,13 @@ void HighWater::drop(ShardId shard) {
     note_change();
 }
 
+bool HighWater::witness(BoxId box, DiskAge age) {
+    const std::lock_guard lock(mutex_);
+    const DiskAge seen = std::exchange(witnessed_[box], age);
+    // By now a restarted disk may have passed the age that it had lost.
+    return age.at_start != 0 && (age.at_start == seen.at_start ? age.now : age.at_start) < seen.now;
+}
+
 Serial HighWater::highest_inherited_segment() const {
     const std::lock_guard lock(mutex_);
     return inherited_tails_.empty() ? 0 : inherited_tails_.back().serial;
@@ -163,6 +177,7 @@ HighWater::Stored HighWater::take_changes() {
         if (position != all.others) stored.shards.push_back({shard, position});
     }
     stored.tails.insert(stored.tails.end(), own_tails_.begin(), own_tails_.end());
+    for (const auto& [box, age] : witnessed_) stored.witnessed.push_back({box, age});
     return stored;
 }
 
@@ -178,6 +193,7 @@ void HighWater::write() {
     file.write_at(0, block.view());
     if (is_new) os::sync_folder(folder_.path);
     tails_on_disk_ = stored.tails;
+    age_ = writes_;
 }
 
 // It writes at once and rests afterwards, so a quiet lane's mark is hardly behind. A stop writes what is left.

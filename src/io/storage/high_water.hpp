@@ -5,6 +5,7 @@
 // For that moment it lists the segments in use, each before its first write, so that the loss of one shows too.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -42,6 +43,10 @@ public:
     void note_saved(ShardId shard, Position position);
     void drop(ShardId shard);
 
+    // As in Store. What it has seen of other disks is written with the next mark, and causes no write of its own.
+    [[nodiscard]] DiskAge age() const { return {age_at_start_, age_}; }
+    bool witness(BoxId box, DiskAge age);
+
     // No segment that an earlier run made, though its file be missing, has a higher serial.
     [[nodiscard]] Serial highest_inherited_segment() const;
     // These two block. The first comes before any write to the segment, and the second before its file goes.
@@ -72,6 +77,8 @@ private:
     void keep_writing(const std::stop_token& stop);
 
     const Folder folder_;
+    WriteNumber age_at_start_ = 0;
+    std::atomic<WriteNumber> age_ = 0;  // Of the latest mark that is on disk.
 
     mutable std::mutex mutex_;
     std::condition_variable_any on_change_;
@@ -80,6 +87,7 @@ private:
     std::vector<Tail> inherited_tails_;
     std::vector<Tail> own_tails_;
     std::set<ShardId> dropped_;  // In this run.
+    std::map<BoxId, DiskAge> witnessed_;
     bool is_written_ = true;
 
     std::mutex writing_;  // Guards the next two, and is taken before `mutex_`.

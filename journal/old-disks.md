@@ -1,0 +1,20 @@
+# Noticing disks from different moments
+
+**Problem.** Five data folders are restored from copies that were made a second apart. Each shard resumes from the furthest log among its members, so the shards
+resume from different moments. Every log is whole, and nothing told the operator that messages between them may have been lost or repeated.
+
+| Option | Verdict |
+|---|---|
+| A receiver has taken a number that its sender never used | [Tried](send-numbers.md#a-log-that-has-gone-back-in-time), and it raised false alarms in 22 of 192 seeds. It also misses a receiver that is behind its sender |
+| A sender remembers what each receiver has confirmed | Reasoned. Backups keep letters unaddressed, so this would cost the main path |
+| A shard's members lack a committed entry | Reasoned. Within one shard it cannot be told from two old disks and a slow one, which loses nothing |
+| **Each disk remembers how old the others were** | Chosen. It does not depend on traffic or splits, and it names the disks |
+
+A disk's *age* is the number of its latest [high-water mark](lost-tails.md), which rises about ten times a second under load. A heartbeat to a lane that shares a shard
+carries the age, and also the age at which this run began, since a restored disk soon passes the age that it had lost. The receiver stores both with its own next mark.
+That adds a few bytes to a heartbeat, and no write. An age is announced only once it is on disk, so a power cut cannot make it fall.
+
+The newest copy thus knows that the others are older than it saw them. Two old disks are within the promises and raise nothing. A third within ten minutes raises an alert.
+The cluster goes on, because stopping would bring nothing back.
+
+**Where it ends.** Copies less than about 0.2 s apart may pass for one moment. The alert lasts until the box that raised it restarts.
