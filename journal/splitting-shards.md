@@ -48,9 +48,21 @@ one is read on from the parent, which saves each process just before it leaves.
 
 - The first placement worked out every home again for the new number of shards, so each round moved old shards too: 52 KB were copied in a simulated
   cluster that needed none. A shard's home now depends only on the shards before it.
+- A busy shard split in the simulator, and not on a real cluster. It had to be busy in five reviews running, 2 s apart, and entries of half a second made one of them fall short.
+  The count was also lost whenever the overloaded primary handed over. Now every copy averages over the whole 10 s.
 - I planted three bugs. The random seeds found a child that sends at once at seed 869, and a primary that takes any edition at seed 22. In 2,697 seeds they did not find a
   `Confirmed` that is logged between a split and the release of its outputs, which needs a lagging receiver and a failover within milliseconds. That rule rests on reasoning alone.
 
 ## Not done
 
-The number of lanes is still the same on every box, and fixed when the cluster is made. Shards never merge.
+Shards never merge.
+
+The number of lanes is still the same on every box, and fixed when the cluster is made. Lane `n` of each box holds the shards whose number leaves `n` when divided by it. Three things rest on that:
+
+- A shard's members are all in lanes of the same number, so a lane has one partner on each box for its heartbeats, its entries and its judging of silence.
+  With four lanes on one box and three on another, each would have a partner in every lane of the other, and several times the packets in each beat.
+- A lane's journal holds its shards' entries in one file. A box that changed its number would have to deal its journals out again before it voted, or return as an empty disk.
+- The grid of relays and the placement count lanes alike on all boxes.
+
+None of these can be changed in a small step, and the first touches the detection of failures, so I left it. A larger box gains through its nodes, which it chooses itself.
+To change the lanes, restore a backup into a new cluster.

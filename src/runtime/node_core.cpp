@@ -129,7 +129,7 @@ private:
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         const Duration work = now() - began;
-        if (slot.copy->is_leading()) advise_on_splitting(slot, work, out);
+        advise_on_splitting(slot, work, out);
         slot.unsaved_work += work;
         if (slot.unsaved_work < snapshot_options_.longest_replay) return;
         if (slot.unsaved_work < slot.snapshotter->longest_replay()) return;
@@ -164,7 +164,7 @@ private:
 
     void advise_on_splitting(Slot& slot, Duration work, Buffer& out) {
         const runtime::ShardState& state = slot.copy->state();
-        if (const auto wish = slot.split_advisor.advise(state, work, split_options_))
+        if (const auto wish = slot.split_advisor.advise(state, work, slot.copy->is_leading(), split_options_))
             reports_.put(out, from_node::WantsSplit{state.id, slot.copy->generation(), *wish});
     }
 

@@ -1,5 +1,6 @@
 tandem_test(backup tandem_test_cluster)
 
 tandem_add_module(bank bank.cpp)
-target_compile_definitions(backup_test PRIVATE BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>")
-add_dependencies(backup_test bank switchgear1)
+target_compile_definitions(backup_test PRIVATE BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>"
+                                               PLODDER="$<TARGET_FILE:plodder>")
+add_dependencies(backup_test bank plodder switchgear1)

@@ -51,6 +51,10 @@ inline std::optional<bank::Books> scan(rest::Client& client) {
     return std::nullopt;
 }
 
+inline bool is_accepted(const std::string& answer) {
+    return answer.starts_with(R"({"status":"saved")") || answer.starts_with(R"({"status":"duplicate")");
+}
+
 // Gives the same input to each of the first `accounts` accounts, under a new producer's name.
 inline void tell_all(TestCluster& cluster, std::uint32_t accounts, std::string_view producer, std::string_view message,
                      std::string_view body) {
@@ -63,9 +67,7 @@ inline void tell_all(TestCluster& cluster, std::uint32_t accounts, std::string_v
     ASSERT_TRUE(eventually([&] {
         const std::vector<std::string> answers =
             lines_of(cluster.client().call({"POST", "/v1/inputs", batch}, patience).body);
-        return answers.size() == accounts && std::ranges::all_of(answers, [](const std::string& answer) {
-                   return answer.starts_with(R"({"status":"saved")") || answer.starts_with(R"({"status":"duplicate")");
-               });
+        return answers.size() == accounts && std::ranges::all_of(answers, is_accepted);
     }));
 }
 

@@ -82,6 +82,44 @@ TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKillAndAB
     EXPECT_TRUE(eventually([&] { return payments_left() != held.accounts.at(bank::account_name(0)).payments_left; }));
 }
 
+TEST(Split, ALargerBoxBringsMoreShardsAndLeadsMoreOfThem) {
+    TestCluster cluster({.module = BANK, .boxes = 4, .shards = 8});
+    tell_all(cluster, 50, "starter", "Pay", R"({"accounts":50,"payments":1000000})");
+    const std::string address = fmt::format("b4=127.0.0.1:{}", cluster.port_for(4));
+    ASSERT_THAT(cluster.tandem({"box", "add", address, "--nodes", "4"}), prints("Added"));
+    cluster.find_new_boxes();
+    cluster.start(4);
+    EXPECT_TRUE(eventually([&] {
+        return shards_of(cluster) == 16 && cluster.status().at_pointer("/boxes/4/primaries") == 8;
+    })) << cluster.status();
+    scan(cluster.client()).value_or(bank::Books{}).expect_balanced();
+}
+
+TEST(Split, AShardThatKeepsItsNodeBusySplitsByItself) {
+    constexpr int plodders = 100;
+    TestCluster cluster({.module = PLODDER, .boxes = 3, .shards = 1});
+    std::uint64_t round = 0;
+    ASSERT_TRUE(eventually([&] {
+        std::string batch;
+        ++round;
+        for (int plodder = 0; plodder < plodders; ++plodder) {
+            batch += fmt::format(R"({{"to":"plodder/{}","type":"Work","producer":"boss","seq":{},"body":{}}})"
+                                 "\n",
+                                 plodder, round, R"({"rounds":3000000})");
+        }
+        EXPECT_TRUE(eventually([&] {
+            const std::string answers = cluster.client().call({"POST", "/v1/inputs", batch}, patience).body;
+            return std::ranges::all_of(lines_of(answers), is_accepted);
+        }));
+        return shards_of(cluster) > 1;
+    }));
+    // Each has done the same work, in whichever half it is now.
+    const boost::json::value first = cluster.state("plodder/0");
+    EXPECT_NE(first.at("noise"), 1);
+    for (int plodder = 1; plodder < plodders; ++plodder)
+        EXPECT_EQ(cluster.state(fmt::format("plodder/{}", plodder)), first);
+}
+
 TEST(Split, AShardThatGrowsLargeSplitsByItself) {
     constexpr std::uint32_t accounts = 100;
     const std::string memo(900'000, 'm');

@@ -31,6 +31,23 @@ TEST(Placement, SharesPrimariesAndBackupsEvenly) {
     }
 }
 
+TEST(Placement, GivesEachBoxAShareThatFollowsItsNodes) {
+    constexpr std::array<std::uint16_t, 12> nodes{2, 2, 2, 2, 2, 2, 2, 2, 4, 4, 8, 64};
+    constexpr std::array<std::size_t, 12> shares{1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 4, 8};  // Eight at most.
+    std::vector<Box> boxes = placed_map(nodes.size(), 1).boxes;
+    for (std::size_t box = 0; box < nodes.size(); ++box) boxes[box].equipment.nodes = nodes.at(box);
+    const Health health = health_of(after_settling(after(first_map(boxes, 2400, 1, "first"), [](Map& /*map*/) {})));
+    EXPECT_EQ(health.without_spare, 0);
+    const auto copies = [&](std::size_t box) { return health.boxes[box].primaries + health.boxes[box].backups; };
+    for (std::size_t box = 0; box < nodes.size(); ++box) {
+        EXPECT_EQ(health.boxes[box].primaries, 100 * shares.at(box)) << box;
+        // No box holds two copies of a shard, so the largest fall short of their share of those.
+        for (std::size_t other = 0; other < box; ++other) {
+            EXPECT_TRUE(shares.at(other) == shares.at(box) || copies(other) < copies(box)) << other << " and " << box;
+        }
+    }
+}
+
 TEST(Placement, BoundsTheLineUpsByTheScatterWidth) {
     EXPECT_EQ(count_line_ups(placed_map(25, 4000, 1, 6)), 25);
     EXPECT_THAT(count_line_ups(placed_map(25, 4000, 1, 24)), testing::AllOf(testing::Gt(90), testing::Le(100)));

@@ -83,6 +83,23 @@ TEST(Splits, ALargeShardGivesUpAPieceAtATime) {
     EXPECT_LT(layout.size(), 20);
 }
 
+TEST(Splits, AShardThatKeepsItsNodeBusyForLongIsSplitUnlessOneProcessHasTheWork) {
+    const auto shards_after = [](Duration time, Instant (*clock)(), std::uint32_t cells) {
+        Options options = one_shard_on(5);
+        options.snapshots.clock = clock;
+        Story story(options, {.cells = cells, .gap = 5ms});
+        story.workload.start();
+        story.cluster.run_for(time);
+        return story.cluster.map().shard_count();
+    };
+    EXPECT_GT(shards_after(16s, hasty_clock, 40), 1);
+    EXPECT_EQ(shards_after(8s, hasty_clock, 40), 1);
+    EXPECT_EQ(shards_after(16s, hasty_clock, 1), 1);
+    EXPECT_EQ(shards_after(
+                  16s, [] { return Instant{}; }, 40),
+              1);
+}
+
 // Its parent's last messages to the stopped shard must go first, and nothing else waits for them.
 TEST(Splits, AChildServesWhileItsParentOwesAStoppedShard) {
     Options options = with_boxes(12);

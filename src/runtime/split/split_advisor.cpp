@@ -61,16 +61,21 @@ std::optional<Point> cut_for_work(const ShardState& shard) {
 
 }  // namespace
 
-std::optional<SplitWish> SplitAdvisor::review(const ShardState& shard, Edition edition, const SplitOptions& options) {
-    const Duration elapsed = shard.now - std::exchange(reviewed_, shard.now);
+void SplitAdvisor::review(const ShardState& shard, Edition edition, const SplitOptions& options) {
     const bool is_same_range = std::exchange(edition_, edition) == edition;
-    busy_for_ = 4 * std::exchange(work_, {}) > 3 * elapsed && is_same_range ? busy_for_ + elapsed : Duration{};
+    if (const Duration period = shard.now - period_began_; period >= options.busy_for || !is_same_range) {
+        is_busy_ = 4 * std::exchange(work_, {}) > 3 * period && is_same_range;
+        period_began_ = shard.now;
+    }
     due_ = shard.now +
            std::max(shortest_interval, interval_for_each_process * static_cast<Duration::rep>(shard.processes.size()));
+}
+
+std::optional<SplitWish> SplitAdvisor::choose_cut(const ShardState& shard, const SplitOptions& options) const {
     if (shard.hold) return std::nullopt;
     std::optional<Point> at = cut_for_size(shard.processes, options.large_bytes);
-    if (!at && busy_for_ >= options.busy_for) at = cut_for_work(shard);
-    return at ? std::optional(SplitWish{edition, *at}) : std::nullopt;
+    if (!at && is_busy_) at = cut_for_work(shard);
+    return at ? std::optional(SplitWish{edition_, *at}) : std::nullopt;
 }
 
 }  // namespace tandem::runtime

@@ -9,21 +9,25 @@ namespace tandem::runtime {
 
 class SplitAdvisor {
 public:
-    // After each entry that a primary runs, with how long that took. It seldom does more than add that up.
-    std::optional<SplitWish> advise(const ShardState& shard, Duration work, const SplitOptions& options) {
+    // After each entry, with how long that took. It seldom does more than add that up. Backups keep count too, since an
+    // overloaded primary hands over every few seconds, but only a primary gets advice.
+    std::optional<SplitWish> advise(const ShardState& shard, Duration work, bool leads, const SplitOptions& options) {
         work_ += work;
         const Edition edition = shard.splitting ? shard.splitting->layout.edition_of(shard.id) : 0;
-        return shard.now < due_ && edition == edition_ ? std::nullopt : review(shard, edition, options);
+        if (shard.now < due_ && edition == edition_) return std::nullopt;
+        review(shard, edition, options);
+        return leads ? choose_cut(shard, options) : std::nullopt;
     }
 
 private:
-    std::optional<SplitWish> review(const ShardState& shard, Edition edition, const SplitOptions& options);
+    void review(const ShardState& shard, Edition edition, const SplitOptions& options);
+    [[nodiscard]] std::optional<SplitWish> choose_cut(const ShardState& shard, const SplitOptions& options) const;
 
     Edition edition_ = 0;
+    bool is_busy_ = false;  // In the last whole period.
     WallTime due_;
-    WallTime reviewed_;
+    WallTime period_began_;
     Duration work_{};  // Since then.
-    Duration busy_for_{};
 };
 
 }  // namespace tandem::runtime
