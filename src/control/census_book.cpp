@@ -12,6 +12,7 @@ constexpr std::array lifetime_counts{&TypeCensus::inputs, &TypeCensus::messages,
 }  // namespace
 
 void CensusBook::add(const from_node::Census& census) {
+    restores_[census.shard] = census.restore;
     CensusByType& kept = shards_[census.shard];
     for (auto& [name, type] : kept) {
         for (const auto count : present_counts) type.*count = 0;
@@ -21,6 +22,12 @@ void CensusBook::add(const from_node::Census& census) {
         for (const auto count : present_counts) type.*count = told.*count;
         for (const auto count : lifetime_counts) type.*count = std::max(type.*count, told.*count);
     }
+}
+
+from_node::Census::Restore CensusBook::restore() const {
+    auto worst = from_node::Census::Restore::none;
+    for (const auto& [shard, restore] : restores_) worst = std::max(worst, restore);
+    return worst;
 }
 
 CensusByType CensusBook::totals() const {

@@ -17,9 +17,12 @@ public:
     void add(const from_node::Census& census);
     [[nodiscard]] CensusByType totals() const;
     [[nodiscard]] std::size_t shards_heard() const { return shards_.size(); }
+    // Of the shard that is furthest from running.
+    [[nodiscard]] from_node::Census::Restore restore() const;
 
 private:
     std::map<ShardId, CensusByType> shards_;
+    std::map<ShardId, from_node::Census::Restore> restores_;
 };
 
 }  // namespace tandem

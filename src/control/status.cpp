@@ -44,6 +44,18 @@ json::value text_or_null(const std::string& text) {
     return text.empty() ? json::value() : json::value(text);
 }
 
+struct RestoreWords {
+    std::string word;
+    std::string advice;
+};
+
+RestoreWords words_for(from_node::Census::Restore restore) {
+    if (restore == from_node::Census::Restore::none) return {};
+    if (restore == from_node::Census::Restore::held)
+        return {"held", "This cluster has been restored. Nothing runs, and inputs get 503, until `tandem release`."};
+    return {"unfinished", "A restore is under way, so nothing runs. If it has broken off, run `tandem restore` again."};
+}
+
 json::object figures_json(const BoxFigures& box) {
     json::object figures{{"uptime_ms", milliseconds(box.uptime)},
                          {"map_version", box.map_version},
@@ -117,6 +129,7 @@ public:
                 {"protocol", map_.protocol},
                 {"module", text_or_null(map_.modules.current)},
                 {"deploying", text_or_null(map_.modules.deploying)},
+                {"restore", text_or_null(restore_.word)},
                 {"can_lose", can_lose()},
                 {"can_lose_zone", is_current() && health_.can_lose_zone},
                 {"longest_wait_ms", milliseconds(longest_wait_)},
@@ -238,6 +251,7 @@ private:
                             "leader reaches every box, and read etcd.log.",
                             seats_filled_, seats_wanted_));
         }
+        if (!restore_.advice.empty()) lines.push_back(restore_.advice);
         std::ranges::move(site_advice(view_, figures_), std::back_inserter(lines));
         if (!unanswered_.empty()) {
             lines.push_back(
@@ -332,6 +346,7 @@ private:
     const std::map<BoxId, BoxFigures>& figures_;
     const CensusBook& census_;
     CensusByType types_ = census_.totals();
+    RestoreWords restore_ = words_for(census_.restore());
     Health mapped_;  // By the map alone.
     Health health_;  // By what is heard.
     std::set<ShardId> unanswered_;

@@ -211,6 +211,7 @@ struct Differs {
 
 // For status and metrics only: sent when the figures have changed, at most about once a second unless `parked` has.
 struct Census {
+    enum class Restore : std::uint8_t { none, held, unfinished };  // The worst comes last.
     struct OfType {
         std::string type;
         std::uint64_t processes = 0;
@@ -222,6 +223,7 @@ struct Census {
     ShardId shard = 0;
     Generation generation = 0;
     std::vector<OfType> types;
+    Restore restore = Restore::none;
 };
 
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,

@@ -20,6 +20,12 @@ constexpr Duration patience = 200ms;
 
 static_assert(sizeof(Copy) == page_bytes);
 
+from_node::Census::Restore restore_of(const ShardState& shard) {
+    using enum from_node::Census::Restore;
+    if (!shard.hold) return none;
+    return shard.hold->phase == Hold::Phase::loaded ? held : unfinished;
+}
+
 }  // namespace
 
 Buffer& Reports::begin_entry(ShardId shard, Buffer& out) {
@@ -137,7 +143,7 @@ void Copy::report_as_primary(Buffer& out) {
         census_due_ =
             std::min(census_due_, state_.now + (state_.parked.size() <= few ? Duration{} : proposal_interval));
     }
-    if (state_.now >= census_due_) report_census(out);
+    if (state_.now >= census_due_ || restore_of(state_) != restore_in_census_) report_census(out);
     ask_for_tick(out);
 }
 
@@ -149,7 +155,8 @@ void Copy::propose_pace(const Pace& pace, Buffer& out) {
 void Copy::report_census(Buffer& out) {
     census_due_ = never;
     parked_in_census_ = state_.parked.size();
-    reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_)});
+    restore_in_census_ = restore_of(state_);
+    reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_});
 }
 
 void Copy::ask_for_tick(Buffer& out) {

@@ -65,6 +65,7 @@ private:
     WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
     WallTime census_due_ = never;    // Never while the figures are unchanged.
     std::size_t parked_in_census_ = 0;
+    from_node::Census::Restore restore_in_census_{};
     Planner planner_;
     ShardState state_;
 };

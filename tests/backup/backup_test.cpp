@@ -78,8 +78,12 @@ TEST(Backup, OfFiveBusyBoxesThroughAKillRunsOnOnThreeWithEveryMessageCountedOnce
         EXPECT_EQ(encode_message(account), encode_message(held.accounts.at(name))) << name << " has run while held";
     }
 
+    EXPECT_TRUE(eventually([&] { return fresh.status().at("restore") == "held"; }));
+    EXPECT_THAT(fresh.tandem({"status"}), AllOf(prints("a restore holds it"), prints("until `tandem release`")));
+
     ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
     EXPECT_THAT(fresh.tandem({"release"}), prints("already running"));
+    EXPECT_TRUE(eventually([&] { return fresh.status().at("restore").is_null(); }));
     EXPECT_EQ(fresh.client().call(numbered_deposit(6)).json().at("expected"), 4);
     EXPECT_EQ(fresh.client().ask(numbered_deposit(3)).at("status"), "duplicate");
     EXPECT_EQ(fresh.client().ask(numbered_deposit(4)).at_pointer("/reply/balance"), 20);
@@ -164,6 +168,7 @@ TEST(Restore, ThatBrokeOffOrIsMalformedCannotBeReleased) {
     EXPECT_THAT(fresh.tandem({"release"}), fails_with("not finished"));
     EXPECT_EQ(fresh.call(0, numbered_deposit(1)).status, 503);
     EXPECT_TRUE(fresh.is_healthy());
+    EXPECT_TRUE(eventually([&] { return fresh.status().at("restore") == "unfinished"; }));
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ test("only a healthy cluster is called safe", () => {
     const { shards } = status({});
     const titleOf = (changes: Partial<Status>): string => verdictOf(status({ healthy: false, ...changes })).title;
     assert.equal(titleOf({ healthy: true }), "Safe");
+    assert.equal(titleOf({ healthy: true, restore: "held" }), "Restored, and held");
     assert.equal(titleOf({}), "At risk");
     assert.equal(titleOf({ shards: { ...shards, lost: 1 } }), "Partly stopped");
     assert.equal(titleOf({ shards: { ...shards, stopped: shards.total } }), "Stopped");

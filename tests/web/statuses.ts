@@ -46,6 +46,7 @@ export function status(changes: Partial<Status>): Status {
         coordinator: "b0",
         module: null,
         deploying: null,
+        restore: null,
         failovers: 0,
         processes: 300_000,
         parked: 0,

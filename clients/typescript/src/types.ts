@@ -164,6 +164,7 @@ export interface Status {
     coordinator: string | null;
     module: string | null;
     deploying: string | null;
+    restore: "unfinished" | "held" | null;
     failovers: number;
     processes: number;
     parked: number;

@@ -10,7 +10,7 @@ interface Verdict {
     detail: string;
 }
 
-export function verdictOf({ healthy, in_touch, can_lose, shards, parked, answered_by }: Status): Verdict {
+export function verdictOf({ healthy, in_touch, can_lose, shards, parked, restore, answered_by }: Status): Verdict {
     if (!in_touch) {
         const detail = `${answered_by} cannot hear most boxes, and serves nothing.`;
         return { tone: "bad", title: "Stopped, or cut off", detail };
@@ -24,6 +24,7 @@ export function verdictOf({ healthy, in_touch, can_lose, shards, parked, answere
         can_lose === 0 ? "No more boxes can be lost." : `It can lose ${countOf(can_lose, "more box", "more boxes")}.`;
     if (!healthy) return { tone: "warn", title: "At risk", detail: margin };
     const detail = `Every shard has three copies. ${margin}`;
+    if (restore) return { tone: "warn", title: restore === "held" ? "Restored, and held" : "Being restored", detail };
     if (parked > 0) return { tone: "warn", title: `${countOf(parked, "process", "processes")} parked`, detail };
     return { tone: "good", title: "Safe", detail };
 }

@@ -102,6 +102,8 @@ std::string verdict_of(const json::value& status) {
     const std::string margin =
         spare == 0 ? "Losing another box may stop processes."
                    : fmt::format("It can lose {} at once and carry on.", count_of(spare, "box", "boxes"));
+    if (is_healthy(status) && !field(status, "restore").is_null())
+        return "The cluster is healthy, but a restore holds it, so nothing runs. " + margin;
     if (is_healthy(status)) return "The cluster is healthy. " + margin;
     if (count_at(status, "map_version") == 0) return "The cluster is NOT healthy: it has not started yet.";
     if (field(status, "in_touch") == false) {
