@@ -1,4 +1,4 @@
-tandem_test(control tandem_control tandem_test_cluster
+tandem_test(control tandem_client tandem_control tandem_test_cluster
             UNITS BoxSearchTest.*:DepartureTest.*:MapJournalTest.*:StatusTest.*)
 tandem_shim(silent_names)
 add_dependencies(control_test tally tally_doubling silent_names)

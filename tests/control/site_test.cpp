@@ -1,4 +1,7 @@
 // The settings that fit a cluster to its site, through the commands that an operator uses.
+#include <fstream>
+#include <tandem/client.hpp>
+
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
@@ -8,11 +11,21 @@
 namespace tandem::support {
 namespace {
 
+struct Add {
+    std::int64_t amount = 0;
+};
+TANDEM_FIELDS(Add, amount)
+
+struct Total {
+    std::int64_t total = 0;
+};
+TANDEM_FIELDS(Total, total)
+
 class Site : public testing::Test {
 protected:
-    Outcome init(std::vector<std::string> options, const std::string& address = "127.0.0.1") {
+    Outcome init(std::vector<std::string> options, const std::string& address = "127.0.0.1", std::size_t boxes = 3) {
         options.insert(options.begin(), {"init", "--dir", folder.path(), "--module", TALLY_MODULE, "--nodes", "1"});
-        for (const BoxAddress& box : loopback_boxes(3, ports.first())) {
+        for (const BoxAddress& box : loopback_boxes(boxes, ports.first())) {
             options.push_back(fmt::format("--box={}={}:{}", box.name, address, box.port));
         }
         return run_tandem(options);
@@ -22,7 +35,7 @@ protected:
     }
 
     TempFolder folder;
-    FreePorts ports{4 * ports_per_box};
+    FreePorts ports{6 * ports_per_box};
 };
 
 TEST_F(Site, ZonesAndSparesReachTheMap) {
@@ -79,6 +92,98 @@ TEST_F(Site, ABoxListensApartFromItsAddressAndShowsClientsMoreNamesOrTheOperator
     cluster.start(0);
     EXPECT_TRUE(eventually([&] { return answers_one_who_trusts(own.ca); }));
     EXPECT_FALSE(answers_one_who_trusts(config.keys.ca));
+}
+
+// The configuration is the manual's. The balancer prefers the first box that is up, so the test knows which to stop.
+TEST_F(Site, ClientsThatKnowOnlyALoadBalancerGoOnThroughASilentBoxAndAKilledOne) {
+    constexpr std::size_t boxes = 5;
+    ASSERT_THAT(init({"--name", "127.0.0.3"}, "127.2", boxes), prints());
+    LocalCluster cluster(options());
+    cluster.start_all();
+    cluster.wait_healthy();
+
+    const std::string front = fmt::format("127.0.0.3:{}", ports.first() + boxes * ports_per_box);
+    os::replace_file(folder / "ca.pem", cluster.cluster_file().ca);
+    std::string config = fmt::format(R"(listen tandem
+    bind {}
+    mode tcp
+    balance first
+    timeout connect 1s
+    timeout client 1h
+    timeout server 1h
+    option httpchk GET /v1/ping
+    default-server check check-ssl ca-file {} inter 200ms fall 2 on-marked-down shutdown-sessions
+)",
+                                     front, (folder / "ca.pem").string());
+    for (const BoxAddress& box : loopback_boxes(boxes, ports.first()))
+        config += fmt::format("    server {} 127.0.0.2:{}\n", box.name, box.port);
+    os::replace_file(folder / "haproxy.cfg", config);
+    const Program balancer({"/usr/sbin/haproxy", "-db", "-f", folder / "haproxy.cfg"});
+
+    ClusterFile file = cluster.cluster_file();
+    file.endpoints = {"https://" + front};
+    tandem::Client binary({file.endpoints, file.token, file.ca});
+    rest::Client http(file, patience);
+    rest::OutputReader reader(file, "tally/a", 0);
+    std::int64_t total = 0;
+    const auto expect_service_from = [&](std::string_view box) {
+        EXPECT_EQ(binary.ask<Total>("tally/a", Add{1}).total, ++total);
+        const rest::Request add{
+            "POST", "/v1/processes/tally/a/inputs/Add", R"({"amount":1})", {{"Idempotency-Key", std::string(box)}}};
+        EXPECT_EQ(http.ask(add).at_pointer("/reply/total"), ++total);
+        for (const std::int64_t number : {total - 1, total})
+            EXPECT_EQ(reader.next(patience).value_or(rest::Event{}).id, number);
+        EXPECT_EQ(std::string_view(http.get("/v1/status").at("answered_by").as_string()), box);
+    };
+    expect_service_from("b0");
+    cluster.freeze(0);
+    expect_service_from("b1");
+    cluster.kill(1);
+    expect_service_from("b2");
+}
+
+TEST_F(Site, BoxesMayAllHaveIpv6Addresses) {
+    if (std::ifstream("/proc/net/if_inet6").peek() == EOF) GTEST_SKIP() << "this machine has no IPv6";
+    EXPECT_THAT(init({"--box", "odd=127.0.0.1:7400"}, "[::1]"), fails_with("all IPv6"));
+    ASSERT_THAT(init({}, "[::1]"), prints());
+    LocalCluster cluster(options());
+    cluster.start_all();
+    cluster.wait_healthy();
+    const auto add = [&](std::string_view address) {
+        const std::string box = fmt::format("b3={}:{}", address, ports.first() + 3 * ports_per_box);
+        return run_tandem({"box", "add", box, "--cluster", cluster.folder().cluster_file()});
+    };
+    EXPECT_THAT(add("127.0.0.1"), fails_with("all IPv6"));
+    ASSERT_THAT(add("[::1]"), prints());
+    cluster.find_new_boxes();
+    cluster.start(3);
+    cluster.wait_healthy();
+    tandem::Client client(load_access(cluster.folder().cluster_file()));
+    EXPECT_EQ(client.ask<Total>("tally/a", Add{1}).total, 1);
+    cluster.kill(0);
+    EXPECT_EQ(client.ask<Total>("tally/a", Add{1}).total, 2);
+}
+
+TEST_F(Site, ABoxWhoseEtcdIsTooOldIsNamedInTheStatus) {
+    ASSERT_THAT(init({}, "127.0.0.1", 4), prints());
+    std::filesystem::create_directory(folder / "old");
+    os::replace_file(folder / "old/etcd", "#!/bin/sh\n[ $1 = --version ] && echo 'etcd Version: 3.4.9'\n", 0700);
+    LocalCluster::Options with_old_etcd = options();
+    with_old_etcd.prefix = [&](BoxId box) {
+        return box == 3 ? std::vector<std::string>{"env", "PATH=" + (folder / "old").string()}
+                        : std::vector<std::string>{};
+    };
+    LocalCluster cluster(with_old_etcd);
+    cluster.start_all();
+    rest::Client client(cluster.cluster_file(), patience);
+    EXPECT_TRUE(eventually([&] {
+        try {
+            return serialize(client.get("/v1/status").at("advice"))
+                       .find("b3 cannot run etcd: its etcd is version 3.4.9, and a seat needs") != std::string::npos;
+        } catch (const rest::Unreachable&) {
+            return false;
+        }
+    }));
 }
 
 }  // namespace

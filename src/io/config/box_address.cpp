@@ -66,6 +66,14 @@ std::optional<std::pair<std::string, std::uint16_t>> split_port(std::string_view
 
 }  // namespace
 
+void check_same_family(const BoxAddress& one, const BoxAddress& other) {
+    const auto is_ipv6 = [](const BoxAddress& box) { return box.address.find(':') != std::string::npos; };
+    if (!is_ip_address(one.address) || !is_ip_address(other.address) || is_ipv6(one) == is_ipv6(other)) return;
+    throw std::runtime_error(
+        fmt::format("{} at {} could not reach {} at {}. Give all boxes IPv4 addresses, or all IPv6", one.name,
+                    one.address, other.name, other.address));
+}
+
 bool is_ip_address(const std::string& address) {
     in6_addr parsed{};
     return inet_pton(AF_INET, address.c_str(), &parsed) == 1 || inet_pton(AF_INET6, address.c_str(), &parsed) == 1;

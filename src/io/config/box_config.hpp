@@ -97,6 +97,9 @@ void assign_zone(std::vector<BoxAddress>& boxes, std::string_view text);
 // Throws std::runtime_error if a name, a zone or an address is unusable, or if two boxes share a name or a port.
 void check_boxes(const std::vector<BoxAddress>& boxes);
 
+// Throws if one has an IPv4 address and the other an IPv6 one, since a box calls from the address that it listens on.
+void check_same_family(const BoxAddress& one, const BoxAddress& other);
+
 // Throws std::runtime_error unless this is an IP address or a host name.
 void check_host(const std::string& host);
 

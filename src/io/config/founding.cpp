@@ -22,6 +22,7 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
         throw std::runtime_error("a cluster needs at least three boxes, and five to ride through the loss of two");
     }
     check_boxes(spec.boxes);
+    for (const BoxAddress& box : spec.boxes) check_same_family(box, spec.boxes.front());
     std::ranges::for_each(spec.etcd.urls, parse_etcd_url);
     BoxConfig config{.cluster_id = hash64(make_token()),
                      .boxes = spec.boxes,

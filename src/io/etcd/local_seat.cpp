@@ -1,6 +1,7 @@
 #include "io/etcd/local_seat.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
@@ -8,6 +9,7 @@
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "io/etcd/seat_command.hpp"
+#include "io/etcd/seat_version.hpp"
 
 namespace tandem::etcd {
 namespace {
@@ -137,6 +139,12 @@ void LocalSeat::give_up(const std::string& why) {
 
 void LocalSeat::watch() {
     if (const auto exit = process_ ? process_->try_wait() : std::nullopt) {
+        // Asked only now, so that a sound etcd starts no later. One that is too old ends at once, on an unknown flag.
+        const auto version = status_.state == SeatState::starting ? installed_version(log_) : std::nullopt;
+        if (version && *version < oldest_for_a_seat) {
+            return give_up(fmt::format("its etcd is version {}, and a seat needs {} or later", fmt::join(*version, "."),
+                                       fmt::join(oldest_for_a_seat, ".")));
+        }
         return give_up(fmt::format("etcd ended with {}; see {}, which ends: {}", os::describe_exit(*exit),
                                    log_.string(), last_line_of(log_)));
     }

@@ -40,15 +40,15 @@ os::Command seat_command(const BoxConfig& config, const SeatStart& start, const 
         // The default of 1.5 MiB is too near the largest map, and a map that is refused stops every failover.
         "--max-request-bytes=5242880",
         "--max-wals=2",
-        "--max-snapshots=2",
         "--logger=zap",
         "--log-level=error",
     };
     // Nothing is inherited: etcd would obey ETCD_* and proxy settings. More threads only cost wake-ups. The heap is
     // mostly kept entries and idle queues, which are quick to mark, and by default Go would let it double.
+    // etcd 3.8 drops --max-snapshots. A flag that it does not know stops it, and such a variable does not.
     return {.program = "etcd",
             .arguments = std::move(arguments),
-            .environment = {{"GOMAXPROCS=1", "GOGC=25"}},
+            .environment = {{"GOMAXPROCS=1", "GOGC=25", "ETCD_MAX_SNAPSHOTS=2"}},
             .working_folder = sockets};
 }
 

@@ -24,6 +24,7 @@ BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& bo
                                              folder.authority_key().string()));
     }
     BoxConfig config = folder.load_configs().front();
+    check_same_family(box, config.boxes.at(config.self));
     config.self = number;
     config.keys = issue_keys({config.keys.ca, read_text_file(folder.authority_key())}, box, number, config.names);
     config.cpus.clear();
