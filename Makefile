@@ -70,4 +70,4 @@ package: all
 	cpack --config $(RELEASE)/CPackConfig.cmake -B dist
 
 clean:
-	rm -rf $(RELEASE) $(SANITIZE) dist
+	rm -rf $(RELEASE) $(SANITIZE) build-previous dist
