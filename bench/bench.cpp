@@ -7,6 +7,7 @@
 
 #include "base/os/standard_output.hpp"
 #include "bench/conductor.hpp"
+#include "bench/consumers.hpp"
 #include "bench/figure_format.hpp"
 #include "bench/interfaces.hpp"
 #include "bench/stage.hpp"
@@ -41,6 +42,9 @@ json::object measure(const Options& options) {
     const ClusterFile cluster = testbed ? testbed->cluster().cluster_file() : load_cluster_file(options.cluster);
     if (options.load == Load::interfaces) {
         return {{"ok", true}, {"hardware", describe_hardware()}, {"interfaces", time_interfaces(options, cluster)}};
+    }
+    if (options.load == Load::consumer) {
+        return {{"ok", true}, {"hardware", describe_hardware()}, {"consumers", time_consumers(options, cluster)}};
     }
     const Results results = conduct(options, cluster, testbed.get());
     if (!options.timeline.empty()) write_timeline(results, options.timeline);

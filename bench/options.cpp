@@ -17,7 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 const std::vector<std::string>& load_names() {
-    static const std::vector<std::string> names{"grid", "relay", "pairs", "hot", "fan-out", "idle", "interfaces"};
+    static const std::vector<std::string> names{"grid",    "relay", "pairs",      "hot",
+                                                "fan-out", "idle",  "interfaces", "consumer"};
     return names;
 }
 
@@ -141,6 +142,10 @@ void choose_size(const CLI::App& app, Options& options) {
         by_default("--processes", options.processes, 20'000);
         by_default("--rate", options.rate, 400'000);
     }
+    if (options.load == Load::consumer) {
+        by_default("--processes", options.processes, 300'000);
+        by_default("--rate", options.rate, 1e6);
+    }
     if (options.load == Load::idle) options.rate = 0;
     by_default("--large", options.large, options.processes / 10'000);
     by_default("--large-bytes", options.large_bytes, 256 * std::min(options.state_bytes, 16U << 10U));
@@ -181,11 +186,12 @@ void check(const Options& options) {
     require(!options.grouped || is_tree, "--grouped", "only the grid and the relay are trees");
     require(options.kills == 1 || options.fault == Fault::kill, "--kills", "goes with --fault kill");
     require(!options.demo || options.load == Load::grid, "--demo", "shows the grid");
-    require(options.fault == Fault::none || options.load != Load::interfaces, "--fault",
-            "interfaces are timed without");
+    const bool is_trial = options.load == Load::interfaces || options.load == Load::consumer;
+    require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");
+    require(options.rate > 0 || options.load != Load::consumer, "--rate", "records are emitted at a given rate");
     require(options.part < options.parts, "--part", "counts from 0, and must be below --parts");
     require(options.parts <= substations_of(options), "--parts", "each part needs a substation of its own");
-    require(options.parts == 1 || (options.load != Load::fan_out && options.load != Load::interfaces), "--parts",
+    require(options.parts == 1 || (options.load != Load::fan_out && !is_trial), "--parts",
             "this load cannot be shared out");
     if (!options.cluster.empty()) return;
     const bool needs_spare = options.fault != Fault::none && options.fault != Fault::blackout;

@@ -10,7 +10,7 @@
 
 namespace tandem::bench {
 
-enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces };
+enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces, consumer };
 enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout };
 
 constexpr std::uint32_t most_threads = 256;

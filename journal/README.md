@@ -88,6 +88,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Turning inputs away at the gateway](overload-at-the-door.md)
 - [Streams buffer nothing in the gateway](output-streams.md)
 - [Many readers on one connection](many-readers.md)
+- [Durable consumers: one short position for all shards](durable-consumers.md)
 - [Leaving a dead gateway](leaving-a-dead-gateway.md)
 - [A client on a full link](slow-links.md)
 - [Tokens on a box that is behind, and sessions in a browser](tokens-and-sessions.md)

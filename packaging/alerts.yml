@@ -48,6 +48,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A handler of {{ $labels.type }} failed. See `tandem ps --parked`.
+      - alert: TandemBacklogGrowing
+        expr: max by (job, cluster, consumer) (tandem_consumer_quota_percent) >= 50
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} has used half of its quota. Start its reader, raise its quota or delete it.
+      - alert: TandemBacklogFull
+        # A reader that is only too slow makes room now and then, so the figure dips below 100.
+        expr: max by (job, cluster, consumer) (max_over_time(tandem_consumer_quota_percent[1m])) >= 100
+        labels: {severity: page}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} is at its quota, so the processes that feed it are pushed back.
       - alert: TandemBoxClockWrong
         expr: max by (job, cluster, box) (abs(tandem_box_clock_error_seconds)) > 2
         for: 5m

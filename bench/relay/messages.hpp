@@ -45,6 +45,14 @@ struct Parcel {
 };
 TANDEM_FIELDS(Parcel, text, emit)
 
+// The meter emits so many Progress records by its timer, one in each period from `next` on.
+struct Chatter {
+    tandem::Time next;
+    std::int64_t period_us = 0;
+    std::uint32_t left = 0;
+};
+TANDEM_FIELDS(Chatter, next, period_us, left)
+
 // Answered with a Tally.
 struct Audit {};
 TANDEM_FIELDS(Audit)

@@ -56,6 +56,15 @@ struct Meter {
         if (parcel.emit) ctx.emit(parcel);
     }
 
+    void on(tandem::Context& ctx, Chatter chatter) {
+        if (chatter.next <= ctx.now()) {
+            ctx.emit(Progress{++tally.count, chatter.next});
+            chatter.next += std::chrono::microseconds(chatter.period_us);
+            --chatter.left;
+        }
+        if (chatter.left != 0) ctx.after(std::max(chatter.next, ctx.now()) - ctx.now(), chatter);
+    }
+
     void on(tandem::Context& ctx, const Audit& /*audit*/) const { ctx.reply(tally); }
 };
 TANDEM_FIELDS(Meter, tally, feeder, padding)
@@ -87,7 +96,7 @@ TANDEM_FIELDS(Substation, tally)
 
 TANDEM_MODULE(types) {
     using namespace relay;
-    types.process<Meter, Update, Wander, Broadcast, Pad, Parcel, Audit>("meter");
+    types.process<Meter, Update, Wander, Broadcast, Pad, Parcel, Chatter, Audit>("meter");
     types.process<Feeder, Update>("feeder");
     types.process<Substation, Update, Audit>("substation");
 }

@@ -143,13 +143,33 @@ struct Record {
     std::uint64_t era = 0;
 };
 
+struct ConsumeOptions {
+    // If it is given, the consumer is first made, unless it exists. It keeps the records of the processes whose names
+    // start so, and of those only the `types`, if any are named.
+    std::optional<std::string> prefix;
+    std::vector<std::string> types;
+    std::string after;  // The id of a record. If it is empty, reading starts at the last acknowledgement.
+};
+
+// A record from a consumer. Valid only during the callback.
+struct ConsumedRecord {
+    std::string_view process;
+    std::uint64_t number = 0;
+    Received body;
+    std::string_view id;  // Acknowledge it, or store it and resume from it.
+    // The cluster went back to an earlier history, as after a restore. Numbers that this reader has seen may come
+    // again.
+    bool reset = false;
+};
+
 enum class ReaderId : std::uint64_t {};
 
-// Callbacks may send, follow and unfollow, but must not poll or wait.
+// Callbacks may send, follow, consume, acknowledge and unfollow, but must not poll or wait.
 class Client {
 public:
     using OnOutcome = std::function<void(const Outcome&)>;
     using OnRecord = std::function<void(const Record&)>;
+    using OnConsumed = std::function<void(const ConsumedRecord&)>;
 
     // Connects in the background of later calls. Throws ClientError if an endpoint or the authority is malformed.
     explicit Client(const Access& access, const ClientOptions& options = {});
@@ -200,13 +220,19 @@ public:
     // Reads the process's output after the given record or, with none, from when the cluster gets this request.
     ReaderId follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record,
                     std::uint64_t era = 0);
+    // Reads a durable consumer: the records of many processes, each process's in order. `flush` waits until it exists.
+    ReaderId consume(std::string_view consumer, ConsumeOptions options, OnConsumed on_record);
+    // Lets the cluster drop the record with that id and all before it. It does not wait, so it is cheap to call for
+    // each record. `flush` waits until it is on three disks.
+    void ack(std::string_view consumer, std::string_view id);
+    // Ends a reader of either kind. A consumer goes on keeping records.
     void unfollow(ReaderId reader);
 
     // Sends what is queued and handles what has arrived. If nothing has, waits up to `wait` for something.
     // Inputs travel in batches, one for each poll, so poll after a burst of sends rather than after each.
     // Throws ClientError if the cluster turns down the token or a reader.
     void poll(std::chrono::microseconds wait = {});
-    // Waits until every input has its outcome and every reader its starting position.
+    // Waits until every input and acknowledgement has its outcome, and every reader its starting position.
     void flush();
 
     // For a program with its own event loop: call `poll` when this is readable, and at least every 50 ms.

@@ -77,7 +77,16 @@ ReaderId Client::follow(std::string_view process, std::optional<std::uint64_t> a
     return ReaderId{session().queries().follow(process, after, era, std::move(on_record))};
 }
 
+ReaderId Client::consume(std::string_view consumer, ConsumeOptions options, OnConsumed on_record) {
+    return ReaderId{session().consumers().open(consumer, std::move(options), std::move(on_record))};
+}
+
+void Client::ack(std::string_view consumer, std::string_view id) {
+    session().consumers().acknowledge(consumer, id);
+}
+
 void Client::unfollow(ReaderId reader) {
+    session().consumers().cancel(static_cast<CallId>(reader));
     session().queries().cancel(static_cast<CallId>(reader));
 }
 
@@ -86,8 +95,9 @@ void Client::poll(std::chrono::microseconds wait) {
 }
 
 void Client::flush() {
-    session().wait_until([this] { return pending() == 0 && session().queries().all_placed(); },
-                         pending() == 0 ? ClientError::Kind::unavailable : ClientError::Kind::unknown);
+    session().wait_until(
+        [this] { return pending() == 0 && session().queries().all_placed() && session().consumers().is_settled(); },
+        pending() == 0 ? ClientError::Kind::unavailable : ClientError::Kind::unknown);
 }
 
 bool Client::has_room() const {

@@ -80,7 +80,7 @@ void Session::poll(Duration wait) {
     if (in_turn_) throw std::logic_error("a Client's callback must not poll or wait");
     const Instant start = steady_now();
     for (Instant now = start; !turn(now) && now - start < wait; now = steady_now()) {
-        const bool has_retries = inputs_.has_retries() || queries_.has_retries();
+        const bool has_retries = inputs_.has_retries() || queries_.has_retries() || consumers_.has_retries();
         boxes_.wait(std::min(wait - (now - start), has_retries ? retry_interval : Duration::max()));
     }
 }
@@ -93,6 +93,7 @@ bool Session::turn(Instant now) {
         next_retry_ = now + retry_interval;
         const std::size_t before = inputs_.size();
         try {
+            consumers_.retry();
             queries_.retry();
             inputs_.retry();
         } catch (...) {
@@ -113,11 +114,13 @@ bool Session::tend_boxes(Instant now) {
     if (change.left) {
         inputs_.detach();
         queries_.detach();
+        consumers_.detach();
     }
     if (change.joined) {
         Connection& connection = *boxes_.current();
         catalogue_.attach(connection.outbox());
         queries_.attach(connection.outbox());
+        consumers_.attach(connection.outbox());
         inputs_.attach(connection.outbox());
         connection.send();
     }
@@ -148,6 +151,12 @@ bool Session::receive(Instant now) {
                                   [this](const to_client::NewEra& frame) { queries_.on(frame); },
                                   [this](const to_client::Record& frame) { queries_.on(frame); },
                                   [this](const to_client::State& frame) { queries_.on(frame); },
+                                  [this](const to_client::Done& frame) {
+                                      ++answers_;
+                                      consumers_.on(frame);
+                                  },
+                                  [this](const to_client::Consuming& frame) { consumers_.on(frame); },
+                                  [this](const to_client::Consumed& frame) { consumers_.on(frame); },
                                   [this](const to_client::Failed& frame) { on(frame); }};
     return boxes_.current() != nullptr && boxes_.current()->receive(now, [&](const auto& frame) {
         try {
@@ -159,6 +168,7 @@ bool Session::receive(Instant now) {
 }
 
 void Session::on(const to_client::Failed& frame) {
+    if (frame.id >= Consumers::first_id) return consumers_.on(frame);
     if (frame.id >= Queries::first_id) return queries_.on(frame);
     if (frame.fault == to_client::Fault::refused) ++answers_;
     inputs_.on_failed(frame.id, frame.fault, frame.detail);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/boxes.hpp"
+#include "client/consumers.hpp"
 #include "client/inputs.hpp"
 #include "client/queries.hpp"
 
@@ -26,11 +27,12 @@ public:
     Catalogue& catalogue() { return catalogue_; }
     Inputs& inputs() { return inputs_; }
     Queries& queries() { return queries_; }
+    Consumers& consumers() { return consumers_; }
     [[nodiscard]] const Boxes& boxes() const { return boxes_; }
     [[nodiscard]] const std::string& producer() const { return producer_; }
 
 private:
-    [[nodiscard]] bool is_awaiting() const { return inputs_.size() != 0 || !queries_.empty(); }
+    [[nodiscard]] bool is_awaiting() const { return inputs_.size() != 0 || !queries_.empty() || !consumers_.empty(); }
     bool turn(Instant now);
     bool receive(Instant now);
     bool tend_boxes(Instant now);
@@ -45,6 +47,7 @@ private:
     Catalogue catalogue_;
     Inputs inputs_{catalogue_};
     Queries queries_{catalogue_};
+    Consumers consumers_{catalogue_};
 
     Instant next_retry_;
     std::uint64_t answers_ = 0;  // Those that ended a call.

@@ -13,6 +13,7 @@ constexpr std::array lifetime_counts{&TypeCensus::inputs, &TypeCensus::messages,
 
 void CensusBook::add(const from_node::Census& census) {
     restores_[census.shard] = census.restore;
+    backlogs_[census.shard] = census.backlogs;
     CensusByType& kept = shards_[census.shard];
     for (auto& [name, type] : kept) {
         for (const auto count : present_counts) type.*count = 0;
@@ -38,6 +39,14 @@ CensusByType CensusBook::totals() const {
             for (const auto count : present_counts) sum.*count += type.*count;
             for (const auto count : lifetime_counts) sum.*count += type.*count;
         }
+    }
+    return sums;
+}
+
+BacklogTotals CensusBook::backlogs() const {
+    BacklogTotals sums;
+    for (const auto& [shard, parts] : backlogs_) {
+        for (const BacklogSummary& part : parts) sums[part.spec.name].add(part);
     }
     return sums;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/backlog_totals.hpp"
 #include "protocol/node_frames.hpp"
 
 namespace tandem {
@@ -16,6 +17,7 @@ class CensusBook {
 public:
     void add(const from_node::Census& census);
     [[nodiscard]] CensusByType totals() const;
+    [[nodiscard]] BacklogTotals backlogs() const;
     [[nodiscard]] std::size_t shards_heard() const { return shards_.size(); }
     // Of the shard that is furthest from running.
     [[nodiscard]] from_node::Census::Restore restore() const;
@@ -23,6 +25,7 @@ public:
 private:
     std::map<ShardId, CensusByType> shards_;
     std::map<ShardId, from_node::Census::Restore> restores_;
+    std::map<ShardId, std::vector<BacklogSummary>> backlogs_;
 };
 
 }  // namespace tandem

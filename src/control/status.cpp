@@ -7,6 +7,7 @@
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
+#include "control/backlog_json.hpp"
 #include "control/history/milestone_json.hpp"
 #include "control/site_advice.hpp"
 #include "io/config/founding_mark.hpp"
@@ -141,6 +142,7 @@ public:
                 {"alerts", alerts_},
                 {"shards", shards()},
                 {"etcd", etcd()},
+                {"consumers", backlogs_json(census_.backlogs(), view_.now)},
                 {"types", types()},
                 {"types_complete", census_.shards_heard() >= map_.shards.size()},
                 {"boxes", boxes()}};
@@ -262,6 +264,13 @@ private:
         if (view_.founded) lines.insert(lines.end(), mapped_.advice.begin(), mapped_.advice.end());
         if (const std::uint64_t parked = total(&TypeCensus::parked); parked > 0) {
             lines.push_back(fmt::format("Parked processes: {}. See `tandem ps --parked` and `tandem resume`.", parked));
+        }
+        for (const auto& [consumer, backlog] : census_.backlogs()) {
+            if (backlog.quota_percent < 100) continue;
+            lines.push_back(fmt::format(
+                "The backlog of consumer {} is full, so its processes are pushed back. Start its reader, raise its "
+                "quota_bytes or delete it.",
+                consumer));
         }
         return lines;
     }

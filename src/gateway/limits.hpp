@@ -19,7 +19,8 @@ constexpr std::size_t listed_processes = 10'000;
 
 // For each gateway, so a box allows this many for each of its lanes.
 constexpr std::size_t connections = 50'000;
-constexpr std::size_t listings = 32;  // At once. Each asks every shard.
+constexpr std::size_t listings = 32;          // At once. Each asks every shard.
+constexpr std::size_t consumer_streams = 64;  // Each polls every shard.
 constexpr std::size_t arriving_body_bytes = std::size_t{512} << 20U;
 
 // A gateway converts about this much to or from JSON before it turns to its other clients.

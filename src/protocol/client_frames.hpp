@@ -14,6 +14,7 @@
 #include <cstring>
 #include <optional>
 #include <variant>
+#include <vector>
 
 #include "base/hash.hpp"
 #include "base/ids.hpp"
@@ -128,7 +129,30 @@ struct SubscribeInEra {
     std::uint64_t era = 0;
 };
 
-using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History, SubscribeInEra>;
+// As PUT /v1/consumers/NAME. Answered once: by Done or Failed.
+struct PutConsumer {
+    CallId id = 0;
+    ByteView consumer;
+    ByteView prefix;
+    std::vector<ByteView> types;
+};
+
+// Answered by Consuming and then by Consumed, or ended by Failed. Unsubscribe ends it too.
+struct Consume {
+    CallId id = 0;
+    ByteView consumer;
+    ByteView after;  // The id of a record, as over HTTP. Empty to start at the last acknowledgement.
+};
+
+// Answered once: by Done or Failed.
+struct Acknowledge {
+    CallId id = 0;
+    ByteView consumer;
+    ByteView through;
+};
+
+using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History, SubscribeInEra,
+                         PutConsumer, Consume, Acknowledge>;
 
 }  // namespace from_client
 
@@ -220,8 +244,26 @@ struct NewEra {
     std::uint64_t era = 0;
 };
 
+struct Done {
+    CallId id = 0;
+};
+
+struct Consuming {
+    CallId id = 0;
+    ByteView after;
+    bool is_reset = false;  // The reader may have seen records that are not part of this history.
+};
+
+struct Consumed {
+    CallId id = 0;
+    ByteView process;
+    std::uint64_t number = 0;
+    ByteView message;
+    ByteView record_id;
+};
+
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
-                         Reset, History, NewEra>;
+                         Reset, History, NewEra, Done, Consuming, Consumed>;
 
 }  // namespace to_client
 }  // namespace tandem

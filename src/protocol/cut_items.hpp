@@ -59,7 +59,18 @@ struct Mail {
     ByteView message;
 };
 
-using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail>;
+// It comes before its Backlog items.
+struct Consumer {
+    ConsumerSpec spec;
+    Stamp latest = 0;
+};
+
+struct Backlog {
+    ByteView consumer;
+    ByteView records;  // KeptRecords, of any of the shard's processes.
+};
+
+using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog>;
 
 }  // namespace item
 

@@ -2,6 +2,7 @@
 // A node takes each shard's orders in order, but may interleave shards as it likes.
 #pragma once
 
+#include "protocol/consumer_requests.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/shelf.hpp"
 
@@ -224,6 +225,7 @@ struct Census {
     Generation generation = 0;
     std::vector<OfType> types;
     Restore restore = Restore::none;
+    std::vector<BacklogSummary> backlogs;
 };
 
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,

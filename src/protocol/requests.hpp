@@ -11,6 +11,7 @@
 #include "base/hash.hpp"
 #include "base/ids.hpp"
 #include "base/wire.hpp"
+#include "protocol/consumer_requests.hpp"
 #include "protocol/cut_requests.hpp"
 #include "protocol/eras.hpp"
 
@@ -147,7 +148,8 @@ struct ListProducers {};
 
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
-                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart>;
+                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
+                         DeleteConsumer, ListConsumers>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -299,7 +301,7 @@ struct Producers {
 
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held>;
+                         CutPage, Restoring, Held, Backlog, Backlogs>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -156,7 +156,8 @@ void Copy::report_census(Buffer& out) {
     census_due_ = never;
     parked_in_census_ = state_.parked.size();
     restore_in_census_ = restore_of(state_);
-    reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_});
+    reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_,
+                                        summarize_backlogs(state_, workspace_)});
 }
 
 void Copy::ask_for_tick(Buffer& out) {

@@ -26,6 +26,14 @@ TEST(Bench, GridIsRightThroughASilentKill) {
     EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
 }
 
+TEST(Bench, AConsumerGetsEveryRecordOverBothInterfaces) {
+    const Outcome run = bench({"--load=consumer", "--boxes=3", "--nodes=1", "--processes=1000", "--rate=5000"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::array trials = run.json().at("consumers").as_array();
+    ASSERT_EQ(trials.size(), 2);
+    for (const boost::json::value& trial : trials) EXPECT_EQ(trial.at("records"), 10'000) << trial;
+}
+
 TEST(Bench, EachOfSeveralKillsIsFollowedByARejoin) {
     const Outcome run = bench({"--nodes=1", "--processes=600", "--rate=4000", "--kills=2", "--no-after-trim"});
     ASSERT_EQ(run.status, 0) << run;

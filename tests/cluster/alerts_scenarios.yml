@@ -25,6 +25,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="TandemUnreachable", cluster="south"}', value: 1}
           - {labels: '{alertname="TandemUnreachable", cluster="west"}', value: 1}
+  - name: One consumer fills half of its quota, and another all of it now and then
+    interval: 30s
+    input_series:
+      - {series: 'tandem_in_touch{job="north", instance="a"}', values: 1+0x9}
+      - {series: 'tandem_consumer_quota_percent{job="north", consumer="half"}', values: 60+0x9}
+      - {series: 'tandem_consumer_quota_percent{job="north", consumer="full"}', values: 0 0 0 0 0 101 40}
+    promql_expr_test:
+      - expr: count by (alertname, consumer) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TandemBacklogGrowing", consumer="half"}', value: 1}
+          - {labels: '{alertname="TandemBacklogFull", consumer="full"}', value: 1}
   - name: Nothing is scraped at all
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

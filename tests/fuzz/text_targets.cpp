@@ -2,6 +2,7 @@
 #include <boost/json/parse.hpp>
 
 #include "client/rest/output_reader.hpp"
+#include "gateway/consumers.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/target.hpp"
 #include "gateway/http/text.hpp"
@@ -56,6 +57,21 @@ bool event_stream(ByteView input) try {
     return false;
 }
 
+bool consumer_id(ByteView input) try {
+    Buffer again;
+    if (const auto bookmark = gateway::bookmark_of("c", input)) gateway::append_id("c", *bookmark, again);
+    TANDEM_CHECK(again.view() == input);
+    return true;
+} catch (const gateway::Refusal&) {
+    return false;
+}
+
+Seeds consumer_id_seeds() {
+    Buffer id;
+    gateway::append_id("c", {{1'799'258'400'000'000, 7}, 1}, id);
+    return {std::string(id.view())};
+}
+
 bool box_address(ByteView input) try {
     check_boxes({parse_box_address(input)});
     return true;
@@ -86,6 +102,7 @@ std::vector<Target> text_targets() {
              [] { return Seeds{R"({"to":"m/\u00e9","seq":1.0,"body":{"a":[1]},"skip":true,"gone":["b0"]})"}; }},
             {"quoted_text", quoted_text, [] { return Seeds{"a text of over sixteen bytes, \"é\"\r\n\\ \U0001F600"}; }},
             {"event_stream", event_stream, [] { return Seeds{"id: 7\ndata: {}\n\n: note\nevent: gap\ndata: 1\n\n"}; }},
+            {"consumer_id", consumer_id, consumer_id_seeds},
             {"box_address", box_address,
              [] {
                  return Seeds{"b0=[::1]:7400", "b1=localhost:7404"};

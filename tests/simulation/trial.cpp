@@ -1,5 +1,6 @@
 #include "simulation/trial.hpp"
 
+#include "simulation/historian.hpp"
 #include "simulation/nemesis.hpp"
 
 namespace tandem::sim {
@@ -112,8 +113,13 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
                 options.lane_tuning.tail_that_slows);
     Workload workload(cluster, load);
     Nemesis nemesis(cluster, workload);
+    const bool strikes_at_birth = random.chance(0.1);
+    // Its polls add to the load, which tight windows have no room for.
+    std::optional<Historian> historian;
+    if (shape == Shape::small && seed % 7 < 2 && !strikes_at_birth && options.lane_tuning.window_bytes != tight_window)
+        historian.emplace(cluster, workload).start();
     workload.start();
-    if (random.chance(0.1)) {
+    if (strikes_at_birth) {
         nemesis.strike_at_birth();
     } else {
         nemesis.await_repair();
@@ -122,6 +128,7 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
         is_contest ? nemesis.play_contest() : nemesis.play_round();
     nemesis.await_repair();
     const Duration longest_wait = workload.finish();
+    if (historian) historian->finish();
     nemesis.await_rest();
     nemesis.check_bystanders();
     return {world.problems(), longest_wait, world.now().time_since_epoch(), world.fingerprint()};

@@ -46,6 +46,10 @@ TEST(Client, KeepsItsPromisesOnARealCluster) {
     run_script_on_cluster("client");
 }
 
+TEST(Client, ConsumesFromARealCluster) {
+    run_script_on_cluster("consume");
+}
+
 TEST(Client, FollowsHundredsOfProcessesInChromium) {
     run_script_on_cluster("page");
 }

@@ -28,8 +28,8 @@ export class Attempt {
     ) {}
 
     /** The body of a success, as it arrives. Each piece is a sign of life. */
-    async *pieces(path: string, body?: string): AsyncGenerator<Uint8Array> {
-        const reader = (await this.start(path, body)).body?.getReader();
+    async *pieces(path: string, body?: string, method?: string): AsyncGenerator<Uint8Array> {
+        const reader = (await this.start(path, body, method)).body?.getReader();
         while (reader) {
             const { value } = await this.inTime(reader.read());
             if (!value) return;
@@ -37,10 +37,12 @@ export class Attempt {
         }
     }
 
-    async text(path: string, body?: string): Promise<string> {
+    async text(path: string, body?: string, method?: string): Promise<string> {
         const decoder = new TextDecoder();
         let text = "";
-        for await (const piece of this.pieces(path, body)) text += decoder.decode(piece, { stream: true });
+        for await (const piece of this.pieces(path, body, method)) {
+            text += decoder.decode(piece, { stream: true });
+        }
         return text;
     }
 
@@ -53,11 +55,11 @@ export class Attempt {
         this.aborter.abort();
     }
 
-    private async start(path: string, body?: string): Promise<Response> {
+    private async start(path: string, body?: string, method?: string): Promise<Response> {
         const began = performance.now();
         const chars = body?.length ?? 0;
         const request = fetch(this.endpoint + path, {
-            method: body === undefined ? "GET" : "POST",
+            method: method ?? (body === undefined ? "GET" : "POST"),
             headers: { Authorization: `Bearer ${this.token}`, ...this.history.headers() },
             body,
             signal: this.aborter.signal,

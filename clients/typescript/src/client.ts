@@ -1,6 +1,7 @@
 // A client for browsers and Node. Each input is applied once and in order for its process, and each record is seen
 // once, whichever boxes fail. Every failure is a TandemError.
 import { Boxes, type Timing } from "./boxes.js";
+import { type ConsumeOptions, Consumer } from "./consumer.js";
 import { TandemError } from "./error.js";
 import { parseJson, stringifyJson } from "./json.js";
 import { Outputs } from "./output.js";
@@ -111,6 +112,11 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         checkName(process);
         const records = this.outputs.recordsOf(process, after ?? (await this.positions.of(process)), era, signal);
         return records as AsyncGenerator<OutputRecord<Types[Type]["outputs"]>, void>;
+    }
+
+    /** A durable consumer, to loop over with `for await`. With a prefix, it keeps records once this has resolved. */
+    consume<Outputs = Record<string, unknown>>(name: string, options: ConsumeOptions = {}): Promise<Consumer<Outputs>> {
+        return Consumer.open(this.boxes, name, options);
     }
 
     async list(options: ListOptions = {}): Promise<Listing> {

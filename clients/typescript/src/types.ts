@@ -32,6 +32,21 @@ export type OutputRecord<Outputs = Record<string, unknown>> = {
     };
 }[keyof Outputs];
 
+/**
+ * A record from a consumer. Acknowledge its `id`, or store that and resume from it. `reset` says that the cluster went
+ * back to an earlier history, so numbers that this reader has seen may come again.
+ */
+export type ConsumedRecord<Outputs = Record<string, unknown>> = {
+    [Type in keyof Outputs]: {
+        process: string;
+        number: number;
+        id: string;
+        reset?: true;
+        type: Type;
+        body: Outputs[Type];
+    };
+}[keyof Outputs];
+
 export interface Parked {
     reason: string;
     sender: string;

@@ -21,10 +21,9 @@ void read_field(std::string_view line, Event& event) {
     if (value.starts_with(' ')) value.remove_prefix(1);
     if (field == "event") event.name = value;
     if (field == "data") event.data.append(event.data.empty() ? "" : "\n").append(value);
-    if (std::uint64_t id = 0; field == "id" && std::from_chars(value.begin(), value.end(), id).ec == std::errc{}) {
-        event.id = id;
-        event.whole_id = value;
-    }
+    if (field != "id") return;
+    event.whole_id = value;
+    if (std::uint64_t id = 0; std::from_chars(value.begin(), value.end(), id).ec == std::errc{}) event.id = id;
 }
 
 }  // namespace
@@ -47,15 +46,19 @@ OutputReader::OutputReader(ClusterFile cluster, std::string_view process, std::o
       position_(after),
       last_id_(after ? std::to_string(*after) : "") {}
 
+OutputReader::OutputReader(ClusterFile cluster, Stream stream)
+    : cluster_(std::move(cluster)),
+      target_(fmt::format("{}keepalive={}", stream.target, keepalive.count())),
+      last_id_(std::move(stream.last_id)) {}
+
 std::optional<Event> OutputReader::next(Duration timeout) {
     const Instant deadline = steady_now() + timeout;
     for (;;) {
         while (auto event = take_event(unread_)) {
             trouble_.clear();
-            if (event->id) {
-                position_ = event->id;
-                last_id_ = event->whole_id;
-            }
+            if (event->id) position_ = event->id;
+            if (!event->whole_id.empty()) last_id_ = event->whole_id;
+            if (event->name == "refused") throw std::runtime_error(Response{.body = event->data}.problem());
             if (event->name != "alive" && !event->data.empty()) return event;
         }
         if (steady_now() >= deadline) return std::nullopt;
@@ -78,7 +81,7 @@ void OutputReader::receive() {
 
 void OutputReader::connect() {
     Request request{.target = target_};
-    if (position_) request.headers["Last-Event-ID"] = last_id_;
+    if (!last_id_.empty()) request.headers["Last-Event-ID"] = last_id_;
     auto connection = std::make_unique<Connection>(cluster_, cluster_.endpoints[endpoint_], longest_silence);
     Response response = connection->open(request, longest_silence);
     if (!response.ok()) {
@@ -87,6 +90,7 @@ void OutputReader::connect() {
         throw std::runtime_error(response.problem());
     }
     connection_ = std::move(connection);
+    ++openings_;
 }
 
 }  // namespace tandem::rest

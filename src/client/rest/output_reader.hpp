@@ -1,5 +1,5 @@
-// Follows one process's output over Server-Sent Events. When its box dies or falls silent it moves to another and
-// resumes after the last record, so the caller sees each record once, in order.
+// Follows one process's output, or another stream, over Server-Sent Events. When its box dies or falls silent it moves
+// to another and resumes after the last record, so the caller sees each record once, in order.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +14,7 @@ namespace tandem::rest {
 struct Event {
     std::string name;  // Empty for a record; otherwise "alive", "gap" or "reset".
     std::optional<std::uint64_t> id;
-    std::string whole_id;  // With its era.
+    std::string whole_id;  // With its era. A consumer's events have only this.
     std::string data;
 };
 
@@ -26,12 +26,20 @@ public:
     // Without `after`, the output is read from when a box first answers.
     OutputReader(ClusterFile cluster, std::string_view process, std::optional<std::uint64_t> after);
 
+    // Any stream. `target` ends in "?" or "&". `last_id` may be empty.
+    struct Stream {
+        std::string target;
+        std::string last_id;
+    };
+    OutputReader(ClusterFile cluster, Stream stream);
+
     // The next record, gap or reset, or nothing if none has come by about then. Throws std::runtime_error if the
     // cluster refuses the stream.
     std::optional<Event> next(Duration timeout);
 
     // The number of the last record that has been passed, once it is known.
     [[nodiscard]] std::optional<std::uint64_t> position() const { return position_; }
+    [[nodiscard]] std::uint64_t openings() const { return openings_; }  // How often a box has begun the stream.
     // Why the last box was left. Empty again once a box is heard.
     [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
@@ -44,6 +52,7 @@ private:
     std::optional<std::uint64_t> position_;
     std::string last_id_;
     std::size_t endpoint_ = 0;
+    std::uint64_t openings_ = 0;
     std::unique_ptr<Connection> connection_;
     std::string unread_;
     std::string trouble_;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "gateway/binary/binary_consumers.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
@@ -30,7 +31,10 @@ Fault fault_of(const Refusal& refusal) {
     }
 }
 
-class BinarySession final : public Session, public Caller, public std::enable_shared_from_this<BinarySession> {
+class BinarySession final : public Session,
+                            public Caller,
+                            public BinaryConsumers::Outlet,
+                            public std::enable_shared_from_this<BinarySession> {
 public:
     BinarySession(Connection& connection, Services& services) : Session(connection), services_(services) {}
 
@@ -70,6 +74,7 @@ public:
     void on_all_sent() override {
         if (!std::exchange(was_full_, false)) return;
         for (auto& [id, subscription] : subscriptions_) services_.feeds().resume(subscription);
+        consumers_.resume();
     }
 
     void on_cluster_change() override {
@@ -228,7 +233,7 @@ private:
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
             if constexpr (requires { frame.id; }) {
-                fail(frame.id, fault_of(refusal), refusal.what());
+                refuse(frame.id, refusal);
             } else {
                 throw;
             }
@@ -323,7 +328,12 @@ private:
 
     void on_frame(const from_client::Unsubscribe& unsubscribe) {
         if (auto removed = subscriptions_.extract(unsubscribe.id)) services_.feeds().remove(removed.mapped());
+        consumers_.stop(unsubscribe.id);
     }
+
+    void on_frame(const from_client::PutConsumer& put) { consumers_.take(*token_, put, shared_from_this()); }
+    void on_frame(const from_client::Acknowledge& ack) { consumers_.take(*token_, ack, shared_from_this()); }
+    void on_frame(const from_client::Consume& consume) { consumers_.take(*token_, consume); }
 
     void on_frame(const from_client::Read& read) {
         require_reach(*token_, read.process);
@@ -341,8 +351,14 @@ private:
         wire::put_frame<to_client::Any>(frames_, frame);
     }
 
+    void send_frame(const to_client::Any& frame) override {
+        std::visit([this](const auto& kind) { this->send(kind); }, frame);
+    }
+
+    void refuse(CallId id, const Refusal& refusal) override { fail(id, fault_of(refusal), refusal.what()); }
+
     [[nodiscard]] bool is_in_use() const {
-        return !subscriptions_.empty() || services_.now() < last_used_ + std::chrono::seconds(1);
+        return !subscriptions_.empty() || !consumers_.empty() || services_.now() < last_used_ + std::chrono::seconds(1);
     }
 
     void note_use() {
@@ -384,7 +400,7 @@ private:
         send(to_client::State{id, describe(*schema), state.state});
     }
 
-    void describe_type_of(ByteView message) {
+    void describe_type_of(ByteView message) override {
         if (const Schema* schema = services_.catalog.schema_of(message)) describe(*schema);
     }
 
@@ -405,7 +421,7 @@ private:
         send(to_client::Describe{schema.encoded()});
     }
 
-    bool note_if_full() {
+    bool note_if_full() override {
         const bool full = reader_is_behind(frames_.size());
         was_full_ = was_full_ || full;
         return full;
@@ -420,6 +436,7 @@ private:
     void on_detach() override {
         for (auto& [id, subscription] : subscriptions_) services_.feeds().remove(subscription);
         subscriptions_.clear();
+        consumers_.stop_all();
         set_arriving_bytes(0);
     }
 
@@ -433,6 +450,7 @@ private:
     std::size_t described_bytes_ = 0;
     std::vector<const Schema*> sent_schemas_;
     std::map<CallId, Subscription> subscriptions_;
+    BinaryConsumers consumers_{services_, *this};
     std::shared_ptr<Caller> read_caller_;
     Buffer frames_;  // This turn's batch.
     Instant last_used_;

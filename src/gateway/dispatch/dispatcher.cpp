@@ -46,13 +46,19 @@ void Dispatcher::recover(ShardId shard) {
     feeds_.resubscribe_all(shard);
 }
 
+void Dispatcher::add(std::shared_ptr<BacklogReader> reader) {
+    backlog_readers_.emplace_back(std::move(reader))->advance();
+}
+
 void Dispatcher::tick() {
     calls_.tick();
     feeds_.tick();
+    std::erase_if(backlog_readers_, [](const auto& reader) { return reader->is_stopped(); });
+    for (const auto& reader : std::vector(backlog_readers_)) reader->tick();
 }
 
 std::optional<Duration> Dispatcher::tick_interval() const {
-    if (calls_.pending() > 0) return 20ms;
+    if (calls_.pending() > 0 || !backlog_readers_.empty()) return 20ms;
     if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free()) return 250ms;
     return std::nullopt;
 }

@@ -2,6 +2,7 @@
 // time go in; frames for the lane come out. The daemon and the simulator run this same code.
 #pragma once
 
+#include "gateway/dispatch/backlog_reader.hpp"
 #include "gateway/dispatch/calls.hpp"
 #include "gateway/dispatch/feeds.hpp"
 
@@ -16,6 +17,9 @@ public:
     Calls& calls() { return calls_; }
     [[nodiscard]] const Calls& calls() const { return calls_; }
     Feeds& feeds() { return feeds_; }
+    // Starts it, and keeps it going until it is stopped.
+    void add(std::shared_ptr<BacklogReader> reader);
+    [[nodiscard]] std::size_t backlog_readers() const { return backlog_readers_.size(); }
     [[nodiscard]] const MapPtr& map() const { return map_; }  // Null until the first.
     // Frames of from_gateway::Any. The owner takes them and clears the buffer.
     Buffer& outbox() { return calls_.outbox(); }
@@ -36,6 +40,7 @@ private:
     MapPtr map_;
     Calls calls_;
     Feeds feeds_;
+    std::vector<std::shared_ptr<BacklogReader>> backlog_readers_;
 };
 
 }  // namespace tandem

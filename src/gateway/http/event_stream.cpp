@@ -78,7 +78,26 @@ void EventStream::expect_next_event() {
     connection().set_alarm(services_.now() + keepalive_);
 }
 
+void EventStream::refuse(const Refusal& refusal) {
+    if (ended_) return;
+    const std::string problem = problem_json(refusal.status(), refusal.what());
+    if (head_.empty() || !events_.empty()) {
+        events().append(fmt::format("event: refused\ndata: {}\n", problem));
+    } else {
+        connection().output().append(
+            fmt::format("HTTP/1.1 {} {}{}Content-Type: application/problem+json\r\nContent-Length: {}\r\nConnection: "
+                        "close\r\n\r\n{}",
+                        static_cast<int>(refusal.status()), std::string_view(obsolete_reason(refusal.status())),
+                        head_.substr(head_.find('\r')), problem.size(), problem));
+        head_.clear();
+        chunked_ = false;
+    }
+    ended_ = true;
+    connection().finish();
+}
+
 void EventStream::end(std::string_view why) {
+    if (ended_) return;
     repeat_position();
     events().append(fmt::format(": {}\nretry: 500\n\n", why));
     ended_ = true;

@@ -38,6 +38,11 @@ protected:
 
     // Append whole events here. The first use sends the headers.
     Buffer& events();
+    // The client is to connect again.
+    void end(std::string_view why);
+    // Answers with the problem in place of the stream, or if that has begun, ends it with an event named `refused`.
+    void refuse(const Refusal& refusal);
+    [[nodiscard]] bool has_ended() const { return ended_; }
     [[nodiscard]] bool is_behind() const { return reader_is_behind(events_.size()); }
     [[nodiscard]] Services& services() const { return services_; }
     [[nodiscard]] const Token& token() const { return token_; }
@@ -45,7 +50,6 @@ protected:
 private:
     void begin();
     void expect_next_event();
-    void end(std::string_view why);
 
     Services& services_;
     Token token_;

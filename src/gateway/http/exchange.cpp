@@ -22,6 +22,13 @@ private:
 
 }  // namespace
 
+std::string problem_json(Status status, std::string_view detail, std::string_view members) {
+    const std::string_view title = boost::beast::http::obsolete_reason(status);
+    return fmt::format(R"({{"status":{},"title":"{}","detail":{}{}}})"
+                       "\n",
+                       static_cast<int>(status), title, json_string(detail), members);
+}
+
 void Reply::send(const Response& response) const {
     if (note_) note_(response.status);
     if (const auto responder = responder_.lock()) responder->respond(response);
@@ -37,10 +44,7 @@ void Reply::done(std::string_view word) const {
 }
 
 void Reply::problem(Status status, std::string_view detail, std::string_view members, std::string_view headers) const {
-    const std::string_view title = boost::beast::http::obsolete_reason(status);
-    const std::string body = fmt::format(R"({{"status":{},"title":"{}","detail":{}{}}})"
-                                         "\n",
-                                         static_cast<int>(status), title, json_string(detail), members);
+    const std::string body = problem_json(status, detail, members);
     std::string all_headers(headers);
     if (status == Status::unauthorized) all_headers += "WWW-Authenticate: Bearer\r\n";
     if (status == Status::too_many_requests) all_headers += "Retry-After: 1\r\n";

@@ -17,6 +17,9 @@ struct Response {
     std::string_view headers;  // Whole lines, each ending in CRLF.
 };
 
+// One line. `members` are further members of the problem, each with a comma before it.
+std::string problem_json(Status status, std::string_view detail, std::string_view members = {});
+
 // What a session needs to take the connection over for an endless response.
 struct Takeover {
     Connection& connection;
@@ -45,7 +48,6 @@ public:
     void json(std::string body) const;
     // {"status":"WORD"}
     void done(std::string_view word) const;
-    // `members` are further members of the problem, each with a comma before it.
     void problem(Status status, std::string_view detail, std::string_view members = {},
                  std::string_view headers = {}) const;
     void failure(Failure failure) const;

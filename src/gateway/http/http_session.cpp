@@ -37,7 +37,9 @@ public:
                 if (stage_ == Stage::body && parser_->is_done()) handle();
             }
         } catch (const CannotJudge& refusal) {
-            if (route_ == nullptr || route_->handle != get_output) return refuse(refusal);
+            const bool is_resumable =
+                route_ != nullptr && (route_->handle == get_output || route_->handle == get_consumer_output);
+            if (!is_resumable) return refuse(refusal);
             // A browser gives up on a stream for good at any status but 200. With no blank line, it keeps its position.
             respond({.body = fmt::format(": {}\nretry: 500\n", refusal.what()), .content_type = "text/event-stream"});
         } catch (const Refusal& refusal) {

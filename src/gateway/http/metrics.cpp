@@ -112,6 +112,13 @@ constexpr auto type_metrics = std::to_array<Metric>({
     {"records_total", "/records", "Output records emitted."},
 });
 
+constexpr auto consumer_metrics = std::to_array<Metric>({
+    {"consumer_backlog_records", "/records", "Records that the consumer has not acknowledged."},
+    {"consumer_backlog_bytes", "/bytes", "Their size."},
+    {"consumer_backlog_age_seconds", "/age_ms", "The age of the oldest."},
+    {"consumer_quota_percent", "/quota_percent", "How full the fullest shard's share is. 100 pushes producers back."},
+});
+
 constexpr auto box_metrics = std::to_array<Metric>({
     {"box_reachable", "/reachable", "1 if the box has been heard of in the last second."},
     {"box_primaries", "/primaries", "Shards that the box leads."},
@@ -161,6 +168,12 @@ void add_cluster_figures(Exposition& out, const json::value& status) {
     out.begin("shards", "Shards, by how they are doing.");
     for (const std::string_view state : {"safe", "degraded", "stopped", "lost"}) {
         out.add(status.at("shards").at(state).to_number<double>(), label("state", state));
+    }
+    for (const Metric& metric : consumer_metrics) {
+        out.begin(metric.name, metric.help);
+        for (const json::value& consumer : status.at("consumers").as_array()) {
+            add_if_present(out, metric, consumer, label("consumer", consumer.at("name").as_string()));
+        }
     }
     for (const Metric& metric : type_metrics) {
         out.begin(metric.name, metric.help);

@@ -22,6 +22,14 @@ constexpr auto routes = std::to_array<Route>({
     even_out_of_touch(
         {verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after eras keepalive"}),
     {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},
+    {verb::get, "/v1/outputs", get_outputs, read, some_processes, "prefix types keepalive"},
+    {verb::get, "/v1/consumers", list_consumers, read},
+    {verb::get, "/v1/consumers/*", get_consumer, read},
+    {verb::put, "/v1/consumers/*", create_consumer, send},
+    {verb::delete_, "/v1/consumers/*", remove_consumer, admin},
+    even_out_of_touch(
+        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, some_processes, "after keepalive"}),
+    {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send},
     {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
     {verb::get, "/v1/states", get_states, read, some_processes, "prefix fields mail"},
     {verb::get, "/v1/producers", list_producers, read, whole_cluster},
@@ -68,7 +76,8 @@ constexpr auto routes = std::to_array<Route>({
 
 // HEAD is GET without the body, but a stream has no end from which to tell its length.
 bool takes(const Route& route, verb method) {
-    const bool is_stream = route.handle == get_output || route.handle == get_states;
+    const bool is_stream = route.handle == get_output || route.handle == get_outputs ||
+                           route.handle == get_consumer_output || route.handle == get_states;
     return route.method == method || (method == verb::head && route.method == verb::get && !is_stream);
 }
 

@@ -37,7 +37,9 @@ bool Image::keep_sends(ByteView sends) {
 void Image::take() {
     first_key_ = shard_.keys.first_number();
     first_process_unit_ = first_key_unit + (contents_.is_backup() ? shard_.keys.end_number() - first_key_ : 0);
-    summary_ = {.units = first_process_unit_ + shard_.processes.size(),
+    first_backlog_unit_ = first_process_unit_ + shard_.processes.size();
+    if (contents_.is_backup()) backlogs_ = backlog_parts(shard_);
+    summary_ = {.units = first_backlog_unit_ + backlogs_.size(),
                 .modules = shard_.ran,
                 .is_deploying = shard_.prepared != nullptr};
     if (contents_.has_letters()) {
@@ -58,7 +60,7 @@ void Image::seal(const std::vector<SendNumber>& taken) {
 }
 
 void Image::save_process(std::size_t place) {
-    if (first_process_unit_ + place < summary_.units) save(first_process_unit_ + place);
+    if (first_process_unit_ + place < first_backlog_unit_) save(first_process_unit_ + place);
 }
 
 void Image::save_key(KeyNumber key) {
@@ -103,6 +105,7 @@ std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buf
 void Image::write(std::uint64_t unit, Buffer& out) {
     if (unit == tables_unit) return write_tables(out);
     if (unit < first_process_unit_) return write_key(first_key_ + (unit - first_key_unit), out);
+    if (unit >= first_backlog_unit_) return backlogs_[unit - first_backlog_unit_].write_items(out);
     shard_.processes.peek(unit - first_process_unit_, [&](const Process& process) {
         if (!contents_.is_backup()) return write_scanned(process, out);
         const ModuleHash module = process.instance ? process.instance.type().module : ModuleHash{};

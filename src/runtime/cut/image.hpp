@@ -6,11 +6,13 @@
 #include <map>
 
 #include "protocol/cut_items.hpp"
+#include "runtime/consume/saving.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
 
-// Its stream comes in numbered *units*: the tables, the letters in flight, each key and then each process.
+// Its stream comes in numbered *units*: the tables, the letters in flight, each key, each process and then the
+// backlogs.
 class Image {
 public:
     // At the cut's opening. The shard must outlive the image.
@@ -53,6 +55,8 @@ private:
     answer::Cut summary_;
     KeyNumber first_key_ = 0;
     std::uint64_t first_process_unit_ = 0;
+    std::uint64_t first_backlog_unit_ = 0;
+    std::vector<BacklogPart> backlogs_;
     std::uint64_t first_wanted_ = 0;
     std::map<std::uint64_t, std::string> saved_;  // By unit.
     Buffer state_;

@@ -4,6 +4,7 @@
 
 #include "protocol/cut_items.hpp"
 #include "protocol/parcel.hpp"
+#include "runtime/consume/saving.hpp"
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -71,6 +72,13 @@ public:
         return true;
     }
 
+    bool operator()(const item::Consumer& consumer) {
+        restore_consumer(shard_, consumer);
+        return true;
+    }
+
+    bool operator()(const item::Backlog& part) { return restore_backlog(turn_, part); }
+
     bool operator()(const auto& /*of_a_scan*/) { return false; }
 
 private:
@@ -112,11 +120,13 @@ void release(ShardState& shard) {
 schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
     if (shard.hold && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
     if (shard.hold) return "another backup is being restored into this cluster";
-    if (!shard.was_restored && shard.tallies.empty() && shard.processes.size() == 0) return std::nullopt;
+    if (!shard.was_restored && !shard.consumers && shard.tallies.empty() && shard.processes.size() == 0)
+        return std::nullopt;
     return "this cluster has been used, or has readers. Restore into a new one";
 }
 
-schema::Problem take_step(ShardState& shard, const request::Restore& restore) {
+schema::Problem take_step(Turn& turn, const request::Restore& restore) {
+    ShardState& shard = turn.shard;
     switch (restore.step) {
         case RestoreStep::check:
             return check_unused(shard, restore.backup);
@@ -131,7 +141,7 @@ schema::Problem take_step(ShardState& shard, const request::Restore& restore) {
             if (!shard.hold || shard.hold->backup != restore.backup) return "this backup is not being restored";
             if (shard.hold->phase == Phase::failed) return std::string(unreadable);
             if (awaits_backup(shard) || !shard.hold->partial_item.empty()) return "a part of the backup is missing";
-            shard.hold->phase = Phase::loaded;
+            if (std::exchange(shard.hold->phase, Phase::loaded) == Phase::loading) sort_backlogs(turn);
             return std::nullopt;
         case RestoreStep::check_release:
         case RestoreStep::release:
@@ -155,7 +165,7 @@ bool is_any_of(ByteView request) {
 void serve_restore(Turn& turn, Subscriber client, const request::Restore& restore) {
     const Hold* const hold = turn.shard.hold.get();
     const answer::Restoring before{hold != nullptr, hold != nullptr && hold->received != 0};
-    const schema::Problem problem = take_step(turn.shard, restore);
+    const schema::Problem problem = take_step(turn, restore);
     problem ? turn.answer(client, answer::Refused{*problem}) : turn.answer(client, before);
 }
 

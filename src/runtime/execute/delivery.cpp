@@ -74,7 +74,10 @@ namespace {
     tally.messages += event.cause == Cause::message ? 1 : 0;
     ++process.events;
     process.rate.count(shard.now);
-    if (handled.fed_congestion && event.cause == Cause::message) press_feeder(turn, process, event.sender);
+    if (handled.fed_congestion) [[unlikely]] {
+        if (handled.filled_backlog) reconsider(turn, process);
+        if (event.cause == Cause::message) press_feeder(turn, process, event.sender);
+    }
     if (handled.exits) {
         --tally.processes;
         forget_instance(turn, process);

@@ -136,6 +136,7 @@ void sweep(ShardState& shard) {
     shard.keys.expire(shard.served());
     shard.subscriptions.expire(shard.now, shard.processes);
     shard.endings.expire();
+    expire_consumers(shard);
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
     for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.

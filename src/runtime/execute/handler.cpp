@@ -162,6 +162,8 @@ private:
         shard_.has_expiring |= log.has_expiring(retention);
         ++shard_.tallies[process_.tally].records;
         if (turn_.outputs != nullptr && !has_reminded_) push(subscribers, {log.latest(), record, began});
+        if (shard_.consumers && keep_for_consumers(turn_, process_, log.latest(), message)) [[unlikely]]
+            handled_.filled_backlog = handled_.fed_congestion = true;
         observe(Effect::emitted, log.latest(), message);
     }
 

@@ -10,7 +10,8 @@ struct Handled {
     bool exits = false;      // The handler called exit(). Its instance is already gone.
     bool undone = false;     // It failed, and nothing is left of the event. Workspace::refusal says why.
     bool fed_congestion = false;
-    std::uint64_t digest = 0;  // Of everything that the handler did outside its own state.
+    bool filled_backlog = false;  // A consumer now holds the process.
+    std::uint64_t digest = 0;     // Of everything that the handler did outside its own state.
     std::size_t effect_bytes = 0;
 };
 

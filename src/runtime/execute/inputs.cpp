@@ -60,6 +60,7 @@ public:
             return answer(answer::Busy{});
         }
         if (!is_ready_for(process_, input_.message)) {
+            if (shard_.consumers && has_full_backlog_for(turn_, input_.process)) return answer(answer::Busy{});
             if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
             process_ = &shard_.processes.find_or_add(input_.process);
         }

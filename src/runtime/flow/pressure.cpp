@@ -40,6 +40,10 @@ std::optional<std::string> broken_quota(const Ties& ties) {
     }
     for (const auto& [receiver, hold] : ties.holds) {
         if (!hold.halt) continue;
+        if (receiver.starts_with(consumer_hold)) {
+            return fmt::format("the backlog of {} is at twice its quota; it goes on by itself once there is room",
+                               receiver);
+        }
         return fmt::format("{} has over {} MiB of mail waiting; it goes on by itself once that is worked off", receiver,
                            limits::park_senders_mail_bytes / limits::mib);
     }

@@ -116,6 +116,14 @@ public:
     void operator()(const request::Restore& restore) { serve_restore(turn_, client_, restore); }
     void operator()(const request::RestorePart& part) { serve_restore(turn_, client_, part); }
 
+    void operator()(const request::PutConsumer& put) { serve_consumer(turn_, client_, put); }
+    void operator()(const request::ReadBacklog& read) { serve_consumer(turn_, client_, read); }
+    void operator()(const request::Acknowledge& acknowledge) { serve_consumer(turn_, client_, acknowledge); }
+    void operator()(const request::DeleteConsumer& deletion) { serve_consumer(turn_, client_, deletion); }
+    void operator()(const request::ListConsumers& /*list*/) {
+        if (turn_.outputs != nullptr) answer(answer::Backlogs{summarize_backlogs(shard_, turn_.workspace)});
+    }
+
     void refuse(std::string_view detail) { answer(answer::Refused{detail}); }
 
 private:

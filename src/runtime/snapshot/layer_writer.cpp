@@ -1,18 +1,20 @@
 #include "runtime/snapshot/layer_writer.hpp"
 
+#include "runtime/consume/saving.hpp"
 #include "runtime/snapshot/layers.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
 
-LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes contents, BinNumber bin,
-                         std::size_t piece_bytes)
+LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes contents, std::vector<BlockPtr> blocks,
+                         BinNumber bin, std::size_t piece_bytes)
     : shard_(shard),
       modules_(shard.ran),
       piece_bytes_(piece_bytes),
       unsaved_(std::move(contents.processes)),
       next_key_(std::max(contents.first_key, shard.keys.first_number())),
       end_key_(shard.keys.end_number()),
+      blocks_(std::move(blocks)),
       written_{bin} {
     // The table may have shrunk since some of them changed.
     for (auto gone = unsaved_.first_from(shard.processes.size()); gone; gone = unsaved_.first_from(*gone)) {
@@ -52,6 +54,9 @@ void LayerWriter::save_piece() {
             save_keys_through(next_key_);
         } else if (const std::optional<std::size_t> place = unsaved_.first_from(next_place_)) {
             save_process(next_place_ = *place);
+        } else if (!blocks_.empty()) {
+            save_record(*blocks_.back(), open_piece());
+            blocks_.pop_back();
         } else {
             return;
         }

@@ -14,7 +14,9 @@ namespace tandem::runtime {
 class LayerWriter {
 public:
     // `tables` are the shard's as they are now. The shard must outlive the writer.
-    LayerWriter(const ShardState& shard, ByteView tables, Changes contents, BinNumber bin, std::size_t piece_bytes);
+    // `blocks` are those of its backlogs that the layer is to have.
+    LayerWriter(const ShardState& shard, ByteView tables, Changes contents, std::vector<BlockPtr> blocks, BinNumber bin,
+                std::size_t piece_bytes);
 
     // These two leave out what has been saved already, or is not part of the layer.
     void save_process(std::size_t place);
@@ -25,7 +27,9 @@ public:
 
 private:
     Buffer& open_piece();
-    [[nodiscard]] bool has_saved_all() const { return next_key_ == end_key_ && !unsaved_.first_from(next_place_); }
+    [[nodiscard]] bool has_saved_all() const {
+        return blocks_.empty() && next_key_ == end_key_ && !unsaved_.first_from(next_place_);
+    }
     void save_piece();
     void shelve_piece(NodeShelf& shelf);
 
@@ -36,6 +40,7 @@ private:
     std::size_t next_place_ = 0;  // None below it is unsaved.
     KeyNumber next_key_;
     const KeyNumber end_key_;
+    std::vector<BlockPtr> blocks_;  // Unsaved.
     // Saved, but not yet in the bin. A process is saved in one call, so a piece may be far above `piece_bytes_`.
     std::deque<Buffer> pieces_;
     RunningHash checksum_;

@@ -15,12 +15,12 @@ struct LayerHead {
     ByteView tables;                  // All of the shard but its records. Only the last layer's count.
 };
 
-enum class RecordKind : std::uint8_t { process, key };
+enum class RecordKind : std::uint8_t { process, key, block };
 
 // It replaces whatever earlier layers have of that kind and number.
 struct LayerRecord {
     RecordKind kind = RecordKind::process;
-    std::uint64_t number = 0;  // A place in the ProcessTable, or a KeyNumber.
+    std::uint64_t number = 0;  // A place in the ProcessTable, a KeyNumber, or the checksum of a backlog's block.
     ByteView bytes;
 };
 

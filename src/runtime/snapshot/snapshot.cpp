@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "runtime/consume/saving.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/layers.hpp"
 #include "runtime/state/idleness.hpp"
@@ -318,6 +319,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     wire::put(out, shard.losses);
     Cuts::save(shard, out);
     save_splitting(shard, out);
+    save_consumers(shard, out);
     wire::put(out, shard.protocol);
     wire::put(out, shard.era);
     shard.recent_inputs.save(out);
@@ -357,6 +359,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         shard.losses = in.get<AllowedLosses>();
         Cuts::load(shard, in);
         load_splitting(shard, in, workspace);
+        load_consumers(shard, layers, in, workspace.spill);
         shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.
         in.read(shard.era);
         shard.recent_inputs.load(in);

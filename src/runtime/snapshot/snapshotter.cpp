@@ -1,5 +1,6 @@
 #include "runtime/snapshot/snapshotter.hpp"
 
+#include "runtime/consume/saving.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
@@ -65,9 +66,10 @@ void Snapshotter::begin(const to_node::TakeSnapshot& order) {
     save_tables(shard_, tables);
     std::optional<Changes> increment = increment_for(order, tables.size());
     taking_ = {shard_.id, 0, shard_.position, {order.bin}, increment ? order.extends : Position{}};
+    std::vector<BlockPtr> blocks = blocks_made_from(shard_, increment ? order.extends.index + 1 : LogIndex{});
     writer_.emplace(shard_, tables.view(),
                     increment ? std::move(*increment) : Changes{PlaceSet::all_below(shard_.processes.size())},
-                    order.bin, options_.piece_bytes);
+                    std::move(blocks), order.bin, options_.piece_bytes);
     is_to_save_ = order.to_save;
     if (!is_to_save_) return;
     saved_at_ = shard_.position;

@@ -1,5 +1,6 @@
 #include "runtime/split/seed.hpp"
 
+#include "runtime/consume/saving.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/layers.hpp"
 #include "runtime/snapshot/snapshot.hpp"
@@ -28,14 +29,21 @@ void forget(ShardState& shard, const std::string& name) {
 
 }  // namespace
 
-std::string make_seed(ShardState& parent, Range of_child) {
+std::string make_seed(Turn& turn, Range of_child) {
+    ShardState& parent = turn.shard;
     Buffer tables;
     Outbox outbox = std::exchange(parent.outbox, {});  // The parent goes on answering for what has been sent.
+    std::unique_ptr<Consumers> consumers =
+        consumers_with_records_of(turn, [&](ByteView process) { return of_child.contains(point_of(process)); });
+    parent.consumers.swap(consumers);
     save_tables(parent, tables);
+    const std::vector<BlockPtr> blocks = blocks_made_from(parent, LogIndex{});
+    parent.consumers.swap(consumers);
     parent.outbox = std::move(outbox);
 
     Buffer seed;
     wire::put(seed, snapshot_format, LayerHead{parent.ran, tables.view()});
+    for (const BlockPtr& block : blocks) save_record(*block, seed);
     for (KeyNumber key = parent.keys.first_number(); key < parent.keys.end_number(); ++key)
         save_record(parent.keys, key, seed);
     for (std::uint32_t place = 0; place < parent.processes.size(); ++place) {
@@ -81,6 +89,7 @@ void shed(Turn& turn) {
         const std::string_view name = shard.processes.name_at(place);
         if (!own.contains(point_of(name))) forget(shard, std::string(name));
     }
+    keep_only_records_of(turn, [&](ByteView process) { return own.contains(point_of(process)); });
     for (Tally& tally : shard.tallies) tally.processes = 0;
     shard.processes.peek_at_each([&](const Process& process) {
         if (process.instance) ++shard.tallies[process.tally].processes;

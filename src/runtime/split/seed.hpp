@@ -6,7 +6,7 @@
 
 namespace tandem::runtime {
 
-std::string make_seed(ShardState& parent, Range of_child);
+std::string make_seed(Turn& turn, Range of_child);
 // Into a shard that has run nothing. Throws as `load_snapshot` does.
 void plant_seed(Turn& turn, const std::string& seed);
 void shed(Turn& turn);

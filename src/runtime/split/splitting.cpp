@@ -34,7 +34,7 @@ void fork(Turn& turn, ShardId child) {
         shard.hold->phase = Hold::Phase::failed;
     Splitting& splitting = *shard.splitting;
     splitting.bequest.reset();
-    std::string seed = make_seed(shard, splitting.layout.range_of(child));
+    std::string seed = make_seed(turn, splitting.layout.range_of(child));
     splitting.bequest = {child, shard.position.index, shard.outbox.closing_number(), std::move(seed)};
     if (turn.outputs != nullptr) append_seed(shard, *turn.outputs);
     // So that something is to be confirmed, even if nothing else was on its way.

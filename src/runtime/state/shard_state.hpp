@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "runtime/consume/consumers.hpp"
 #include "runtime/cut/cuts.hpp"
 #include "runtime/cut/hold.hpp"
 #include "runtime/deploy/deploys.hpp"
@@ -45,6 +46,7 @@ struct ShardState {
     bool has_cuts = false;       // Whether `cuts` is set, which lies in a cold cache line.
     std::unique_ptr<Hold> hold;  // Set from the start of a restore until the release.
     std::unique_ptr<Splitting> splitting;
+    std::unique_ptr<Consumers> consumers;  // Null while there are none.
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
     Digests digests;

@@ -233,11 +233,13 @@ private:
 
         CLI::App& tail =
             remote(app_, "tail", "Follow a process's output", [this](Session& session) { cli::tail(session, tail_); });
-        add_process_name(tail, tail_.process);
+        tail.add_option("NAME", tail_.process,
+                        "The process, such as meter/17, or all under a prefix, such as 'meter/*'")
+            ->required();
         CLI::Option* after =
             tail.add_option("--after", tail_.after, "Start after this record; 0 shows all that are kept");
         tail.add_option("-n,--last", tail_.last, "Start with so many past records")
-            ->capture_default_str()
+            ->default_str(std::to_string(TailOptions::usual_last))
             ->excludes(after);
         tail.add_option("--count", tail_.count, "Stop after so many records");
         tail.add_flag_callback(

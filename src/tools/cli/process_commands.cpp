@@ -24,9 +24,20 @@ std::string fresh_key() {
     return make_token().substr(0, digits);
 }
 
+// A process need not exist yet, but one of an unknown type never will. This also fails fast if no box runs.
+void require_type_of(Session& session, const std::string& process) {
+    std::ignore = rest::process_path(process);
+    const std::string type = process.substr(0, process.find('/'));
+    const json::value schema = session.ask({.target = "/v1/schema"}).json();
+    std::vector<std::string> types;
+    for (const auto& each : schema.at("processes").as_object()) types.emplace_back(each.key());
+    if (std::ranges::count(types, type) != 0) return;
+    throw std::runtime_error(
+        fmt::format("there is no process type named {}; the types are: {}", type, fmt::join(types, ", ")));
+}
+
 // Gives up only while no box has ever answered. After that a tail outlasts any outage.
 std::uint64_t latest_record(Session& session, const std::string& process) {
-    session.client().call({.target = rest::process_path(process) + "?state=false"});  // Fails fast if no box runs.
     rest::OutputReader reader(session.client().cluster(), process, std::nullopt);
     for (const Instant deadline = steady_now() + session.timeout(); steady_now() < deadline;) {
         reader.next(1ms);
@@ -48,6 +59,34 @@ void print_record(const rest::Event& event, bool as_json) {
     // Spliced as text, so that every number keeps its digits.
     if (as_json) return say(R"({{"id":{},{})", event.id.value_or(0), event.data.substr(1));
     say("{}  {} {}", event.id.value_or(0), text_at(data, "type"), brief(field(data, "body"), widest_payload));
+}
+
+void print_with_process(const rest::Event& event, bool as_json) {
+    if (as_json) return say_json(event.data);
+    const json::value data = rest::parse_json(event.data);
+    say("{} {}  {} {}", text_at(data, "process"), count_at(data, "number"), text_at(data, "type"),
+        brief(field(data, "body"), widest_payload));
+}
+
+// Nothing is kept for this reader, so it starts now, and misses what is emitted while it changes boxes.
+void tail_prefix(Session& session, const TailOptions& options) {
+    if (options.after || options.last.value_or(0) != 0 || !options.follow) {
+        throw std::runtime_error("--after, --last and --no-follow are for one process: a prefix is read from now on");
+    }
+    const std::string prefix = options.process.substr(0, options.process.size() - 1);
+    session.client().call({.target = "/v1/ping"});  // Fails fast if no box runs.
+    rest::OutputReader reader(session.client().cluster(), {"/v1/outputs?prefix=" + rest::percent_encode(prefix) + "&"});
+    std::uint64_t openings = 1;
+    for (std::uint64_t shown = 0; shown != options.count;) {
+        const auto event = reader.next(100ms);
+        if (reader.openings() > openings) {
+            openings = reader.openings();
+            complain("the stream broke and has begun again, so some records may be missing here");
+        }
+        if (!event) continue;
+        print_with_process(*event, session.wants_json());
+        ++shown;
+    }
 }
 
 void print_parking(const std::string& process, const json::value& parked) {
@@ -92,8 +131,11 @@ void send(Session& session, const SendOptions& options) {
 }
 
 void tail(Session& session, const TailOptions& options) {
+    if (options.process.ends_with('*')) return tail_prefix(session, options);
+    require_type_of(session, options.process);
     const std::uint64_t latest = latest_record(session, options.process);
-    const std::uint64_t after = options.after.value_or(latest - std::min(latest, options.last));
+    const std::uint64_t after =
+        options.after.value_or(latest - std::min(latest, options.last.value_or(TailOptions::usual_last)));
     rest::OutputReader reader(session.client().cluster(), options.process, after);
     bool warned = false;
     for (std::uint64_t shown = 0; shown != options.count && (options.follow || reader.position() < latest);) {

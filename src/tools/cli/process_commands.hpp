@@ -19,8 +19,10 @@ struct SendOptions {
 void send(Session& session, const SendOptions& options);
 
 struct TailOptions {
-    std::string process;
-    std::uint64_t last = 10;
+    static constexpr std::uint64_t usual_last = 10;
+
+    std::string process;  // Or a prefix and then a star.
+    std::optional<std::uint64_t> last;
     std::optional<std::uint64_t> after;
     std::optional<std::uint64_t> count;
     bool follow = true;

@@ -60,6 +60,7 @@ public:
     void on_failure(std::uint64_t id, Failure /*failure*/) override { on_answer(id, answer::Busy{}); }
 
     void subscribe(Stream& stream);
+    void subscribe(Consumption& consumption);
     void close();
     void resume();
 
@@ -70,6 +71,8 @@ public:
 private:
     GatewayThread* gateway_;
     std::vector<std::unique_ptr<Reader>> readers_;
+    std::vector<std::unique_ptr<Sink>> sinks_;
+    std::vector<std::shared_ptr<BacklogReader>> backlog_readers_;
 };
 
 class Client::Reader final : public FeedReader {
@@ -115,10 +118,41 @@ void Client::Connection::subscribe(Stream& stream) {
     });
 }
 
+class Client::Sink final : public BacklogSink {
+public:
+    Sink(Connection& connection, Consumption& consumption) : connection_(connection), consumption_(consumption) {}
+
+    void on_open(Bookmark /*from*/, bool is_reset) override {
+        if (is_reset) connection_.client.world_.fail("the stream of {} was reset", consumption_.consumer);
+    }
+    bool take(const KeptRecord& record, Bookmark bookmark) override {
+        if (!connection_.client.reading_) return false;
+        connection_.to_client([this, bookmark, bytes = wire::encode(record)] {
+            consumption_.after = bookmark;
+            consumption_.on_record(wire::Reader(bytes).get<KeptRecord>(), bookmark.position);
+        });
+        return true;
+    }
+    void on_gone() override { connection_.client.world_.fail("a shard lacks consumer {}", consumption_.consumer); }
+
+private:
+    Connection& connection_;
+    Consumption& consumption_;
+};
+
+void Client::Connection::subscribe(Consumption& consumption) {
+    Sink* sink = sinks_.emplace_back(std::make_unique<Sink>(*this, consumption)).get();
+    to_gateway([this, sink, consumer = consumption.consumer, after = consumption.after](Dispatcher& dispatcher) {
+        dispatcher.add(backlog_readers_.emplace_back(
+            std::make_shared<BacklogReader>(dispatcher.calls(), *sink, consumer, "", after)));
+    });
+}
+
 void Client::Connection::close() {
     open = false;
     to_gateway([this](Dispatcher& dispatcher) {
         for (const auto& reader : readers_) dispatcher.feeds().remove(*reader);
+        for (const auto& reader : backlog_readers_) reader->stop();
     });
 }
 
@@ -157,6 +191,10 @@ void Client::follow(const std::string& process, OnRecord on_record, OnMissed on_
     connections_.back()->subscribe(streams_.emplace_back(Stream{process, std::move(on_record), std::move(on_missed)}));
 }
 
+void Client::consume(const std::string& consumer, OnKept on_record) {
+    connections_.back()->subscribe(consumptions_.emplace_back(Consumption{consumer, std::move(on_record)}));
+}
+
 void Client::set_reading(bool reading) {
     reading_ = reading;
     if (reading) connections_.back()->resume();
@@ -192,6 +230,7 @@ void Client::reconnect(BoxId box) {
     connections_.push_back(std::make_shared<Connection>(*this, hosts_[box], lane));
     for (auto& [id, call] : calls_) transmit(id, call);
     for (Stream& stream : streams_) connections_.back()->subscribe(stream);
+    for (Consumption& consumption : consumptions_) connections_.back()->subscribe(consumption);
 }
 
 bool Client::is_served() const {

@@ -16,6 +16,7 @@ public:
     using OnAnswer = std::function<void(const answer::Any& answer)>;
     using OnRecord = std::function<void(RecordNumber number, ByteView message)>;
     using OnMissed = std::function<void(RecordNumber first, RecordNumber last)>;
+    using OnKept = std::function<void(const KeptRecord& record, StreamPosition position)>;
 
     // `hosts` has the running host of each box, or null.
     Client(World& world, const Options& options, const std::vector<Host*>& hosts, std::string_view name, BoxId box);
@@ -29,6 +30,9 @@ public:
     void call(ShardId shard, const request::Any& request, OnAnswer on_answer);
     // From the first record on. With no `on_missed`, a record that is no longer kept fails the run.
     void follow(const std::string& process, OnRecord on_record, OnMissed on_missed = {});
+
+    // From the last acknowledgement on. The run fails if the consumer is missing.
+    void consume(const std::string& consumer, OnKept on_record);
 
     // Keeps to its box, whatever happens to that.
     void stay() { stays_ = true; }
@@ -44,6 +48,7 @@ public:
 private:
     class Connection;
     class Reader;
+    class Sink;
     struct Call {
         ShardId shard = 0;
         std::string request;
@@ -56,6 +61,12 @@ private:
         OnRecord on_record;
         OnMissed on_missed;
         RecordNumber position = 0;
+    };
+
+    struct Consumption {
+        std::string consumer;
+        OnKept on_record;
+        std::optional<Bookmark> after;
     };
 
     void transmit(std::uint64_t id, Call& call);
@@ -74,6 +85,7 @@ private:
     std::map<ShardId, std::size_t> under_way_;
     std::uint64_t last_id_ = 0;
     std::deque<Stream> streams_;
+    std::deque<Consumption> consumptions_;
     Instant served_at_;
     Instant repeat_at_;
     bool stays_ = false;

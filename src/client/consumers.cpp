@@ -1,0 +1,103 @@
+#include "client/consumers.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tandem::client {
+
+CallId Consumers::open(std::string_view consumer, ConsumeOptions options, Client::OnConsumed on_record) {
+    if (!options.prefix && !options.types.empty()) {
+        throw ClientError("types: a consumer gets them when it is made, so give its prefix too");
+    }
+    readers_.emplace(next_id_, Reader{std::string(consumer), std::move(options),
+                                      std::make_shared<Client::OnConsumed>(std::move(on_record))});
+    ask(next_id_);
+    return next_id_++;
+}
+
+void Consumers::cancel(CallId id) {
+    if (readers_.erase(id) != 0 && outbox_ != nullptr) outbox_->put(from_client::Unsubscribe{id});
+}
+
+void Consumers::acknowledge(std::string_view consumer, std::string_view id) {
+    for (auto& [call, pending] : acknowledgements_) {
+        if (pending.consumer != consumer) continue;
+        if (id > pending.next) pending.next = id;  // Ids sort as their records do.
+        return;
+    }
+    acknowledgements_.emplace(next_id_, Acknowledgement{std::string(consumer), std::string(id)});
+    ask(next_id_++);
+}
+
+bool Consumers::is_settled() const {
+    return acknowledgements_.empty() &&
+           std::ranges::all_of(readers_, [](const auto& entry) { return entry.second.has_begun; });
+}
+
+void Consumers::ask(CallId id) {
+    if (outbox_ == nullptr) return;
+    if (const auto found = acknowledgements_.find(id); found != acknowledgements_.end()) {
+        return outbox_->put(from_client::Acknowledge{id, found->second.consumer, found->second.sent});
+    }
+    const auto found = readers_.find(id);
+    if (found == readers_.end()) return;
+    const std::string& consumer = found->second.consumer;
+    const auto& [prefix, types, after] = found->second.options;
+    if (!prefix) return outbox_->put(from_client::Consume{id, consumer, after});
+    outbox_->put(from_client::PutConsumer{id, consumer, *prefix, {types.begin(), types.end()}});
+}
+
+void Consumers::attach(Outbox& outbox) {
+    outbox_ = &outbox;
+    retrying_.clear();
+    for (const auto& [id, reader] : readers_) ask(id);
+    for (const auto& [id, acknowledgement] : acknowledgements_) ask(id);
+}
+
+void Consumers::retry() {
+    for (const CallId id : std::exchange(retrying_, {})) ask(id);
+}
+
+void Consumers::on(const to_client::Done& frame) {
+    if (const auto saved = acknowledgements_.extract(frame.id); saved && !saved.mapped().next.empty()) {
+        return acknowledge(saved.mapped().consumer, saved.mapped().next);
+    }
+    const auto reader = readers_.find(frame.id);
+    if (reader == readers_.end()) return;
+    reader->second.options.prefix.reset();
+    ask(frame.id);
+}
+
+void Consumers::on(const to_client::Consuming& frame) {
+    const auto reader = readers_.find(frame.id);
+    if (reader == readers_.end()) return;
+    reader->second.has_begun = true;
+    reader->second.options.after = frame.after;
+    reader->second.was_reset |= frame.is_reset;
+}
+
+void Consumers::on(const to_client::Consumed& frame) {
+    const auto reader = readers_.find(frame.id);
+    if (reader == readers_.end()) return;
+    reader->second.options.after = frame.record_id;
+    const auto on_record = reader->second.on_record;
+    (*on_record)({.process = frame.process,
+                  .number = frame.number,
+                  .body = {frame.message, catalogue_},
+                  .id = frame.record_id,
+                  .reset = std::exchange(reader->second.was_reset, false)});
+}
+
+void Consumers::on(const to_client::Failed& frame) {
+    using to_client::Fault;
+    if (frame.fault == Fault::busy || frame.fault == Fault::unknown) return retrying_.push_back(frame.id);
+    const auto fail = [&](std::string_view action, const std::string& consumer) {
+        throw ClientError(fmt::format("cannot {} consumer {}: {}", action, consumer, frame.detail),
+                          kind_of(frame.fault));
+    };
+    if (const auto ended = readers_.extract(frame.id)) fail("read", ended.mapped().consumer);
+    if (const auto ended = acknowledgements_.extract(frame.id)) fail("acknowledge to", ended.mapped().consumer);
+}
+
+}  // namespace tandem::client

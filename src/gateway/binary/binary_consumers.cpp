@@ -1,0 +1,72 @@
+#include "gateway/binary/binary_consumers.hpp"
+
+#include "gateway/limits.hpp"
+
+namespace tandem::gateway {
+
+OnChanged BinaryConsumers::answering(CallId id, std::shared_ptr<Outlet> outlet) {
+    if (changes_ >= limits::consumer_streams) {
+        throw Refusal("too many changes to consumers are under way", Status::too_many_requests);
+    }
+    ++changes_;
+    return [this, id, outlet = std::move(outlet)](const std::optional<Refusal>& refusal) {
+        --changes_;
+        refusal ? outlet->refuse(id, *refusal) : outlet->send_frame(to_client::Done{id});
+    };
+}
+
+void BinaryConsumers::take(const Token& token, const from_client::PutConsumer& frame, std::shared_ptr<Outlet> outlet) {
+    require_role(token, TokenRole::send);
+    ConsumerSpec spec{checked_consumer_name(frame.consumer), std::string(frame.prefix),
+                      std::vector<std::string>(frame.types.begin(), frame.types.end())};
+    check_filter(services_, token, spec);
+    put_consumer(services_, std::move(spec), answering(frame.id, std::move(outlet)));
+}
+
+void BinaryConsumers::take(const Token& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet) {
+    require_role(token, TokenRole::send);
+    const std::string consumer = checked_consumer_name(frame.consumer);
+    const StreamPosition through = position_of(consumer, frame.through);
+    acknowledge(services_, token, consumer, through, answering(frame.id, std::move(outlet)));
+}
+
+void BinaryConsumers::take(const Token& token, const from_client::Consume& frame) {
+    stop(frame.id);
+    require_room_for_reader(services_);
+    streams_.try_emplace(frame.id, *this, token, frame);
+}
+
+void BinaryConsumers::resume() {
+    for (auto& [id, stream] : streams_) stream.resume();
+}
+
+BinaryConsumers::Stream::Stream(BinaryConsumers& owner, const Token& token, const from_client::Consume& frame)
+    : owner_(owner),
+      call_(frame.id),
+      consumer_(checked_consumer_name(frame.consumer)),
+      reader_(start_reader(owner.services_, token, consumer_, bookmark_of(consumer_, frame.after), *this)) {}
+
+void BinaryConsumers::Stream::on_open(Bookmark from, bool is_reset) {
+    owner_.outlet_.send_frame(to_client::Consuming{call_, id_of(from), is_reset});
+}
+
+bool BinaryConsumers::Stream::take(const KeptRecord& record, Bookmark bookmark) {
+    Outlet& outlet = owner_.outlet_;
+    if (!can_describe(owner_.services_, record) || outlet.note_if_full()) return false;
+    outlet.describe_type_of(record.message);
+    outlet.send_frame(to_client::Consumed{call_, record.process, record.number, record.message, id_of(bookmark)});
+    return true;
+}
+
+void BinaryConsumers::Stream::on_gone() {
+    owner_.outlet_.refuse(call_, no_such_consumer());
+    owner_.stop(CallId{call_});  // This destroys the stream.
+}
+
+ByteView BinaryConsumers::Stream::id_of(Bookmark bookmark) {
+    id_.clear();
+    append_id(consumer_, bookmark, id_);
+    return id_.view();
+}
+
+}  // namespace tandem::gateway

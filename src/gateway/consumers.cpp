@@ -1,0 +1,156 @@
+#include "gateway/consumers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "gateway/dispatch/fan_out.hpp"
+#include "gateway/http/text.hpp"
+#include "gateway/limits.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+constexpr std::size_t stamp_digits = 16;
+constexpr std::size_t point_digits = 8;
+constexpr std::size_t restores_digits = 3;
+constexpr std::size_t checksum_digits = 5;
+constexpr std::size_t id_digits = stamp_digits + point_digits + restores_digits + checksum_digits;
+
+char* write_hex(char* at, std::uint64_t value, std::size_t digits) {
+    constexpr std::string_view symbols = "0123456789abcdef";
+    for (std::size_t place = digits; place-- > 0; value >>= 4U) at[place] = symbols[value & 0xFU];
+    return at + digits;
+}
+
+// Leaves the value as it is if the digits are bad.
+const char* read_hex(const char* at, auto& value, std::size_t digits) {
+    std::from_chars(at, at + digits, value, 16);
+    return at + digits;
+}
+
+// What some shards refuse still succeeds if `some_suffice`.
+void change_everywhere(Calls& calls, const request::Any& request, OnChanged done, bool some_suffice = false) {
+    struct Outcome {
+        bool is_done_somewhere = false;
+        std::optional<Refusal> refusal;
+    };
+    const auto outcome = std::make_shared<Outcome>();
+    ask_shards(
+        calls, every_shard(calls), request,
+        [outcome](ShardId /*shard*/, const answer::Any& answer) {
+            if (std::holds_alternative<answer::Done>(answer)) {
+                outcome->is_done_somewhere = true;
+            } else if (const auto* const refused = std::get_if<answer::Refused>(&answer)) {
+                outcome->refusal = Refusal(std::string(refused->detail), Status::conflict);
+            } else {
+                outcome->refusal = no_such_consumer();
+            }
+        },
+        [outcome, some_suffice, done = std::move(done)](const std::vector<ShardId>& silent) {
+            if (!silent.empty()) {
+                return done(Refusal("a shard did not answer: send it again, to any box", Status::service_unavailable));
+            }
+            done(some_suffice && outcome->is_done_somewhere ? std::nullopt : outcome->refusal);
+        });
+}
+
+}  // namespace
+
+std::string checked_consumer_name(std::string_view name) {
+    constexpr std::size_t longest = 64;
+    const auto is_allowed = [](unsigned char each) {
+        return std::isalnum(each) != 0 || each == '-' || each == '_' || each == '.';
+    };
+    if (name.empty() || name.size() > longest || !std::ranges::all_of(name, is_allowed)) {
+        throw Refusal(
+            fmt::format("a consumer's name is 1 to {} letters, digits, dots, hyphens or underscores", longest));
+    }
+    return std::string(name);
+}
+
+void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {
+    char* const start = out.reserve(id_digits);
+    char* at = write_hex(start, bookmark.position.stamp, stamp_digits);
+    at = write_hex(at, bookmark.position.point, point_digits);
+    at = write_hex(at, bookmark.restores, restores_digits);
+    write_hex(at, hash64(ByteView(start, at), hash64(consumer)), checksum_digits);
+    out.grow(id_digits);
+}
+
+std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view id) {
+    if (id.empty()) return std::nullopt;
+    Bookmark bookmark;
+    if (id.size() == id_digits) {
+        const char* at = read_hex(id.data(), bookmark.position.stamp, stamp_digits);
+        at = read_hex(at, bookmark.position.point, point_digits);
+        read_hex(at, bookmark.restores, restores_digits);
+    }
+    Buffer expected;
+    append_id(consumer, bookmark, expected);
+    if (expected.view() != id) throw Refusal(fmt::format("{} is not an id of this consumer's stream", excerpt(id)));
+    return bookmark;
+}
+
+StreamPosition position_of(std::string_view consumer, std::string_view id) {
+    if (const std::optional<Bookmark> bookmark = bookmark_of(consumer, id)) return bookmark->position;
+    throw Refusal("id: expected that of an event of this consumer's stream");
+}
+
+void check_filter(const Services& services, const Token& token, const ConsumerSpec& spec) {
+    require_reach(token, spec.prefix);
+    constexpr std::size_t longest_prefix = 1024;
+    if (spec.prefix.size() > longest_prefix || !is_utf8(spec.prefix)) {
+        throw Refusal(fmt::format("prefix: expected at most {} bytes of UTF-8", longest_prefix));
+    }
+    const schema::Schema* const schema = services.catalog.current();
+    if (schema == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE");
+    const auto matches = [&](const schema::Process& type) {
+        const std::string start = type.name + '/';
+        return start.starts_with(spec.prefix) || spec.prefix.starts_with(start);
+    };
+    if (std::ranges::none_of(schema->processes(), matches)) {
+        std::string_view prefix = spec.prefix;
+        throw Refusal("prefix: " + schema::explain_unknown_process(*schema, take_until(prefix, '/')));
+    }
+    for (const std::string& type : spec.types) {
+        if (std::ranges::count(schema->messages(), type, &schema::Message::name) == 0) {
+            throw Refusal(fmt::format("types: the module has no message named {}", excerpt(type)));
+        }
+    }
+}
+
+void put_consumer(Services& services, ConsumerSpec spec, OnChanged done) {
+    std::ranges::sort(spec.types);
+    spec.types.erase(std::ranges::unique(spec.types).begin(), spec.types.end());
+    change_everywhere(services.calls(), request::PutConsumer{std::move(spec)}, std::move(done));
+}
+
+void acknowledge(Services& services, const Token& token, std::string_view consumer, StreamPosition through,
+                 OnChanged done) {
+    change_everywhere(services.calls(), request::Acknowledge{consumer, token.prefix, through}, std::move(done));
+}
+
+void delete_consumer(Services& services, const Token& token, std::string_view consumer, OnChanged done) {
+    change_everywhere(services.calls(), request::DeleteConsumer{consumer, token.prefix}, std::move(done),
+                      /*some_suffice=*/true);
+}
+
+void require_room_for_reader(const Services& services) {
+    if (services.dispatcher.backlog_readers() < limits::consumer_streams) return;
+    throw Refusal("this box has too many streams of consumers or prefixes: try another", Status::too_many_requests);
+}
+
+std::shared_ptr<BacklogReader> start_reader(Services& services, const Token& token, std::string consumer,
+                                            std::optional<Bookmark> after, BacklogSink& sink) {
+    auto reader = std::make_shared<BacklogReader>(services.calls(), sink, std::move(consumer), token.prefix, after);
+    services.dispatcher.add(reader);
+    return reader;
+}
+
+Refusal no_such_consumer() {
+    return Refusal("there is no such consumer within the token's reach, or its PUT never succeeded", Status::not_found);
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,146 @@
+#include "gateway/dispatch/backlog_reader.hpp"
+
+#include <algorithm>
+#include <queue>
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each question is an entry in a shard's log, so a quiet stream asks less often, and so does one of very many shards.
+constexpr Duration quiet_poll_interval = 100ms;
+constexpr Duration poll_interval_for_each_shard = 200us;
+
+std::uint32_t page_bytes_for(std::size_t shards) {
+    constexpr std::size_t of_all_shards = 16U << 20U;
+    return static_cast<std::uint32_t>(std::clamp<std::size_t>(of_all_shards / shards, 4U << 10U, 256U << 10U));
+}
+
+}  // namespace
+
+BacklogReader::BacklogReader(Calls& calls, BacklogSink& sink, std::string consumer, std::string reach,
+                             std::optional<Bookmark> after)
+    : calls_(calls),
+      sink_(&sink),
+      consumer_(std::move(consumer)),
+      reach_(std::move(reach)),
+      after_(after),
+      delivered_(after.value_or(Bookmark{}).position) {}
+
+void BacklogReader::advance() {
+    if (is_stopped()) return;
+    if (sources_.size() != calls_.shard_count()) start_afresh();
+    if (!is_open_ && std::ranges::all_of(sources_, [](const Source& each) { return each.through.has_value(); })) open();
+    if (is_open_) deliver();
+    ask(/*all=*/false);
+}
+
+void BacklogReader::tick() {
+    advance();
+    const Instant now = calls_.now();
+    const Duration interval = poll_interval_for_each_shard * static_cast<Duration::rep>(sources_.size());
+    const bool is_quiet = now - last_record_ > quiet_poll_interval;
+    if (now - last_poll_ < (is_quiet ? std::max(interval, quiet_poll_interval) : interval)) return;
+    last_poll_ = now;
+    ask(/*all=*/true);
+}
+
+// From its position, which is as good for the halves of a shard as it was for the whole.
+void BacklogReader::start_afresh() {
+    sources_ = std::vector<Source>(calls_.shard_count());
+    asked_ = 0;
+    ++round_;
+}
+
+void BacklogReader::open() {
+    is_open_ = true;
+    // No shard of this history can be behind a position that it has given out.
+    const bool is_ahead = delivered_.stamp > least_latest_;
+    const std::uint64_t restores = latest_ / stamps_per_restore;
+    const bool has_forked = after_ && after_->restores != restores &&
+                            (after_->restores + 1 != restores || delivered_.stamp > restored_from_);
+    if (is_ahead) {
+        delivered_ = {};
+        start_afresh();
+    }
+    sink_->on_open(bookmark_at(delivered_), is_ahead || has_forked);
+}
+
+bool BacklogReader::in_touch() const {
+    for (ShardId shard = 0; shard < sources_.size(); ++shard) {
+        if (!calls_.in_touch(shard)) return false;
+    }
+    return is_open_;
+}
+
+void BacklogReader::deliver() {
+    // A shard that has not answered yet is the least.
+    const std::optional<StreamPosition> horizon = std::ranges::min_element(sources_, {}, &Source::through)->through;
+    if (!horizon) return;
+
+    using Next = std::pair<StreamPosition, Buffer*>;
+    std::priority_queue<Next, std::vector<Next>, std::greater<>> queue;
+    const auto enqueue = [&](Buffer& records) {
+        if (records.empty()) return;
+        const StreamPosition position = wire::Reader(records.view()).get<KeptRecord>().position();
+        if (position <= *horizon) queue.emplace(position, &records);
+    };
+    for (Source& source : sources_) enqueue(source.records);
+    while (!queue.empty() && !is_stopped()) {
+        const auto [position, records] = queue.top();
+        queue.pop();
+        wire::Reader in(records->view());
+        if (!sink_->take(in.get<KeptRecord>(), bookmark_at(position))) return;
+        delivered_ = position;
+        records->consume(records->size() - in.rest().size());
+        enqueue(*records);
+    }
+}
+
+// A call's tag is its shard, and above that its round.
+void BacklogReader::ask(bool all) {
+    if (is_stopped()) return;
+    const std::uint32_t page_bytes = page_bytes_for(sources_.size());
+    for (ShardId shard = 0; shard < sources_.size(); ++shard) {
+        Source& source = sources_[shard];
+        if (source.is_asked || !(all || source.more) || source.records.size() > page_bytes) continue;
+        source.is_asked = true;
+        ++asked_;
+        const StreamPosition after = std::max(delivered_, source.through.value_or(delivered_));
+        calls_.call(shard, request::ReadBacklog{consumer_, reach_, after, delivered_, latest_, page_bytes},
+                    shared_from_this(), round_ << 32U | shard);
+    }
+}
+
+// Null if the call was made before a split, or the reader has stopped.
+BacklogReader::Source* BacklogReader::answered_source(std::uint64_t tag) {
+    if (is_stopped() || tag >> 32U != round_ || sources_.size() != calls_.shard_count()) return nullptr;
+    Source& source = sources_[static_cast<ShardId>(tag)];
+    source.is_asked = false;
+    --asked_;
+    return &source;
+}
+
+void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
+    Source* const source = answered_source(tag);
+    if (source == nullptr) return;
+    const auto* const page = std::get_if<answer::Backlog>(&answer);
+    if (page == nullptr) return std::exchange(sink_, nullptr)->on_gone();
+    source->records.append(page->records);
+    const StreamPosition through = page->stop.value_or(StreamPosition::last_at(page->latest));
+    source->through = std::max(through, source->through.value_or(through));
+    source->more = page->stop.has_value();
+    latest_ = std::max(latest_, page->latest);
+    least_latest_ = std::min(least_latest_, page->latest);
+    restored_from_ = std::min(restored_from_, page->restored_from);
+    if (!page->records.empty()) last_record_ = calls_.now();
+    if (asked_ == 0) advance();
+}
+
+// The next tick asks again.
+void BacklogReader::on_failure(std::uint64_t tag, Failure /*failure*/) {
+    answered_source(tag);
+}
+
+}  // namespace tandem

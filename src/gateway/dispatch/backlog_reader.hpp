@@ -1,0 +1,80 @@
+// Merges a consumer's backlogs on all shards into one stream, in the order of StreamPosition. A record is passed on
+// only once every shard has said that it has no earlier one, so the last record's position is all that a client must
+// keep.
+#pragma once
+
+#include "gateway/dispatch/calls.hpp"
+
+namespace tandem {
+
+// Where a reader is, and in which history it got there.
+struct Bookmark {
+    StreamPosition position;
+    std::uint64_t restores = 0;
+};
+
+class BacklogSink {
+public:
+    virtual ~BacklogSink() = default;
+
+    // Every shard has the consumer. `is_reset` if the reader may have seen records that are not part of this history.
+    virtual void on_open(Bookmark from, bool is_reset) = 0;
+    // False if it cannot take the record now. That is offered again after `BacklogReader::advance`, or a tick.
+    virtual bool take(const KeptRecord& record, Bookmark bookmark) = 0;
+    // A shard has no such consumer. Nothing follows.
+    virtual void on_gone() = 0;
+};
+
+class BacklogReader final : public Caller, public std::enable_shared_from_this<BacklogReader> {
+public:
+    // It begins with the first record that follows `after` and is not acknowledged.
+    BacklogReader(Calls& calls, BacklogSink& sink, std::string consumer, std::string reach,
+                  std::optional<Bookmark> after);
+
+    // Passes on what it can, and asks the shards that have more.
+    void advance();
+    // The same, but now and then it asks all shards.
+    void tick();
+    // The sink hears no more.
+    void stop() { sink_ = nullptr; }
+    [[nodiscard]] bool is_stopped() const { return sink_ == nullptr; }
+    [[nodiscard]] bool in_touch() const;
+
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override;
+    void on_failure(std::uint64_t tag, Failure failure) override;
+
+private:
+    struct Source {
+        Buffer records;
+        std::optional<StreamPosition> through;  // As the shard last said. No record up to here is missing.
+        bool more = true;
+        bool is_asked = false;
+    };
+
+    void start_afresh();
+    Source* answered_source(std::uint64_t tag);
+    void open();
+    void deliver();
+    void ask(bool all);
+    [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
+        return {position, latest_ / stamps_per_restore};
+    }
+
+    Calls& calls_;
+    BacklogSink* sink_;
+    std::string consumer_;
+    std::string reach_;
+    std::optional<Bookmark> after_;
+    StreamPosition delivered_;
+    Stamp latest_ = 0;  // The highest that any shard has told. The next two are the lowest.
+    Stamp least_latest_ = ~Stamp{0};
+    Stamp restored_from_ = ~Stamp{0};
+    std::vector<Source> sources_;  // By shard.
+    std::uint64_t round_ = 0;      // How often they have been made afresh.
+    std::size_t asked_ = 0;
+    bool is_open_ = false;
+    Instant last_record_;
+    Instant last_poll_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,133 @@
+// The records of all processes under a prefix as Server-Sent Events: a consumer's, or those from now on.
+#include <fmt/format.h>
+
+#include "gateway/consumers.hpp"
+#include "gateway/http/event_stream.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+#include "module/schema/json.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+class ConsumerStream : public EventStream, private BacklogSink {
+public:
+    ConsumerStream(Takeover takeover, const Exchange& exchange, Duration keepalive, std::string consumer,
+                   std::optional<Bookmark> after)
+        : EventStream(std::move(takeover), exchange, keepalive), consumer_(std::move(consumer)), unsaid_(after) {}
+
+    void on_all_sent() override {
+        if (reader_) reader_->advance();
+    }
+
+protected:
+    void start() override { reader_ = start_reader(services(), token(), consumer_, unsaid_, *this); }
+
+    void on_detach() override {
+        if (reader_) reader_->stop();
+    }
+
+    virtual void append_id_line(Bookmark bookmark) {
+        Buffer& out = events();
+        out.append("id: ");
+        append_id(consumer_, bookmark, out);
+        out.append("\n");
+    }
+
+    void on_gone() override { refuse(no_such_consumer()); }
+
+private:
+    bool is_in_touch() override { return reader_ && !lacks_module_ && reader_->in_touch(); }
+
+    // By the letter of the standard, a reader forgets its position if a new connection's first event has no id.
+    void repeat_position() override {
+        if (unsaid_) append_id_line(*std::exchange(unsaid_, std::nullopt));
+    }
+
+    void on_open(Bookmark from, bool is_reset) override {
+        if (unsaid_) unsaid_ = from;
+        repeat_position();
+        Buffer& out = events();
+        if (!is_reset) return out.append(": open\n\n");
+        out.append("event: reset\ndata: {\"after\":\"");
+        append_id(consumer_, from, out);
+        out.append("\"}\n\n");
+    }
+
+    bool take(const KeptRecord& record, Bookmark bookmark) override {
+        lacks_module_ = !can_describe(services(), record);
+        if (lacks_module_ || has_ended() || is_behind()) return false;
+        append_id_line(bookmark);
+        Buffer& out = events();
+        out.append(R"(data: {"process":)");
+        schema::append_json_string(record.process, out);
+        out.append(R"(,"number":)");
+        const fmt::format_int digits(record.number);
+        out.append({digits.data(), digits.size()});
+        const std::size_t brace = out.size();
+        services().catalog.append_json(record.message, out);
+        out.data()[brace] = ',';  // The message's members join the record's.
+        out.append("\n\n");
+        return true;
+    }
+
+    std::string consumer_;
+    std::optional<Bookmark> unsaid_;
+    std::shared_ptr<BacklogReader> reader_;
+    bool lacks_module_ = false;
+};
+
+// Reads a transient consumer of its own. Nothing outlasts the connection, so its events have no ids.
+class PrefixStream final : public ConsumerStream, public std::enable_shared_from_this<PrefixStream> {
+public:
+    PrefixStream(Takeover takeover, const Exchange& exchange, Duration keepalive, const ConsumerSpec& spec)
+        : ConsumerStream(std::move(takeover), exchange, keepalive, spec.name, std::nullopt), spec_(spec) {}
+
+private:
+    void start() override {
+        is_put_ = true;
+        put_consumer(services(), spec_, [self = shared_from_this()](const std::optional<Refusal>& refusal) {
+            if (!self->attached() || self->has_ended()) return;
+            if (!refusal) return self->ConsumerStream::start();
+            if (refusal->status() != Status::conflict) return self->end("a shard did not answer");
+            self->refuse(Refusal(refusal->what(), Status::too_many_requests));
+        });
+    }
+
+    // A shard that misses this drops the consumer when its lease ends.
+    void on_detach() override {
+        ConsumerStream::on_detach();
+        if (is_put_) delete_consumer(services(), token(), spec_.name, [](const std::optional<Refusal>& /*any*/) {});
+    }
+
+    void append_id_line(Bookmark /*bookmark*/) override {}
+    void on_gone() override { end("the reader has fallen too far behind"); }
+
+    ConsumerSpec spec_;
+    bool is_put_ = false;
+};
+
+}  // namespace
+
+void get_consumer_output(Exchange& exchange) {
+    std::string name = checked_consumer_name(exchange.target.segments().at(2));
+    std::string id(exchange.header("Last-Event-ID").value_or(""));
+    if (id.empty()) id = exchange.target.text("after").value_or("");
+    const std::optional<Bookmark> after = bookmark_of(name, id);
+    require_room_for_reader(exchange.services);
+    EventStream::open<ConsumerStream>(exchange, std::move(name), after);
+}
+
+void get_outputs(Exchange& exchange) {
+    // No client can give a consumer such a name.
+    ConsumerSpec spec{.name = fmt::format("~{:x}", static_cast<std::uint64_t>(new_cut_id())),
+                      .prefix = exchange.prefix(),
+                      .is_transient = true};
+    const std::string types = exchange.target.text("types").value_or("");
+    for (std::string_view left = types; !left.empty();) spec.types.emplace_back(take_until(left, ','));
+    check_filter(exchange.services, exchange.token, spec);
+    require_room_for_reader(exchange.services);
+    EventStream::open<PrefixStream>(exchange, spec);
+}
+
+}  // namespace tandem::gateway

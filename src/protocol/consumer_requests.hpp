@@ -1,0 +1,111 @@
+// The requests and answers for consumers. Each request is for every shard. journal/durable-consumers.md has the design.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+#include "protocol/eras.hpp"
+
+namespace tandem {
+
+// Roughly the microsecond at which a record was kept. It rises with each record of a shard, and on into its children.
+using Stamp = std::uint64_t;
+
+// Above the time, a stamp counts the restores behind it. So a restored cluster's records follow every record of the
+// one that was backed up, even if that runs on.
+inline constexpr Stamp stamps_per_restore = Stamp{1} << 53U;
+
+// A place in a consumer's stream, which has the records of all shards in this order. It names no shard, so it stays
+// good however they are split or restored.
+struct StreamPosition {
+    Stamp stamp = 0;
+    Point point = 0;  // Of the process's name. It orders the records of two shards that have one stamp.
+
+    static StreamPosition last_at(Stamp stamp) { return {stamp, std::numeric_limits<Point>::max()}; }
+    friend auto operator<=>(const StreamPosition&, const StreamPosition&) = default;
+};
+
+struct KeptRecord {
+    wire::Fixed64 stamp{};
+    ByteView process;
+    RecordNumber number = 0;
+    ByteView message;
+
+    [[nodiscard]] StreamPosition position() const { return {static_cast<Stamp>(stamp), point_of(process)}; }
+};
+
+struct ConsumerSpec {
+    std::string name;
+    std::string prefix;
+    std::vector<std::string> types;  // Of messages, sorted. Empty for all.
+    // Of the whole cluster, of which a shard has its range's share. Zero in a request leaves it as it is.
+    std::uint64_t quota_bytes = 0;
+    // It serves one connection. Reading acknowledges, and it is dropped when it is left unread or falls far behind.
+    bool is_transient = false;
+};
+
+// A shard's part of a consumer's backlog.
+struct BacklogSummary {
+    ConsumerSpec spec;
+    std::uint64_t records = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t share_bytes = 0;  // Of the quota.
+    std::optional<WallTime> oldest;
+};
+
+namespace request {
+
+// Answered by Done, or by Refused if that name keeps other records. The quota may differ.
+struct PutConsumer {
+    ConsumerSpec spec;
+};
+
+// The next three are answered by NotFound unless there is such a consumer, with a prefix that starts with `reach`.
+
+// Answered by Backlog.
+struct ReadBacklog {
+    ByteView consumer;
+    ByteView reach;
+    StreamPosition after;
+    StreamPosition delivered;  // A transient consumer drops its records up to here.
+    Stamp latest = 0;          // That any shard has told. This one catches up, or its slow clock would delay them all.
+    std::uint32_t page_bytes = 0;
+};
+
+// Answered by Done, or by Refused if the stream has not come so far.
+struct Acknowledge {
+    ByteView consumer;
+    ByteView reach;
+    StreamPosition through;
+};
+
+// Answered by Done.
+struct DeleteConsumer {
+    ByteView consumer;
+    ByteView reach;
+};
+
+// Answered by Backlogs, without those of transient consumers.
+struct ListConsumers {};
+
+}  // namespace request
+
+namespace answer {
+
+struct Backlog {
+    ByteView records;                    // KeptRecords, in order.
+    std::optional<StreamPosition> stop;  // The last of them, if more follow.
+    Stamp latest = 0;                    // Every record that the shard keeps from now on has a higher one.
+    Stamp restored_from = 0;             // As in runtime::Consumer.
+};
+
+struct Backlogs {
+    std::vector<BacklogSummary> backlogs;
+};
+
+}  // namespace answer
+}  // namespace tandem

@@ -1,0 +1,134 @@
+#include "runtime/consume/backlog.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// With one more record, usually four pages. Every node of a cluster has pages of one size.
+std::size_t full_block_bytes(const Spill& spill) {
+    return 4 * spill.page_bytes() - spill.page_bytes() / 16;
+}
+
+Stamp first_stamp(ByteView records) {
+    return static_cast<Stamp>(wire::Reader(records).get<KeptRecord>().stamp);
+}
+
+// Hashes the name only if the stamps are equal.
+bool follows(const KeptRecord& record, StreamPosition position) {
+    const auto stamp = static_cast<Stamp>(record.stamp);
+    return stamp != position.stamp ? stamp > position.stamp : record.position() > position;
+}
+
+// How many of the first records, and of their bytes, lie at or before `last`.
+std::pair<std::uint64_t, std::size_t> measure_through(ByteView records, StreamPosition last) {
+    std::uint64_t count = 0;
+    std::size_t bytes = 0;
+    for (wire::Reader in(records); !in.done() && !follows(in.get<KeptRecord>(), last); ++count)
+        bytes = records.size() - in.rest().size();
+    return {count, bytes};
+}
+
+}  // namespace
+
+Block::Block(BlockSite site, ByteView kept)
+    : checksum(hash64(kept)), made_in(site.entry), bytes(kept.size()), first(first_stamp(kept)) {
+    KeptRecord latest;
+    for_each_kept(kept, [&](const KeptRecord& record, ByteView /*bytes*/) {
+        latest = record;
+        ++records;
+    });
+    last = latest.position();
+    const std::size_t page_bytes = site.spill.page_bytes();
+    for (; kept.size() > page_bytes; kept.remove_prefix(page_bytes)) pages_.emplace_back(site.spill, kept);
+    std::string padded(kept);
+    padded.resize(page_bytes);
+    pages_.emplace_back(site.spill, padded);
+}
+
+Buffer Block::read() const {
+    Buffer padded;
+    padded.reserve(bytes);
+    for (const Spill::Page& page : pages_) page.append_to(padded);
+    padded.truncate(bytes);
+    return padded;
+}
+
+Stamp Backlog::oldest() const {
+    return blocks_.empty() ? first_stamp(tail_.view()) : blocks_.front()->first;
+}
+
+void Backlog::append(BlockSite site, const KeptRecord& record) {
+    wire::put(tail_, record);
+    ++tail_records_;
+    if (tail_.size() < full_block_bytes(site.spill)) return;
+    append(std::make_shared<const Block>(site, tail_.view()));
+    tail_.clear_after_burst();
+    tail_records_ = 0;
+}
+
+void Backlog::append(BlockPtr block) {
+    block_records_ += block->records;
+    block_bytes_ += block->bytes;
+    blocks_.push_back(std::move(block));
+}
+
+std::optional<StreamPosition> Backlog::read(StreamPosition after, std::size_t page_bytes, Buffer& page) const {
+    std::optional<StreamPosition> stop;
+    const auto take = [&](const KeptRecord& record, ByteView bytes) {
+        if (stop || !follows(record, after)) return;
+        page.append(bytes);
+        if (page.size() >= page_bytes) stop = record.position();
+    };
+    auto block = std::ranges::upper_bound(blocks_, after, {}, [](const BlockPtr& each) { return each->last; });
+    for (; block != blocks_.end() && !stop; ++block) for_each_kept((*block)->read().view(), take);
+    if (!stop) for_each_kept(tail_.view(), take);
+    return stop;
+}
+
+void Backlog::drop_through(BlockSite site, StreamPosition last) {
+    while (!blocks_.empty() && blocks_.front()->last <= last) pop_block();
+    if (records() == 0 || oldest() > last.stamp) return;
+    if (blocks_.empty()) {
+        const auto [count, bytes] = measure_through(tail_.view(), last);
+        tail_records_ -= count;
+        return tail_.consume(bytes);
+    }
+    const Buffer first = blocks_.front()->read();
+    const auto [count, bytes] = measure_through(first.view(), last);
+    blocks_.front() = std::make_shared<const Block>(site, first.view().substr(bytes));
+    block_records_ -= count;
+    block_bytes_ -= bytes;
+}
+
+void Backlog::pop_block() {
+    block_records_ -= blocks_.front()->records;
+    block_bytes_ -= blocks_.front()->bytes;
+    blocks_.pop_front();
+}
+
+Backlog Backlog::part(BlockSite site, const ProcessFilter& is_kept) const {
+    Backlog kept;
+    const auto take = [&](const KeptRecord& record, ByteView /*bytes*/) {
+        if (is_kept(record.process)) kept.append(site, record);
+    };
+    for (const BlockPtr& block : blocks_) for_each_kept(block->read().view(), take);
+    for_each_kept(tail_.view(), take);
+    return kept;
+}
+
+void Backlog::sort(BlockSite site) {
+    Buffer all;
+    for (const BlockPtr& block : blocks_) all.append(block->read().view());
+    all.append(tail_.view());
+    std::vector<std::pair<StreamPosition, ByteView>> sorted;
+    for_each_kept(all.view(),
+                  [&](const KeptRecord& record, ByteView bytes) { sorted.emplace_back(record.position(), bytes); });
+    std::ranges::sort(sorted);
+    *this = Backlog();
+    for (const auto& [position, bytes] : sorted) append(site, wire::Reader(bytes).get<KeptRecord>());
+}
+
+}  // namespace tandem::runtime

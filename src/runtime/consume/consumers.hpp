@@ -1,0 +1,57 @@
+// A shard's part of each consumer. Every record that a consumer asks for stays in its backlog until it is acknowledged.
+// A process that adds to a full backlog is held as if the consumer were a congested receiver (flow/pressure.hpp).
+#pragma once
+
+#include "protocol/requests.hpp"
+#include "runtime/consume/backlog.hpp"
+#include "runtime/state/process.hpp"
+
+namespace tandem::runtime {
+
+struct ShardState;
+struct Turn;
+struct Workspace;
+
+struct Consumer {
+    ConsumerSpec spec;
+    Stamp latest = 0;         // No later record gets this stamp or a lower one.
+    Stamp restored_from = 0;  // A reader that was no further than this has seen only what the last restore brought.
+    WallTime last_read;       // A served time.
+    Names held;               // Has every process that waits for room, and perhaps some that have left in a split.
+    Backlog backlog;
+};
+
+struct Consumers {
+    std::map<std::string, Consumer, std::less<>> by_name;  // Never empty.
+};
+
+// These two are only for a shard that has consumers.
+
+// For each record that is emitted. True if it went into a full backlog: `reconsider` the process after its handler.
+bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteView message);
+// Holding processes one by one would not stop an endless run of new ones.
+bool has_full_backlog_for(const Turn& turn, std::string_view process);
+
+// Takes the records of all other processes out of every backlog, and lets go of those held if that makes room.
+void keep_only_records_of(Turn& turn, const ProcessFilter& is_kept);
+// The shard's consumers with only those records. Null if it has none.
+std::unique_ptr<Consumers> consumers_with_records_of(Turn& turn, const ProcessFilter& is_kept);
+
+void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& put);
+void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& read);
+void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& acknowledge);
+void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer& deletion);
+
+// Of all but the transient consumers.
+std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Workspace& workspace);
+// Drops the transient consumers that nobody has read for a lease.
+void expire_consumers(ShardState& shard);
+
+// Null if there is none.
+Consumer* find_consumer(ShardState& shard, std::string_view name);
+BlockSite block_site(const Turn& turn);
+
+// How a consumer is named among a process's holds. No process has such a name.
+inline constexpr std::string_view consumer_hold = "consumer ";
+
+}  // namespace tandem::runtime

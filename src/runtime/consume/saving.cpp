@@ -1,0 +1,122 @@
+#include "runtime/consume/saving.hpp"
+
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+struct SavedConsumer {
+    ConsumerSpec spec;
+    Stamp latest = 0;
+    Stamp restored_from = 0;
+    WallTime last_read;
+    std::vector<ByteView> held;
+    std::vector<wire::Fixed64> blocks;
+    ByteView tail;
+};
+
+void for_each_consumer(const ShardState& shard, const auto& use) {
+    if (!shard.consumers) return;
+    for (auto& [name, consumer] : shard.consumers->by_name) use(consumer);
+}
+
+std::map<std::uint64_t, ByteView> blocks_in(const std::vector<Layer>& layers) {
+    std::map<std::uint64_t, ByteView> blocks;
+    for (const Layer& layer : layers) {
+        for (wire::Reader in(layer.records); !in.done();) {
+            const auto record = in.get<LayerRecord>();
+            if (record.kind == RecordKind::block && !record.bytes.empty()) blocks[record.number] = record.bytes;
+        }
+    }
+    return blocks;
+}
+
+}  // namespace
+
+void save_consumers(const ShardState& shard, Buffer& tables) {
+    std::vector<SavedConsumer> all;
+    for_each_consumer(shard, [&](const Consumer& consumer) {
+        SavedConsumer& saved =
+            all.emplace_back(consumer.spec, consumer.latest, consumer.restored_from, consumer.last_read);
+        saved.held.assign(consumer.held.begin(), consumer.held.end());
+        for (const BlockPtr& block : consumer.backlog.blocks()) saved.blocks.push_back(wire::Fixed64{block->checksum});
+        saved.tail = consumer.backlog.tail();
+    });
+    wire::put(tables, all);
+}
+
+std::vector<BlockPtr> blocks_made_from(const ShardState& shard, LogIndex first_entry) {
+    std::vector<BlockPtr> blocks;
+    for_each_consumer(shard, [&](const Consumer& consumer) {
+        for (const BlockPtr& block : consumer.backlog.blocks()) {
+            if (block->made_in >= first_entry) blocks.push_back(block);
+        }
+    });
+    return blocks;
+}
+
+void save_record(const Block& block, Buffer& out) {
+    wire::put(out, LayerRecord{RecordKind::block, block.checksum, block.read().view()});
+}
+
+void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Spill& spill) {
+    const auto all = tables.get<std::vector<SavedConsumer>>();
+    if (all.empty()) return;
+    const std::map<std::uint64_t, ByteView> blocks = blocks_in(layers);
+    const BlockSite site{spill, shard.position.index};
+    for (const SavedConsumer& saved : all) {
+        Consumer& consumer = ensure(shard.consumers).by_name[saved.spec.name];
+        consumer = {saved.spec, saved.latest, saved.restored_from, saved.last_read,
+                    Names(saved.held.begin(), saved.held.end())};
+        for (const wire::Fixed64 checksum : saved.blocks) {
+            const auto found = blocks.find(static_cast<std::uint64_t>(checksum));
+            if (found == blocks.end()) return tables.fail();
+            consumer.backlog.append(std::make_shared<const Block>(site, found->second));
+        }
+        const auto append = [&](const KeptRecord& record, ByteView /*bytes*/) {
+            consumer.backlog.append(site, record);
+        };
+        if (!for_each_kept(saved.tail, append)) return tables.fail();
+    }
+}
+
+void BacklogPart::write_items(Buffer& out) const {
+    block ? put_item(out, item::Backlog{consumer, block->read().view()}) : out.append(items);
+}
+
+std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
+    std::vector<BacklogPart> parts;
+    const auto add_ready = [&](const item::Any& item) {
+        Buffer out;
+        put_item(out, item);
+        parts.push_back({.items = std::string(out.view())});
+    };
+    for_each_consumer(shard, [&](const Consumer& consumer) {
+        if (consumer.spec.is_transient) return;
+        add_ready(item::Consumer{consumer.spec, consumer.latest});
+        for (const BlockPtr& block : consumer.backlog.blocks()) parts.push_back({consumer.spec.name, block});
+        add_ready(item::Backlog{consumer.spec.name, consumer.backlog.tail()});
+    });
+    return parts;
+}
+
+void restore_consumer(ShardState& shard, const item::Consumer& saved) {
+    Consumer& consumer = ensure(shard.consumers).by_name[saved.spec.name];
+    consumer.spec = saved.spec;
+    consumer.restored_from = consumer.latest == 0 ? saved.latest : std::min(consumer.restored_from, saved.latest);
+    consumer.latest = std::max(consumer.latest, (saved.latest / stamps_per_restore + 1) * stamps_per_restore);
+}
+
+bool restore_backlog(Turn& turn, const item::Backlog& part) {
+    Consumer* const consumer = find_consumer(turn.shard, part.consumer);
+    return consumer != nullptr && for_each_kept(part.records, [&](const KeptRecord& record, ByteView /*bytes*/) {
+               if (turn.shard_of(record.process) != turn.shard.id) return;
+               consumer->backlog.append(block_site(turn), record);
+           });
+}
+
+void sort_backlogs(Turn& turn) {
+    for_each_consumer(turn.shard, [&](Consumer& consumer) { consumer.backlog.sort(block_site(turn)); });
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,31 @@
+// Consumers in snapshots and in backups.
+#pragma once
+
+#include "protocol/cut_items.hpp"
+#include "runtime/consume/consumers.hpp"
+#include "runtime/snapshot/layers.hpp"
+
+namespace tandem::runtime {
+
+// A snapshot's tables name the blocks, and each block is a record of its own.
+void save_consumers(const ShardState& shard, Buffer& tables);
+std::vector<BlockPtr> blocks_made_from(const ShardState& shard, LogIndex first_entry);
+void save_record(const Block& block, Buffer& out);
+void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Spill& spill);
+
+// What a cut holds of a consumer until it is read: one block, or else items that are ready.
+struct BacklogPart {
+    std::string consumer;
+    BlockPtr block;
+    std::string items;
+
+    void write_items(Buffer& out) const;
+};
+std::vector<BacklogPart> backlog_parts(const ShardState& shard);
+void restore_consumer(ShardState& shard, const item::Consumer& saved);
+// Keeps the records of this shard's processes. False if the item is malformed.
+bool restore_backlog(Turn& turn, const item::Backlog& part);
+// Once all parts are in.
+void sort_backlogs(Turn& turn);
+
+}  // namespace tandem::runtime

@@ -1,0 +1,69 @@
+// Consumers from the C++ client.
+#include "consumers/fixture.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+TEST(ClientConsumer, HasEachRecordOnceThroughTheSilentDeathOfItsBox) {
+    constexpr std::size_t talkers = 100;
+    constexpr std::uint32_t lines = 400;  // More than the connection holds.
+    TestCluster cluster({.module = TALKERS});
+    Client client = client_of(cluster);
+    std::map<std::string, std::uint64_t> counts;
+    std::vector<std::string> ids;
+    const ReaderId reader = client.consume("all", {.prefix = "talker/"}, [&](const ConsumedRecord& record) {
+        const std::uint64_t expected = ++counts[std::string(record.process)];
+        ASSERT_EQ(record.number, expected);
+        ASSERT_EQ(record.body.as<Line>().value_or(Line{}).count, expected);
+        ids.emplace_back(record.id);
+        if (ids.size() <= talkers * lines) client.ack("all", record.id);
+    });
+    client.flush();
+    const auto read_until = [&](std::size_t count) {
+        for (const Instant deadline = steady_now() + patience; ids.size() < count && steady_now() < deadline;)
+            client.poll(10ms);
+        return ids.size() >= count;
+    };
+
+    have_all_say(cluster, talkers, {.lines = lines, .bytes = 1000});
+    ASSERT_TRUE(read_until(talkers));
+    cluster.kill_silently(static_cast<BoxId>(client.endpoint()));
+    have_all_say(cluster, talkers, {});
+    ASSERT_TRUE(read_until(talkers * (lines + 1)));
+    client.unfollow(reader);
+    client.flush();
+    EXPECT_GT(client.moves(), 0);
+    EXPECT_EQ(figure_of(cluster, "all", "records"), talkers);
+
+    const std::vector<std::string> first_time = std::exchange(ids, {});
+    client.consume("all", {.after = first_time[first_time.size() - 2]},
+                   [&](const ConsumedRecord& record) { ids.emplace_back(record.id); });
+    ASSERT_TRUE(read_until(1));
+    EXPECT_THAT(ids, testing::ElementsAre(first_time.back()));
+}
+
+TEST(ClientConsumer, ThrowsForAMistakeAndCarriesOn) {
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    Client client = client_of(cluster);
+    const auto expect_refusal = [&](const char* words) {
+        EXPECT_THAT([&] { client.flush(); }, testing::ThrowsMessage<ClientError>(HasSubstr(words)));
+    };
+    const auto ignore = [](const ConsumedRecord& /*record*/) {};
+    client.consume("absent", {}, ignore);
+    expect_refusal("no such consumer");
+    client.consume("all", {.prefix = "walker/"}, ignore);
+    expect_refusal("walker");
+    client.consume("all", {.prefix = "talker/", .after = "7"}, ignore);
+    expect_refusal("not an id");
+    client.ack("all", "7");
+    expect_refusal("not an id");
+    EXPECT_THROW(client.consume("all", {.types = {"Line"}}, ignore), ClientError);
+    client.call("talker/a", Say{});
+    EXPECT_EQ(figure_of(cluster, "all", "records"), 1);
+}
+
+}  // namespace
+}  // namespace tandem::support
