@@ -62,6 +62,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Native modules and determinism](native-modules.md)
 - [Sealing a module's memory](sealed-modules.md)
 - [A node runs a checked copy of its module, and asks for one that it lacks](module-files.md)
+- [An ask is a timer, and a deferred reply is fetched](asks-and-deferred-replies.md)
 - [Field encoding](field-encoding.md)
 - [One byte an event finds a copy that differs](digests.md)
 - [What a process does, and in which entry, depends on no other handler](isolation.md)

@@ -33,6 +33,22 @@ using Refusal = const char*;
 
 struct Context;
 
+// As tandem::Asker.
+struct Asker {
+    Bytes process;
+    bool is_client;
+    std::uint64_t producer;
+    std::uint64_t number;
+};
+
+// How the message that is being handled ends an ask, or follows its end.
+struct Ending {
+    enum class Kind : std::uint32_t { reply, timeout, late };  // For a timeout, the message is the purpose.
+    Kind kind;
+    Bytes purpose;         // For a reply: the message that was given to `ask`.
+    std::int64_t sent_us;  // For a late reply.
+};
+
 // What a handler may ask of the node. None of these may throw.
 struct Calls {
     Refusal (*send)(Context* context, Bytes to, Bytes message);
@@ -44,6 +60,14 @@ struct Calls {
     std::uint64_t (*random)(Context* context);
     void (*exit)(Context* context);
     Refusal (*watch)(Context* context, Bytes name);
+    // Durations and `*timer` are as for `after`.
+    Refusal (*ask)(Context* context, Bytes to, Bytes message, std::int64_t timeout_us, Bytes purpose,
+                   std::uint64_t* timer);
+    Refusal (*every)(Context* context, std::int64_t period_us, Bytes message, std::uint64_t* timer);
+    void (*defer)(Context* context, Asker* asker);
+    Refusal (*reply_to)(Context* context, const Asker* asker, Bytes message);
+    Refusal (*refuse)(Context* context, Bytes why);
+    void (*log)(Context* context, Bytes line);
 };
 
 struct Context {
@@ -51,7 +75,8 @@ struct Context {
     void* node;  // The node's own; the module never looks at it.
     Bytes self;
     Bytes sender;
-    std::int64_t now_us;  // Since 1970.
+    std::int64_t now_us;   // Since 1970.
+    const Ending* ending;  // Usually null.
 };
 
 // Wherever there is an `error`, a call that returns `threw` has written the exception's text to it.

@@ -118,7 +118,7 @@ private:
 struct Outcome {
     enum class Status : std::uint8_t {
         saved,    // Applied once, and on three disks.
-        refused,  // Not applied. Later inputs carry on.
+        refused,  // Not applied, or turned down by the handler. Later inputs carry on.
         // The cluster's numbers for this client are no longer the client's own, so this input may or may not have been
         // applied. All later ones to that process are turned down. A new Client starts afresh.
         abandoned,
@@ -128,6 +128,7 @@ struct Outcome {
     // A failover can lose the reply, though never the input, if a later input to the same process was already sent.
     Received reply;
     ClientError::Kind kind = ClientError::Kind::refused;  // Unless it is saved: what `call` would throw.
+    bool parked = false;  // It is saved, but its process is parked, for the reason in `detail`.
 
     [[nodiscard]] bool saved() const { return status == Status::saved; }
 };
@@ -202,11 +203,12 @@ public:
     // The same, and returns the handler's reply. Throws ClientError if that is not a Reply.
     template <class Reply, class Message>
     Reply ask(std::string_view process, const Message& message) {
-        const std::string reply = exchange(process, client::local_type<Message>, encode_message(message));
+        std::string why_parked;
+        const std::string reply = exchange(process, client::local_type<Message>, encode_message(message), &why_parked);
         if (auto value = received(reply).as<Reply>()) return std::move(*value);
-        throw ClientError(
-            std::string(process) + " saved the input but did not reply with a " + std::string(name_of<Reply>),
-            ClientError::Kind::mismatch);
+        throw ClientError(std::string(process) + " saved the input but did not reply with a " +
+                              std::string(name_of<Reply>) + (why_parked.empty() ? "" : ". It is parked: " + why_parked),
+                          ClientError::Kind::mismatch);
     }
 
     // The process's state, or nothing if it is not running. State needs only the fields that are wanted.
@@ -246,7 +248,8 @@ public:
 
 private:
     void submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done);
-    std::string exchange(std::string_view process, const client::LocalType& type, std::string_view message);
+    std::string exchange(std::string_view process, const client::LocalType& type, std::string_view message,
+                         std::string* why_parked = nullptr);
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
     Received received(std::string_view message);
 

@@ -1,8 +1,10 @@
 // A handler's only way to the world. Every answer comes from the log, so all copies of a process see the same.
 #pragma once
 
+#include <charconv>
 #include <stdexcept>
 
+#include "tandem/asking.hpp"
 #include "tandem/describer.hpp"
 #include "tandem/zone.hpp"
 
@@ -48,11 +50,63 @@ public:
         require(node_.calls->reply(&node_, Encoded<>(value).bytes()));
     }
 
+    // Sends the message. Exactly one of these then runs, unless the returned id is cancelled first:
+    //     on(Context&, const Reply&, const Purpose&)
+    //     on(Context&, tandem::Timeout, const Purpose&)
+    template <class Message, class Rep, class Period, class Purpose>
+    TimerId ask(std::string_view name, const Message& message, std::chrono::duration<Rep, Period> timeout,
+                const Purpose& purpose) {
+        TimerId timer;
+        require(node_.calls->ask(&node_, {name.data(), name.size()}, Encoded<>(message).bytes(),
+                                 whole_microseconds(timeout), Encoded<>(purpose).bytes(), &timer.id));
+        return timer;
+    }
+
+    // Lets a later event reply to whoever caused this one. A client is kept waiting for that.
+    [[nodiscard]] Asker defer() {
+        abi::Asker asker{};
+        node_.calls->defer(&node_, &asker);
+        return {{asker.process.data, asker.process.size}, asker.is_client, asker.producer, asker.number};
+    }
+
+    // Does nothing if the asker is empty.
+    template <class Value>
+    void reply(const Asker& asker, const Value& value) {
+        const abi::Asker given{
+            {asker.process.data(), asker.process.size()}, asker.is_client, asker.producer, asker.number};
+        if (asker) require(node_.calls->reply_to(&node_, &given, Encoded<>(value).bytes()));
+    }
+
+    // In place of a reply: a client gets 422 and this text, and a process gets tandem::Undelivered. It undoes nothing.
+    void refuse(std::string_view why) { require(node_.calls->refuse(&node_, {why.data(), why.size()})); }
+
+    // Joins texts, numbers, enums, durations and times into a line for `tandem logs`.
+    template <class... Parts>
+    void log(const Parts&... parts) {
+        std::string line;
+        (append_part(line, parts), ...);
+        node_.calls->log(&node_, {line.data(), line.size()});
+    }
+
     // Delivers the message to this process once, and never early.
     template <class Rep, class Period, class Message>
     TimerId after(std::chrono::duration<Rep, Period> delay, const Message& message) {
         TimerId timer;
         require(node_.calls->after(&node_, whole_microseconds(delay), Encoded<>(message).bytes(), &timer.id));
+        return timer;
+    }
+
+    // As `after`. A time that has passed fires at once.
+    template <class Unit, class Message>
+    TimerId at(std::chrono::sys_time<Unit> time, const Message& message) {
+        return after(std::chrono::microseconds(whole_microseconds(time.time_since_epoch()) - node_.now_us), message);
+    }
+
+    // Delivers the message at each whole period from now, until it is cancelled. Periods that were missed count as one.
+    template <class Rep, class Period, class Message>
+    TimerId every(std::chrono::duration<Rep, Period> period, const Message& message) {
+        TimerId timer;
+        require(node_.calls->every(&node_, whole_microseconds(period), Encoded<>(message).bytes(), &timer.id));
         return timer;
     }
 
@@ -92,6 +146,19 @@ private:
         if (!(seconds.count() > 0)) return 0;
         if (seconds >= longest) return longest.count();
         return std::chrono::ceil<std::chrono::microseconds>(delay).count();
+    }
+
+    template <class Part>
+    static void append_part(std::string& line, const Part& part) {
+        if constexpr (std::is_same_v<Part, bool>) {
+            line += part ? "true" : "false";
+        } else if constexpr (detail::Number<Part> && !std::is_same_v<Part, char>) {
+            std::array<char, 32> digits{};
+            line.append(digits.data(),
+                        std::to_chars(digits.data(), digits.data() + digits.size(), +detail::plain(part)).ptr);
+        } else {
+            line += part;
+        }
     }
 
     static void require(abi::Refusal refusal) {

@@ -86,6 +86,14 @@ struct MessageHook {
 };
 TANDEM_FIELDS(MessageHook, earlier, later)
 
+// Which messages of a process type are special, by fingerprint.
+struct Rules {
+    std::vector<std::uint32_t> internal;   // No client may send these.
+    std::vector<std::uint32_t> starts_on;  // If it is empty, any message starts a process.
+    std::vector<std::uint32_t> purposes;   // These have a handler for the timeout of an ask.
+};
+TANDEM_FIELDS(Rules, internal, starts_on, purposes)
+
 struct Module {
     std::uint32_t format = description::format;
     std::vector<Type> types;
@@ -95,7 +103,8 @@ struct Module {
     std::vector<Enum> enums;
     std::vector<std::uint32_t> sendable;  // The fingerprints of what handlers send, schedule or reply.
     std::vector<MessageHook> message_hooks;
+    std::vector<Rules> rules;  // In the order of `processes`.
 };
-TANDEM_FIELDS(Module, format, types, messages, processes, enums, sendable, message_hooks)
+TANDEM_FIELDS(Module, format, types, messages, processes, enums, sendable, message_hooks, rules)
 
 }  // namespace tandem::description

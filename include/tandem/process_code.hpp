@@ -4,14 +4,9 @@
 #include <exception>
 #include <new>
 
-#include "tandem/context.hpp"
+#include "tandem/handlers.hpp"
 
 namespace tandem::detail {
-
-template <class Process, class Message>
-concept Handles = requires(Process& process, Context& context, Message&& message) {
-    process.on(context, std::move(message));
-};
 
 template <class Body>
 abi::Status guarded(abi::Output* error, Body&& body) noexcept {
@@ -98,20 +93,55 @@ struct ProcessCode {
         return guarded(error, [&] {
             abi::Status status = abi::Status::unknown_message;
             static_cast<void>(((fingerprint == fingerprint_of<Messages> &&
-                                (status = deliver<Messages>(receiver, *node, body), true)) ||
+                                (status = deliver<Messages, Messages...>(receiver, *node, body), true)) ||
                                ...));
             return status;
         });
     }
 
-    template <class Message>
+    template <class Message, class... Listed>
     static abi::Status deliver(Process& process, abi::Context& node, std::string_view body) {
-        static_assert(Handles<Process, Message>,
-                      "A process needs `void on(tandem::Context&, const Message&)` for each message that it accepts.");
+        static_assert(Handles<Process, Message> || IsPartOfAsk<Process, Message, Listed...>,
+                      "A process needs `void on(tandem::Context&, const Message&)` for each message that it accepts. "
+                      "The purpose of an ask needs `void on(tandem::Context&, tandem::Timeout, const Purpose&)`.");
         return with_decoded<Message>(body, [&](Message& message) {
             Context context(node);
-            process.on(context, std::move(message));
+            if (node.ending != nullptr && end_ask<Message, Listed...>(process, context, *node.ending, message)) return;
+            if constexpr (Handles<Process, Message>) {
+                process.on(context, std::move(message));
+            } else {
+                throw std::logic_error(std::string(name_of<Message>) + " has handlers only for other kinds of ask");
+            }
         });
+    }
+
+    // False if it is left to the message's ordinary handler.
+    template <class Message, class... Listed>
+    static bool end_ask(Process& process, Context& context, const abi::Ending& ending, Message& message) {
+        if (ending.kind == abi::Ending::Kind::reply) {
+            const std::string_view purpose(ending.purpose.data, ending.purpose.size);
+            return (pass_reply<Listed>(process, context, message, purpose) || ...);
+        }
+        if (ending.kind == abi::Ending::Kind::timeout) {
+            if constexpr (IsPurpose<Process, Message>) process.on(context, Timeout{}, std::move(message));
+            return IsPurpose<Process, Message>;
+        }
+        if constexpr (NamesInHandler<Process, Late<Message>>) {
+            const tandem::Time sent{std::chrono::microseconds(ending.sent_us)};
+            process.on(context, Late<Message>{std::move(message), sent});
+        }
+        return true;
+    }
+
+    template <class Purpose, class Reply>
+    static bool pass_reply(Process& process, Context& context, Reply& reply, std::string_view bytes) {
+        if constexpr (HandlesReply<Process, Reply, Purpose>) {
+            if (std::optional<Purpose> purpose = decode_message<Purpose>(bytes)) {
+                process.on(context, std::move(reply), std::move(*purpose));
+                return true;
+            }
+        }
+        return false;
     }
 };
 

@@ -13,6 +13,7 @@ namespace detail {
 
 struct DefinedProcess {
     description::Process description;
+    description::Rules rules;
     abi::ProcessType code{};
     std::vector<abi::Load> upgrades;
 };
@@ -22,7 +23,7 @@ class Exports;
 }  // namespace detail
 
 // What else can be said of a process type. The calls chain.
-template <class Process>
+template <class Process, class... Listed>
 class ProcessOptions {
 public:
     ProcessOptions(detail::Describer& describer, detail::DefinedProcess& process)
@@ -55,7 +56,30 @@ public:
         return *this;
     }
 
+    // Only processes and timers can send these messages. A client that tries is refused.
+    template <class... Messages>
+    ProcessOptions& internal() {
+        add<Messages...>(process_.rules.internal);
+        return *this;
+    }
+
+    // Only these messages start a process. Another gets 404, or goes back to its sender as tandem::Undelivered.
+    template <class Message, class... More>
+    ProcessOptions& starts_on() {
+        add<Message, More...>(process_.rules.starts_on);
+        return *this;
+    }
+
 private:
+    template <class Message>
+    static constexpr bool is_listed = (std::is_same_v<Message, Listed> || ...);
+
+    template <class... Messages>
+    static void add(std::vector<std::uint32_t>& fingerprints) {
+        static_assert((is_listed<Messages> && ...), "List this message in types.process<> too.");
+        (fingerprints.push_back(fingerprint_of<Messages>), ...);
+    }
+
     detail::Describer& describer_;
     detail::DefinedProcess& process_;
 };
@@ -85,17 +109,28 @@ private:
     std::vector<abi::UpgradeMessage>& upgrades_;
 };
 
+template <class... Messages>
+struct Ignoring {};
+
+// For Types::process: messages that the struct has handlers for, and that this type of process does not accept.
+template <class... Messages>
+inline constexpr Ignoring<Messages...> ignoring;
+
 // The argument of TANDEM_MODULE.
 class Types {
 public:
     // Makes "name/anything" a Process that accepts these messages, from clients, other processes and its own timers.
-    // A handler for tandem::Exited counts without being listed.
-    template <class Process, class... Messages>
-    ProcessOptions<Process> process(std::string_view name) {
+    // Every handler's message must be listed, except tandem::Exited and tandem::Undelivered.
+    template <class Process, class... Messages, class... Ignored>
+    auto process(std::string_view name, Ignoring<Ignored...> ignored = {}) {
         static_assert(HasFields<Process>, "A process must be a struct with TANDEM_FIELDS.");
         if constexpr (has_own_exited_handler<Process> && !(std::is_same_v<Messages, Exited> || ...)) {
-            return process<Process, Messages..., Exited>(name);
+            return process<Process, Messages..., Exited>(name, ignored);
+        } else if constexpr (detail::NamesInHandler<Process, Undelivered> &&
+                             !(std::is_same_v<Messages, Undelivered> || ...)) {
+            return process<Process, Messages..., Undelivered>(name, ignored);
         } else {
+            detail::require_handlers_listed<Process, Messages..., Ignored...>();
             using Code = detail::ProcessCode<Process>;
             detail::DefinedProcess& defined = processes_.emplace_back();
             defined.description.name = name;
@@ -109,7 +144,8 @@ public:
                             &Code::load,
                             &Code::template handle<Messages...>,
                             nullptr};
-            return {describer_, defined};
+            (note_rules<Process, Messages>(defined.rules), ...);
+            return ProcessOptions<Process, Messages...>(describer_, defined);
         }
     }
 
@@ -121,11 +157,17 @@ public:
 private:
     friend class detail::Exports;
 
-    // A handler that is a template would claim any type, even this one.
-    struct Unrelated {};
+    template <class Process, class Message>
+    static void note_rules(description::Rules& rules) {
+        if (!detail::Handles<Process, Message> || std::is_same_v<Message, Undelivered>) {
+            rules.internal.push_back(fingerprint_of<Message>);
+        }
+        if (detail::IsPurpose<Process, Message>) rules.purposes.push_back(fingerprint_of<Message>);
+    }
+
     template <class Process>
     static constexpr bool has_own_exited_handler =
-        detail::Handles<Process, Exited> && !detail::Handles<Process, Unrelated>;
+        detail::Handles<Process, Exited> && !detail::Handles<Process, detail::Unrelated>;
 
     detail::Describer describer_;
     std::deque<detail::DefinedProcess> processes_;  // A deque, because ProcessOptions refer to its items.
@@ -164,6 +206,7 @@ private:
         }
         for (DefinedProcess& process : types_.processes_) {
             describer.module().processes.push_back(process.description);
+            describer.module().rules.push_back(process.rules);
             process.code.upgrades = process.upgrades.data();
             code_.push_back(process.code);
         }

@@ -8,6 +8,7 @@
 // seed.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <stdexcept>
 
@@ -24,6 +25,8 @@ struct TestOptions {
 class TestCluster {
 public:
     explicit TestCluster(abi::Entry module, TestOptions options = {});
+    // From a built module, such as the one that runs in production now.
+    explicit TestCluster(const std::filesystem::path& module_file, TestOptions options = {});
     TestCluster(const TestCluster&) = delete;
     TestCluster& operator=(const TestCluster&) = delete;
     ~TestCluster();
@@ -43,6 +46,19 @@ public:
         return reply;
     }
 
+    // Submits an input and waits. The result is set if the input is internal, cannot start its process, or is turned
+    // down by the handler. After `submit` or `call`, any of those throws.
+    template <class Message>
+    std::optional<std::string> why_refused(std::string_view process, const Message& message) {
+        return why_refused_encoded(process, encode_message(message));
+    }
+
+    // As `tandem deploy`, with what `--drop` would name. Throws the reason if it is refused, and nothing has changed.
+    void deploy(abi::Entry module, const std::vector<std::string>& drops = {});
+    void deploy(const std::filesystem::path& module_file, const std::vector<std::string>& drops = {});
+    // As `tandem resume`: runs the event that failed again or, with `skip`, drops it. Throws unless it is parked.
+    void resume(std::string_view process, bool skip = false);
+
     // Waits until every input is saved. The messages that they caused may still be on their way.
     void run_until_saved();
     void run_for(std::chrono::microseconds time);
@@ -61,6 +77,7 @@ public:
     // These wait for the process's primary to answer.
     bool is_running(std::string_view process);
     std::optional<std::string> why_parked(std::string_view process);  // Set if a handler threw.
+    std::vector<std::string> logs(std::string_view process);          // The kept lines of ctx.log, oldest first.
 
     template <class Process>
     Process state(std::string_view process) {
@@ -84,6 +101,7 @@ private:
 
     void submit_encoded(std::string_view process, std::string_view message);
     std::string call_encoded(std::string_view process, std::string_view message, std::uint32_t reply_fingerprint);
+    std::optional<std::string> why_refused_encoded(std::string_view process, std::string_view message);
     std::string encoded_state(std::string_view process);
     std::vector<std::string> encoded_output(std::string_view process);
     void require_decoded(bool decoded, std::string_view type) const;

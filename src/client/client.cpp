@@ -36,20 +36,22 @@ void Client::submit(std::string_view process, const client::LocalType& type, std
 }
 
 // The result is shared with the callback, which lives on if the wait throws.
-std::string Client::exchange(std::string_view process, const client::LocalType& type, std::string_view message) {
+std::string Client::exchange(std::string_view process, const client::LocalType& type, std::string_view message,
+                             std::string* why_parked) {
     struct Result {
         std::optional<Outcome::Status> status;
-        std::string bytes;
+        std::string reply;
+        std::string detail;
         ClientError::Kind kind{};
     };
     const auto result = std::make_shared<Result>();
     submit(process, type, message, [result](const Outcome& outcome) {
-        *result = {outcome.status, std::string(outcome.saved() ? outcome.reply.message_ : outcome.detail),
-                   outcome.kind};
+        *result = {outcome.status, std::string(outcome.reply.message_), std::string(outcome.detail), outcome.kind};
     });
     session().wait_until([&] { return result->status.has_value(); }, ClientError::Kind::unknown);
-    if (result->status == Outcome::Status::saved) return result->bytes;
-    throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->bytes), result->kind);
+    if (why_parked != nullptr) *why_parked = result->detail;
+    if (result->status == Outcome::Status::saved) return result->reply;
+    throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->detail), result->kind);
 }
 
 std::optional<std::string> Client::fetch_state(std::string_view process, const client::LocalType& type) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/notice.hpp"
+
 namespace tandem::client {
 namespace {
 
@@ -110,7 +112,10 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
 void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
-    if (call->copies == 0 && !call->status) {
+    if (fault == to_client::Fault::declined && !call->status) {
+        call->kind = ClientError::Kind::refused;
+        conclude(*call, Status::refused, detail);
+    } else if (call->copies == 0 && !call->status) {
         if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
             go_back(*call);
         } else if (fault == to_client::Fault::reused) {
@@ -192,7 +197,12 @@ void Inputs::report_first(Process& process) {
     if (saved && reported_.size() >= smallest_released_reply && outbox_ != nullptr) {
         outbox_->put(from_client::Received{process.name, call.seq});
     }
-    if (done) return done({status, saved ? ByteView{} : reported_, {saved ? reported_ : ByteView{}, catalogue_}, kind});
+    if (done) {
+        const std::optional<Notice> notice = saved ? unseal<Notice>(reported_) : std::nullopt;
+        if (!saved) return done({status, reported_, {{}, catalogue_}, kind});
+        if (!notice) return done({status, {}, {reported_, catalogue_}, kind});
+        return done({status, notice->text, {{}, catalogue_}, kind, notice->kind == Notice::Kind::parked});
+    }
     if (!saved) throw ClientError(fmt::format("an input to {} was not saved: {}", process.name, reported_), kind);
 }
 

@@ -170,7 +170,7 @@ bool Session::receive(Instant now) {
 void Session::on(const to_client::Failed& frame) {
     if (frame.id >= Consumers::first_id) return consumers_.on(frame);
     if (frame.id >= Queries::first_id) return queries_.on(frame);
-    if (frame.fault == to_client::Fault::refused) ++answers_;
+    if (frame.fault != to_client::Fault::busy && frame.fault != to_client::Fault::unknown) ++answers_;
     inputs_.on_failed(frame.id, frame.fault, frame.detail);
 }
 

@@ -166,6 +166,7 @@ enum class Fault : std::uint8_t {
     unknown,       // It may or may not have been taken. Send it again, to any box.
     // Not taken, because a different input has that number. Nor is any later input to that process on this connection.
     reused,
+    declined,  // By the handler. The input's number is used up.
 };
 
 struct Welcome {
@@ -189,7 +190,7 @@ struct Describe {
 struct Saved {
     CallId id = 0;
     bool duplicate = false;
-    ByteView reply;  // A message, or empty if the handler did not reply.
+    ByteView reply;  // A message, a sealed Notice, or empty if the handler did not reply.
 };
 
 // Not applied: send again from `expected`.

@@ -32,6 +32,7 @@ namespace request {
 
 // Answered by Saved, Duplicate, Withheld, Reused, Gap, Refused, Full or Busy. Only the first three mean that the input
 // has been applied and has used up its number. Frames of input_note::Any may follow it in the payload.
+// It is answered by NotFound if its process is not running and does not start on the message.
 struct Input {
     ByteView process;
     ProducerId producer{};
@@ -146,10 +147,22 @@ struct FindNumbers {
 // For every shard. Answered by Producers.
 struct ListProducers {};
 
+// Answered by Saved, with what a repeat of that input would get, or by Withheld.
+struct FindReply {
+    ByteView process;
+    ProducerId producer{};  // For a key, the low half of its KeyId.
+    std::uint64_t seq = 0;
+};
+
+// Answered by Log, or by NotFound if the process is not running and has left no lines.
+struct ReadLog {
+    ByteView process;
+};
+
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
                          OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers>;
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -193,10 +206,16 @@ struct ProducerSummary {
     std::uint64_t bytes = 0;  // Of memory in one copy, for its numbers and kept replies.
 };
 
+struct LogLine {
+    std::uint64_t number = 0;
+    WallTime time;
+    std::string text;
+};
+
 namespace answer {
 
 struct Saved {
-    ByteView reply;  // A message, or empty.
+    ByteView reply;  // A message, a sealed Notice, or empty.
 };
 
 struct Duplicate {
@@ -299,9 +318,13 @@ struct Producers {
     bool more = false;
 };
 
+struct Log {
+    std::vector<LogLine> lines;
+};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs>;
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log>;
 
 }  // namespace answer
 }  // namespace tandem

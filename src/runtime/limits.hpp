@@ -64,6 +64,13 @@ inline constexpr Duration earlier_reply_age = std::chrono::seconds(15);  // Long
 inline constexpr std::size_t kept_reply_bytes = 8 * mib;                 // Of one process for one producer.
 inline constexpr std::size_t large_reply_bytes = 4 * kib;
 
+inline constexpr Duration deferred_reply_wait = std::chrono::seconds(20);  // Less than a client's patience.
+inline constexpr std::size_t refusal_bytes = 4 * kib;
+
+inline constexpr Duration shortest_period = std::chrono::milliseconds(1);
+inline constexpr std::size_t log_lines = 200;
+inline constexpr std::size_t log_line_bytes = 1000;
+
 inline constexpr Duration sweep_interval = std::chrono::seconds(30);
 // A shard with anything to expire logs an entry for each sweep, so in a longer silence it was not serving.
 inline constexpr Duration longest_served_silence = sweep_interval + std::chrono::seconds(5);

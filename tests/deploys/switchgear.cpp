@@ -98,7 +98,7 @@ TANDEM_FIELDS(Switch, total, position, cause)
 
 TANDEM_MODULE(types) {
 #if VERSION == 7
-    types.process<Switch, Move, Reading, ReadLater>("switch");
+    types.process<Switch, Move, Reading, ReadLater>("switch", tandem::ignoring<Test>);
 #else
     types.process<Switch, Move, Reading, ReadLater, Test>("switch");
 #endif

@@ -125,11 +125,11 @@ TEST_F(Processes, HookThatThrowsIsAProblem) {
 }
 
 void define_twice(Types& types) {
-    types.process<Meter>("meter");
+    types.process<Meter, Tour, Forward, Add>("meter");
     types.process<MeterWithHistory>("meter");
 }
 void define_with_slash(Types& types) {
-    types.process<Meter>("a/b");
+    types.process<Meter, Tour, Forward, Add>("a/b");
 }
 void define_and_throw(Types& /*types*/) {
     throw std::logic_error("oops");

@@ -107,7 +107,7 @@ void define_first(Types& types) {
 void define_second(Types& types) {
     types.process<v2::Account, v2::Pay, v1::PayLater>("account");
     types.process<Worker, Script, Report>("w");
-    types.process<v1::Account, v1::Pay>("newcomer");
+    types.process<v1::Account, v1::Pay>("newcomer", ignoring<v1::PayLater>);
 }
 
 void define_third(Types& types) {

@@ -1,5 +1,5 @@
 # Takes the examples out of the manual, so that they are built and run exactly as they are shown.
-foreach(page writing-processes deploying money time)
+foreach(page writing-processes deploying money time asking)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/${page}.md)
     file(READ ${PROJECT_SOURCE_DIR}/docs/${page}.md text)
     string(APPEND manual "${text}")
@@ -52,3 +52,8 @@ function(whole_example name type)
 endfunction()
 whole_example(billing Customer)
 whole_example(shops Shop)
+
+example_with("struct ForQuote" asking)
+file(GENERATE OUTPUT ${examples}/asking.cpp CONTENT "${asking}")
+tandem_add_module(manual_asking ${examples}/asking.cpp)
+add_dependencies(test_kit_test manual_asking)

@@ -8,8 +8,8 @@ import { utf8Bytes } from "./json.js";
 import { randomName } from "./random.js";
 
 export type Answer =
-    | { status: "saved" | "duplicate"; reply?: unknown }
-    | { status: "refused"; detail: string; reused?: boolean }
+    | { status: "saved" | "duplicate"; reply?: unknown; parked?: string; deferred?: boolean }
+    | { status: "refused"; detail: string; reused?: boolean; by_handler?: boolean }
     /** The request was turned down before any box looked at the line, so this says nothing of earlier copies. */
     | { status: "unread"; detail: string }
     | { status: "gap"; expected: number }
@@ -104,10 +104,16 @@ export class Numbering {
             case "saved":
             case "duplicate":
                 this.applied = Math.max(this.applied, input.seq);
-                input.resolve(answer.reply);
+                if (input.wantsReply && (answer.parked !== undefined || answer.deferred)) {
+                    const why = answer.parked === undefined ? "has not yet replied" : `is parked: ${answer.parked}`;
+                    input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
+                } else {
+                    input.resolve(answer.reply);
+                }
                 return true;
             case "refused":
             case "unread": {
+                if (answer.status === "refused" && answer.by_handler) this.applied = Math.max(this.applied, input.seq);
                 const isBlind = answer.status === "unread" || answer.reused;
                 const mayBeApplied = isBlind && input.seq <= this.adrift;
                 input.reject(mayBeApplied ? this.doubt(answer.detail) : new TandemError("refused", answer.detail));

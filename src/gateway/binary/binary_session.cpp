@@ -11,6 +11,7 @@
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
 #include "protocol/client_frames.hpp"
+#include "protocol/notice.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -390,7 +391,11 @@ private:
     void fail(CallId id, Fault fault, ByteView detail) { send(to_client::Failed{id, fault, detail}); }
 
     void send_saved(CallId id, bool duplicate, ByteView reply) {
-        if (!reply.empty()) describe_type_of(reply);
+        if (!reply.empty()) {
+            const std::optional<Notice> refusal = notice_in(reply, Notice::Kind::refused);
+            if (refusal) return fail(id, Fault::declined, refusal->text);
+            describe_type_of(reply);
+        }
         send(to_client::Saved{id, duplicate, reply});
     }
 

@@ -6,6 +6,7 @@
 
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
+#include "protocol/notice.hpp"
 
 namespace tandem {
 namespace {
@@ -225,6 +226,9 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     if (queue.window < open_window) ++queue.window;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
+    if (const ByteView reply = reply_in(answer); is_sealed(reply)) [[unlikely]] {
+        if (awaits_reply(slot, reply, duplicate != nullptr && call.unanswered <= 1)) return true;
+    }
     if (duplicate != nullptr && call.unanswered > 1) {
         // It repeats our own earlier attempt, whose answer was lost. The client sent it only once.
         TANDEM_RARE("dispatch: a resent input was already saved");
@@ -351,6 +355,7 @@ void Calls::tick() {
         next_trim_ = now_ + trim_interval;
         slots_.trim();
     }
+    ask_for_replies();
     // By index, because a caller that is told of a failure may make new calls.
     for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)
         const ShardId shard = waiting_shards_[place];

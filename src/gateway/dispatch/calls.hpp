@@ -4,6 +4,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -37,6 +38,8 @@ public:
     }
     // While this is true its deferred calls are not sent again, so the replies that shards withheld stay there.
     [[nodiscard]] virtual bool is_full() const { return false; }
+    // Otherwise it is told at once, with a Notice, that the handler has deferred its reply.
+    [[nodiscard]] virtual bool waits_for_reply(std::uint64_t /*tag*/) const { return true; }
 
 private:
     friend class Calls;
@@ -71,6 +74,7 @@ struct CallLimits {
     // An overloaded shard is offered no new inputs while this many wait to be sent again, the oldest for this long.
     std::uint32_t standing_calls = 256;
     Duration standing_wait = std::chrono::milliseconds(500);
+    std::size_t awaited_replies = 100'000;  // Beyond this, no caller is kept waiting for a deferred one.
 };
 
 class Calls {
@@ -82,6 +86,7 @@ public:
     [[nodiscard]] ShardId shard_of(ByteView process) const { return layout_.shard_of(process); }
     [[nodiscard]] std::uint32_t shard_count() const { return layout_.size(); }
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
+    [[nodiscard]] bool awaits_replies() const { return !awaited_.empty(); }
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
@@ -129,6 +134,7 @@ public:
     Buffer& outbox() { return outbox_; }
 
 private:
+    class AwaitedReply;
     using Slot = CallSlot;
     using Payload = boost::container::small_vector<char, 80>;
 
@@ -188,6 +194,9 @@ private:
     [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
     void end_after_reuse(Slot slot, answer::Reused reused);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
+    // False unless the reply is deferred. The call has then ended.
+    bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);
+    void ask_for_replies();
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
     void join_queue(Slot slot);
     void leave_queue(const Call& call);
@@ -212,6 +221,7 @@ private:
     boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;
+    std::multimap<Instant, std::shared_ptr<AwaitedReply>> awaited_;  // By when to ask again.
     std::size_t bytes_ = 0;
     std::uint64_t resends_ = 0;
     std::pair<Instant, Instant> longest_wait_;

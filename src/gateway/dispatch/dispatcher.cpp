@@ -58,7 +58,7 @@ void Dispatcher::tick() {
 }
 
 std::optional<Duration> Dispatcher::tick_interval() const {
-    if (calls_.pending() > 0 || !backlog_readers_.empty()) return 20ms;
+    if (calls_.pending() > 0 || calls_.awaits_replies() || !backlog_readers_.empty()) return 20ms;
     if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free()) return 250ms;
     return std::nullopt;
 }

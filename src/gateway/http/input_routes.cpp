@@ -5,6 +5,7 @@
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
+#include "protocol/notice.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -56,22 +57,33 @@ void identify(const Exchange& exchange, JsonInput& into) {
     }
 }
 
-// Appends the line for an input that has been applied. False for any other answer.
+// Appends the line for an input that has used up its number. False for any other answer.
 bool append_applied(const Catalog& catalog, const answer::Any& answer, Buffer& out) {
-    if (const auto* saved = std::get_if<answer::Saved>(&answer)) {
-        out.append(R"({"status":"saved")");
-        catalog.append_reply(saved->reply, out);
-    } else if (const auto* duplicate = std::get_if<answer::Duplicate>(&answer)) {
-        out.append(R"({"status":"duplicate")");
-        catalog.append_reply(duplicate->reply, out);
+    const bool is_saved = std::holds_alternative<answer::Saved>(answer);
+    if (!is_saved && !std::holds_alternative<answer::Duplicate>(answer)) return false;
+    const ByteView reply = reply_in(answer);
+    const std::optional<Notice> notice = unseal<Notice>(reply);
+    if (notice && notice->kind == Notice::Kind::refused) {
+        out.append(fmt::format(R"({{"status":"refused","by_handler":true,"detail":{})", json_string(notice->text)));
     } else {
-        return false;
+        out.append(is_saved ? std::string_view(R"({"status":"saved")") : R"({"status":"duplicate")");
+        if (!notice) {
+            catalog.append_reply(reply, out);
+        } else if (notice->kind == Notice::Kind::parked) {
+            out.append(fmt::format(R"(,"parked":{})", json_string(notice->text)));
+        } else {
+            out.append(R"(,"deferred":true)");
+        }
     }
     out.append("}\n");
     return true;
 }
 
 void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any& answer) {
+    if (const std::optional<Notice> refusal = notice_in(reply_in(answer), Notice::Kind::refused)) {
+        return reply.problem(Status::unprocessable_entity, refusal->text, R"(,"by_handler":true)");
+    }
+    if (std::holds_alternative<answer::NotFound>(answer)) return reply.problem(Status::not_found, cannot_start);
     if (Buffer line; append_applied(catalog, answer, line)) return reply.send({.body = line.view()});
     if (const auto* gap = std::get_if<answer::Gap>(&answer)) {
         return reply.problem(Status::conflict,
@@ -102,6 +114,7 @@ public:
         const std::size_t start = text_.size();
         if (append_applied(catalog_, answer, text_)) return answered(line, start);
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) return refuse(line, refused->detail);
+        if (std::holds_alternative<answer::NotFound>(answer)) return refuse(line, cannot_start);
         if (const auto* full = std::get_if<answer::Full>(&answer)) return refuse(line, full->detail);
         if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
             return answer_with(line, fmt::format(R"({{"status":"refused","reused":true,"next":{},"detail":{}}})",

@@ -19,6 +19,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
     {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
     {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state"},
+    {verb::get, "/v1/processes/*/*/log", get_log, read},
     even_out_of_touch(
         {verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after eras keepalive"}),
     {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},

@@ -35,6 +35,7 @@ CutId new_cut_id();
 void post_input(Exchange& exchange);
 void post_inputs(Exchange& exchange);
 void get_process(Exchange& exchange);
+void get_log(Exchange& exchange);
 void get_output(Exchange& exchange);
 void post_outputs(Exchange& exchange);
 void get_outputs(Exchange& exchange);

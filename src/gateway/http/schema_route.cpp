@@ -91,7 +91,9 @@ void get_schema(Exchange& exchange) {
     json::object processes;
     for (const schema::Process& process : schema->processes()) {
         json::array accepts;
-        for (const schema::Message& message : process.accepts) accepts.emplace_back(message.name);
+        for (const schema::Message& message : process.accepts) {
+            if (!schema::check_not_internal(*schema, process, message)) accepts.emplace_back(message.name);
+        }
         processes[process.name] =
             json::object{{"state", speller.spell(process.state)}, {"accepts", std::move(accepts)}};
     }

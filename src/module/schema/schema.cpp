@@ -130,9 +130,11 @@ Schema::Schema(ByteView description) : encoded_(description) {
         throw std::runtime_error(fmt::format("the module's description has format {}, but this Tandem reads 1 to {}",
                                              format, description::format));
     }
-    constexpr std::size_t lists_added_by_format_2 = 3;
+    constexpr std::size_t lists_added_by_format_2 =
+        std::tuple_size_v<decltype(detail::fields_of<description::Module>)> - 4;
     require_sound(decode_value(encoded_ + std::string(format == 1 ? lists_added_by_format_2 : 0, '\0'), module_));
     check_references(module_);
+    module_.rules.resize(module_.processes.size());
     check_optionals_end(module_.types);
     smallest_sizes_.resize(module_.types.size());
     for (TypeId id = 0; id < module_.types.size(); ++id) measure(module_.types, id, 0, smallest_sizes_);
@@ -175,6 +177,11 @@ std::string explain_unaccepted(const Process& process, std::string_view message_
                        names_in(process.accepts));
 }
 
+Problem check_not_internal(const Schema& schema, const Process& process, const Message& message) {
+    if (std::ranges::count(schema.rules(process).internal, message.fingerprint) == 0) return std::nullopt;
+    return fmt::format("{} is internal to \"{}\": only processes and timers can send it", message.name, process.name);
+}
+
 Problem validate_input(const Schema& schema, const Process& process, ByteView message) {
     const Message* accepted = find_accepted(process, fingerprint_in(message));
     if (accepted == nullptr) {
@@ -186,6 +193,7 @@ Problem validate_input(const Schema& schema, const Process& process, ByteView me
             "Build the client with the same structs as the module",
             process.name, names_in(process.accepts));
     }
+    if (Problem problem = check_not_internal(schema, process, *accepted)) return problem;
     Path path(Origin::client);
     Buffer nothing;
     return attempt(accepted->name, path, nothing, [&] {

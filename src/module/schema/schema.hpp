@@ -18,6 +18,7 @@ using description::Kind;
 using description::Message;
 using description::MessageHook;
 using description::Process;
+using description::Rules;
 using description::Type;
 using description::TypeId;
 
@@ -46,6 +47,10 @@ public:
     [[nodiscard]] const Type& type(TypeId id) const { return module_.types[id]; }
     [[nodiscard]] const std::vector<Enum>& enums() const { return module_.enums; }
     [[nodiscard]] const std::vector<MessageHook>& message_hooks() const { return module_.message_hooks; }
+    // `process` is one of processes().
+    [[nodiscard]] const Rules& rules(const Process& process) const {
+        return module_.rules[static_cast<std::size_t>(&process - module_.processes.data())];
+    }
 
     [[nodiscard]] bool is_of_0_4() const { return module_.format == 1; }  // It then names no enumerator.
     // Whether anything but a client can be the source of this message.
@@ -76,6 +81,8 @@ const Message* find_accepted(const Process& process, std::uint32_t fingerprint);
 std::string explain_unknown_process(const Schema& schema, std::string_view type_name);
 std::string explain_unaccepted(const Process& process, std::string_view message_name);
 
+// Whether a client may send this message, which the process accepts.
+[[nodiscard]] Problem check_not_internal(const Schema& schema, const Process& process, const Message& message);
 // Whether bytes from outside are one whole message (fingerprint and body) that the process accepts.
 [[nodiscard]] Problem validate_input(const Schema& schema, const Process& process, ByteView message);
 

@@ -3,6 +3,7 @@
 #include "module/schema/json.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/snapshot/snapshot.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -143,7 +144,7 @@ void Image::write_scanned(const Process& process, Buffer& out) {
     if (process.instance && process.name.starts_with(contents_.prefix)) write_state(process, out);
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {
-        if (mail.cause == Cause::message) write_mail({mail.sender, process.name, mail.message}, out);
+        if (mail.cause == Cause::message) write_mail({mail.sender, process.name, opened(mail.message)}, out);
     });
     process.ties->unsent.for_each([&](const Unsent& unsent) { write_letters(unsent.frame, out); });
 }
@@ -151,7 +152,7 @@ void Image::write_scanned(const Process& process, Buffer& out) {
 void Image::write_letters(ByteView letters, Buffer& out) const {
     wire::for_each_frame<letter::Any>(letters, [&]<class Letter>(const Letter& letter) {
         if constexpr (std::is_same_v<Letter, letter::Message>) {
-            if (!contents_.is_backup()) return write_mail({letter.from, letter.to, letter.message}, out);
+            if (!contents_.is_backup()) return write_mail({letter.from, letter.to, opened(letter.message)}, out);
         }
         // A restored cluster works out its back pressure afresh.
         if (!contents_.is_backup() || std::is_same_v<Letter, letter::Pressure>) return;

@@ -5,9 +5,15 @@
 #include "protocol/parcel.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
+
+// Such a message needs no handler, and has the same fields in every module.
+bool is_returned(ByteView message) {
+    return envelope_in(message, Envelope::Kind::returned).has_value();
+}
 
 void for_each_message_on_its_way(const ShardState& shard, const auto& visit) {
     const auto visit_letters = [&](ByteView letters) {
@@ -43,8 +49,9 @@ public:
         }
     }
 
-    void message(std::string_view place, std::string_view receiver, ByteView message) {
-        if (problem) return;
+    void message(std::string_view place, std::string_view receiver, ByteView kept) {
+        if (problem || is_returned(kept)) return;
+        const ByteView message = opened(kept);
         const ProcessType* const type = program_.type_of(receiver);
         if (type == nullptr) {
             problem = fmt::format("a message waits for {}, and the module does not have its type", receiver);
@@ -91,7 +98,8 @@ bool has_settled(const ShardState& shard) {
     bool settled = true;
     for_each_message_on_its_way(shard, [&](const letter::Message& letter) {
         const ProcessType* const type = shard.type_of(letter.to);
-        settled = settled && type != nullptr && type->find_accepted(letter.message) != nullptr;
+        if (is_returned(letter.message)) return;
+        settled = settled && type != nullptr && type->find_accepted(opened(letter.message)) != nullptr;
     });
     return settled;
 }

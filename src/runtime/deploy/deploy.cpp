@@ -8,6 +8,7 @@
 #include "module/schema/evolution.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -35,7 +36,7 @@ void switch_to_prepared(Turn& turn) {
 bool accepts(const Program* program, const letter::Message& letter) {
     if (program == nullptr || program->type_of(letter.from) == nullptr) return false;
     const ProcessType* const type = program->type_of(letter.to);
-    return type != nullptr && type->find_accepted(letter.message) != nullptr;
+    return type != nullptr && type->find_accepted(opened(letter.message)) != nullptr;
 }
 
 bool is_running(const ShardState& shard, ModuleHash module) {

@@ -29,6 +29,7 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.retention = retention_of(process);
         type.program = this;
         type.description = &process;
+        type.rules = &schema().rules(process);
         type.module = hash;
         type.chores = &chores;
     }

@@ -30,6 +30,7 @@ struct ProcessType {
     Retention retention;
     const Program* program = nullptr;
     const schema::Process* description = nullptr;
+    const schema::Rules* rules = nullptr;
     ModuleHash module{};
     Chores* chores = nullptr;
 

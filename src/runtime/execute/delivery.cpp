@@ -1,17 +1,23 @@
 #include "runtime/execute/delivery.hpp"
 
+#include <fmt/format.h>
+
+#include <tandem/asking.hpp>
+#include <tandem/encoding.hpp>
+
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/handler.hpp"
-#include "runtime/execute/inputs.hpp"
+#include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/audit.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -23,9 +29,19 @@ namespace {
     raise_caution(turn.shard, *process.ties);
     if (turn.shard.in_format_2) return;
     // So that a process which parks on some copies only is the one that is found to differ.
-    turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(event.message),
+    turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(opened(event.message)),
                               turn.shard.position.index);
     turn.shard.digests.keep_name(process.name);
+}
+
+// A reply, or word of a message that was turned down, is for a life that has ended.
+bool may_start(Turn& turn, Process& process, const ProcessType& type, const Event& event) {
+    if (is_sealed(event.message) && !envelope_in(event.message, Envelope::Kind::question)) return false;
+    if (starts_on(turn, type, opened(event.message))) return true;
+    TANDEM_RARE("a message does not start its process");
+    turn_down(turn, process, event, cannot_start);
+    if (process.ties) reconsider(turn, process);
+    return false;
 }
 
 // Starting is a step of its own, so a process whose first event fails parks with a state that can be shown.
@@ -35,6 +51,7 @@ namespace {
         park_on(turn, process, event, explain_bad_name(turn.shard.program, process.name));
         return false;
     }
+    if (!may_start(turn, process, *type, event)) return false;
     if (const event::Park* const park = turn.take_park()) {
         park_on(turn, process, event, park->reason);
         return false;
@@ -54,8 +71,8 @@ namespace {
     turn.shard.digests.keep_name(process.name);
     turn.shard.timers.remove(process);
     process.timers.reset();
-    turn.shard.has_expiring |= process.output != nullptr;
-    process.producers.drop_replies();
+    turn.shard.has_expiring |= process.output != nullptr || process.has_log();
+    process.producers.drop_replies(/*keeps_notices=*/true);
     process.events = 0;
     ++turn.lives_ended;
     process.rate = {};
@@ -127,24 +144,67 @@ namespace {
     return !handled.malformed;
 }
 
-[[gnu::cold]] bool run_converted(Turn& turn, Process& process, const Event& original) {
+// Brings a part of the event to the version that the process accepts. Empty if the event is dropped or parked instead.
+std::optional<std::string> accepted_version(Turn& turn, Process& process, const Event& original, ByteView message) {
     const ProcessType& type = process.instance.type();
-    if (schema::Problem problem = convert_message(turn, type, original.message, turn.shard.losses.running)) {
-        if (may_lose_message(turn, original.message, turn.shard.losses.running)) return true;
+    if (type.find_accepted(message) != nullptr) return std::string(message);
+    schema::Problem problem = convert_message(turn, type, message, turn.shard.losses.running);
+    if (!problem) return std::string(turn.workspace.converted.view());
+    if (!may_lose_message(turn, message, turn.shard.losses.running))
         park_on(turn, process, original, std::move(*problem));
+    return std::nullopt;
+}
+
+[[gnu::noinline]] bool run_converted(Turn& turn, Process& process, const Event& original, ByteView message) {
+    const std::optional<std::string> accepted = accepted_version(turn, process, original, message);
+    if (!accepted) return true;
+    Event event = original;
+    event.message = *accepted;
+    return run_accepted(turn, process, original, event, *process.instance.type().find_accepted(event.message));
+}
+
+// A reply is matched with its ask only now, when it is handled, so that no timeout can come between.
+[[gnu::noinline]] bool run_sealed(Turn& turn, Process& process, const Event& original) {
+    using Kind = Envelope::Kind;
+    const std::optional<Envelope> envelope = unseal<Envelope>(original.message);
+    if (!envelope) return false;
+    Occasion occasion;
+    std::optional<std::string> purpose;
+    if (envelope->kind == Kind::question) {
+        occasion.question = envelope->ask;
+    } else if (envelope->kind == Kind::timeout) {
+        occasion.ending = {.kind = abi::Ending::Kind::timeout};
+    } else if (envelope->kind == Kind::reply) {
+        const ByteView timer = process.timers ? process.timers->message_of(envelope->ask) : ByteView{};
+        if (const std::optional<Envelope> ask = envelope_in(timer, Kind::timeout)) {
+            purpose = accepted_version(turn, process, original, ask->message);
+            if (!purpose) return true;
+            occasion.answered = envelope->ask;
+            occasion.ending = {.kind = abi::Ending::Kind::reply, .purpose = to_abi(*purpose)};
+        } else {
+            TANDEM_RARE("a reply is late");
+            occasion.ending = {.kind = abi::Ending::Kind::late, .sent_us = envelope->time.count()};
+        }
+    } else if (process.instance.type().find_accepted(envelope->message) == nullptr) {
+        const auto [name, type, why] = decode_message<Undelivered>(envelope->message).value_or(Undelivered{});
+        ensure(process.ties).log.add(turn.shard.now, fmt::format("{} to {} was not delivered: {}", type, name, why));
         return true;
     }
-    Event event = original;
-    event.message = turn.workspace.converted.view();
-    return run_accepted(turn, process, original, event, *type.find_accepted(event.message));
+    const auto forget = [](Workspace* workspace) { workspace->occasion = nullptr; };
+    const std::unique_ptr<Workspace, decltype(forget)> even_after_a_fault(&turn.workspace, forget);
+    turn.workspace.occasion = &occasion;
+    return run_converted(turn, process, original, envelope->message);
 }
 
 // False if the message is malformed. The process must not be parked.
 bool run(Turn& turn, Process& process, const Event& event) {
     if (!process.instance && !start(turn, process, event)) return true;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(event.message);
-    return accepted == nullptr ? run_converted(turn, process, event)
-                               : run_accepted(turn, process, event, event, *accepted);
+    if (accepted == nullptr) [[unlikely]] {
+        return is_sealed(event.message) ? run_sealed(turn, process, event)
+                                        : run_converted(turn, process, event, event.message);
+    }
+    return run_accepted(turn, process, event, event, *accepted);
 }
 
 // For an event that has been accepted, and so cannot be turned down any more.
@@ -242,8 +302,16 @@ void deliver_local_letters(Turn& turn) {
 }
 
 void fire_earliest_timer(Turn& turn, Process& process) {
-    const std::string message = process.timers->take(process.timers->earliest().value_or(TimerKey{}));
-    run_or_park(turn, process, {Cause::timer, process.name, message});
+    TimerSet& timers = *process.timers;
+    const TimerKey key = timers.earliest().value_or(TimerKey{});
+    const std::string message = timers.take(key);
+    const std::optional<Envelope> repeat = envelope_in(message, Envelope::Kind::repeat);
+    if (repeat) {  // Before the handler runs, which may cancel it.
+        const std::uint64_t last_id = timers.last_id();
+        timers.add({key.due + ((turn.shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
+        timers.skip_ids_to(last_id);
+    }
+    run_or_park(turn, process, {Cause::timer, process.name, repeat ? repeat->message : message});
     turn.shard.timers.enqueue(process);
 }
 
@@ -261,6 +329,7 @@ void end_process(Turn& turn, Process& process) {
     if (process.instance) --turn.shard.tallies[process.tally].processes;
     process.instance.reset();
     turn.killed = true;
+    process.producers.drop_replies();
     forget_instance(turn, process);
 }
 

@@ -115,10 +115,20 @@ void expire_ended_output(ShardState& shard, const Process& ended, const Retentio
     }
 }
 
+// The log of a process that has ended goes by the age of its last line.
+void expire_ended_log(ShardState& shard, const Process& ended) {
+    shard.has_expiring = true;  // The next sweep deals with whatever is left.
+    if (shard.now - ended.ties->log.lines.back().time <= limits::output_age) return;
+    Process& process = shard.processes.at(ended.place);
+    process.ties->log = {};
+    shard.processes.tidy(process);
+}
+
 // It asks for a process to change only if it must, or every sweep would put all of them into the next snapshot.
 void expire(ShardState& shard, const Process& process) {
     if (process.producers.has_replies()) shard.processes.at(process.place).producers.expire_replies(shard.served());
     shard.has_expiring |= process.producers.has_replies();
+    if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);
     if (!process.output) return;
     const ProcessType* const type = shard.type_of(process.name);
     const Retention retention = type == nullptr ? Retention{} : type->retention;

@@ -9,10 +9,12 @@
 #include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -43,14 +45,13 @@ public:
     void finish() {
         if (later_) [[unlikely]]
             do_what_was_put_off();
+        if (const Occasion* const occasion = turn_.workspace.occasion) [[unlikely]] {
+            if (occasion->answered != 0) do_cancel(occasion->answered);
+        }
     }
 
     abi::Refusal send(ByteView to, ByteView message) {
-        const ProcessType* const type = shard_.type_of(to);
-        if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
-        if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
-        if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
-        digest(to);
+        if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
         perform<&Call::do_send>(to, message);
         return nullptr;
     }
@@ -63,7 +64,7 @@ public:
 
     // Nobody waits for an answer to a timer or an exit. Of several replies to an input, the last counts.
     abi::Refusal reply(ByteView message) {
-        if (event_.cause == Cause::message) return send(event_.sender, message);
+        if (event_.cause == Cause::message) return reply_to_process(event_.sender, question(), message);
         if (event_.cause != Cause::input) return nullptr;
         if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
         turn_.workspace.reply.clear();
@@ -72,7 +73,59 @@ public:
         return nullptr;
     }
 
-    abi::Refusal after(Duration delay, ByteView message, std::uint64_t& id) {
+    abi::Asker defer() {
+        if (event_.cause == Cause::message) return {to_abi(event_.sender), false, 0, question()};
+        if (event_.cause != Cause::input) return {};
+        digest("defer");
+        if (Buffer& reply = turn_.workspace.reply; reply.empty()) {
+            reply.append(seal(Notice{Notice::Kind::awaited, process_.name, event_.producer, event_.seq,
+                                     shard_.now + limits::deferred_reply_wait}));
+        }
+        return {to_abi(process_.name), true, static_cast<std::uint64_t>(event_.producer), event_.seq};
+    }
+
+    abi::Refusal reply_to(const abi::Asker& asker, ByteView message) {
+        const ByteView name = from_abi(asker.process);
+        if (!asker.is_client) return reply_to_process(name, asker.number, message);
+        if (name != process_.name) return refuse("only the process that a client asked can reply to it");
+        const ProducerId producer{asker.producer};
+        if (event_.cause == Cause::input && event_.producer == producer && event_.seq == asker.number) {
+            return reply(message);
+        }
+        if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
+        digest_number(asker.producer + asker.number);
+        perform<&Call::do_reply_later>(producer, asker.number, message);
+        return nullptr;
+    }
+
+    abi::Refusal turn_down(ByteView why) {
+        why = why.substr(0, limits::refusal_bytes);
+        if (const abi::Refusal refusal = admit(Effect::refused, why)) return refusal;
+        // A client's answer is no effect until the event is over, and a later reply replaces it.
+        event_.cause == Cause::input ? do_turn_down(why) : perform<&Call::do_turn_down>(why);
+        return nullptr;
+    }
+
+    abi::Refusal ask(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id) {
+        const std::uint32_t fingerprint = schema::fingerprint_in(purpose);
+        if (std::ranges::count(process_.instance.type().rules->purposes, fingerprint) == 0) {
+            return refuse(fmt::format("ask() needs the handler on(Context&, tandem::Timeout, const {}&)",
+                                      name_of_message(shard_, turn_.workspace.programs, fingerprint)));
+        }
+        if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+        const std::string timer = seal(Envelope{Envelope::Kind::timeout, purpose});
+        if (const abi::Refusal refusal = schedule(timeout, purpose, timer, id)) return refusal;
+        perform<&Call::do_send>(to, ByteView(seal(Envelope{Envelope::Kind::question, message, id})));
+        return nullptr;
+    }
+
+    abi::Refusal every(Duration period, ByteView message, std::uint64_t& id) {
+        if (period < limits::shortest_period) return refuse("the period of every() must be at least a millisecond");
+        return schedule(period, message, seal(Envelope{Envelope::Kind::repeat, message, 0, period}), id);
+    }
+
+    // `kept` is the message, or an envelope around it.
+    [[gnu::always_inline]] abi::Refusal schedule(Duration delay, ByteView message, ByteView kept, std::uint64_t& id) {
         const ProcessType& type = process_.instance.type();
         if (type.find_accepted(message) == nullptr) {
             return refuse_unaccepted("set a timer for", process_.name, type, message);
@@ -86,7 +139,7 @@ public:
         ++timer_count_;
         if (last_timer_ == 0) last_timer_ = fresh_id();
         id = shard_.in_format_2 ? ++shard_.last_timer : ++last_timer_;
-        perform<&Call::do_schedule>(TimerKey{shard_.now + delay, id}, message);
+        perform<&Call::do_schedule>(TimerKey{shard_.now + delay, id}, kept);
         return nullptr;
     }
 
@@ -94,6 +147,11 @@ public:
         digest_number(id);
         look_at_timers();
         perform<&Call::do_cancel>(id);
+    }
+
+    void log(ByteView line) {
+        digest(line);
+        perform<&Call::do_log>(line.substr(0, limits::log_line_bytes));
     }
 
     std::uint64_t random() {
@@ -152,6 +210,34 @@ private:
 
     [[gnu::cold]] void watch_before_sending(ByteView to) {
         if (later_->watches.erase(std::string(to)) != 0) begin_watch(turn_, process_, to, fresh_id(), true);
+    }
+
+    [[nodiscard]] std::uint64_t question() const {
+        return turn_.workspace.occasion == nullptr ? 0 : turn_.workspace.occasion->question;
+    }
+
+    abi::Refusal reply_to_process(ByteView to, std::uint64_t ask, ByteView message) {
+        if (ask == 0) return send(to, message);
+        if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+        digest_number(ask);
+        const Envelope envelope{Envelope::Kind::reply, message, ask, shard_.now.time_since_epoch()};
+        perform<&Call::do_send>(to, ByteView(seal(envelope)));
+        return nullptr;
+    }
+
+    void do_reply_later(ProducerId producer, std::uint64_t seq, ByteView message) {
+        keep_deferred_reply(turn_, process_, producer, seq, message);
+        observe(Effect::replied, "", message);
+    }
+
+    void do_turn_down(ByteView why) {
+        runtime::turn_down(turn_, process_, event_, why);
+        observe(Effect::refused, why, {});
+    }
+
+    void do_log(ByteView line) {
+        ensure(process_.ties).log.add(shard_.now, line);
+        observe(Effect::logged, line, {});
     }
 
     void do_emit(ByteView message) {
@@ -213,6 +299,15 @@ private:
         return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
     }
 
+    [[gnu::always_inline]] abi::Refusal admit_send(ByteView to, ByteView message) {
+        const ProcessType* const type = shard_.type_of(to);
+        if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
+        if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
+        if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
+        digest(to);
+        return nullptr;
+    }
+
     abi::Refusal admit(Effect effect, ByteView message) {
         constexpr std::size_t bookkeeping = 64;
         handled_.effect_bytes += bookkeeping + message.size();
@@ -231,7 +326,7 @@ private:
 
     void observe(Effect effect, const auto& detail, ByteView message) const {
         if (Observer* const observer = turn_.workspace.observer) [[unlikely]] {
-            observer->on_effect(process_, effect, fmt::format("{}", detail), message);
+            observer->on_effect(process_, effect, fmt::format("{}", detail), opened(message));
         }
     }
 
@@ -280,12 +375,29 @@ constexpr abi::Calls calls{
                abi::Bytes message) { return call_of(context).send(from_abi(to), from_abi(message)); },
     .emit = [](abi::Context* context, abi::Bytes message) { return call_of(context).emit(from_abi(message)); },
     .reply = [](abi::Context* context, abi::Bytes message) { return call_of(context).reply(from_abi(message)); },
-    .after = [](abi::Context* context, std::int64_t delay_us, abi::Bytes message,
-                std::uint64_t* timer) { return call_of(context).after(Duration(delay_us), from_abi(message), *timer); },
+    .after =
+        [](abi::Context* context, std::int64_t delay_us, abi::Bytes message, std::uint64_t* timer) {
+            return call_of(context).schedule(Duration(delay_us), from_abi(message), from_abi(message), *timer);
+        },
     .cancel = [](abi::Context* context, std::uint64_t timer) { call_of(context).cancel(timer); },
     .random = [](abi::Context* context) { return call_of(context).random(); },
     .exit = [](abi::Context* context) { call_of(context).exit(); },
     .watch = [](abi::Context* context, abi::Bytes name) { return call_of(context).watch(from_abi(name)); },
+    .ask =
+        [](abi::Context* context, abi::Bytes to, abi::Bytes message, std::int64_t timeout_us, abi::Bytes purpose,
+           std::uint64_t* timer) {
+            return call_of(context).ask(from_abi(to), from_abi(message), Duration(timeout_us), from_abi(purpose),
+                                        *timer);
+        },
+    .every =
+        [](abi::Context* context, std::int64_t period_us, abi::Bytes message, std::uint64_t* timer) {
+            return call_of(context).every(Duration(period_us), from_abi(message), *timer);
+        },
+    .defer = [](abi::Context* context, abi::Asker* asker) { *asker = call_of(context).defer(); },
+    .reply_to = [](abi::Context* context, const abi::Asker* asker,
+                   abi::Bytes message) { return call_of(context).reply_to(*asker, from_abi(message)); },
+    .refuse = [](abi::Context* context, abi::Bytes why) { return call_of(context).turn_down(from_abi(why)); },
+    .log = [](abi::Context* context, abi::Bytes line) { call_of(context).log(from_abi(line)); },
 };
 
 // Finds the event that leaves a state which cannot be saved, by failing in its step.
@@ -343,6 +455,9 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
     Call call(turn, process, event, handled, is_saved);
     abi::Context context{&calls, &call, to_abi(process.name), to_abi(event.sender),
                          turn.shard.now.time_since_epoch().count()};
+    if (const Occasion* const occasion = workspace.occasion) [[unlikely]] {
+        if (occasion->ending) context.ending = &*occasion->ending;
+    }
 
     const RunningStep step(turn, process.name, message_type);
     if (process.instance.object() == nullptr) [[unlikely]] {

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "protocol/notice.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/replies.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -62,6 +64,10 @@ public:
         if (!is_ready_for(process_, input_.message)) {
             if (shard_.consumers && has_full_backlog_for(turn_, input_.process)) return answer(answer::Busy{});
             if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
+            const bool is_alive = process_ != nullptr && process_->is_alive();
+            if (!is_alive && !starts_on(turn_, *shard_.type_of(input_.process), input_.message)) {
+                return answer(answer::NotFound{});
+            }
             process_ = &shard_.processes.find_or_add(input_.process);
         }
         apply();
@@ -71,7 +77,10 @@ private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
 
     // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
-    void acknowledge(const auto& acknowledgement) {
+    void acknowledge(auto acknowledgement) {
+        if ((process_ != nullptr && process_->is_parked()) || is_sealed(acknowledgement.reply)) [[unlikely]] {
+            if (!shard_.in_format_2) acknowledgement.reply = reply_to_tell(turn_, process_, acknowledgement.reply);
+        }
         const bool must_wait = acknowledgement.reply.size() >= limits::large_reply_bytes && turn_.outputs != nullptr &&
                                turn_.outputs->size() > limits::burst_bytes;
         must_wait ? answer(answer::Withheld{}) : answer(acknowledgement);
@@ -111,6 +120,9 @@ private:
     }
 
     [[nodiscard]] bool had_other_input(const Numbering& numbering) const {
+        // A client of 0.4.0 takes every refusal to leave its number free, and sends a blank to fill that.
+        const ByteView reply = process_->producers.reply(input_.producer, input_.seq);
+        if (input_.message.empty() && notice_in(reply, Notice::Kind::refused)) return false;
         if (input_.seq == 1 || input_.seq == numbering.seq) return numbering.had_other_input(input_.seq, digest_);
         return shard_.recent_inputs.had_other_input(input_, digest_);
     }
@@ -180,12 +192,6 @@ void take_input(Turn& turn, Subscriber client, const request::Input& input, Byte
     InputNotes read;
     if (!notes.empty() && !read.read(notes)) return turn.answer(client, answer::Refused{"the request is malformed"});
     Arrival(turn, client, input, read).take();
-}
-
-void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
-    if (seq == 0) return turn.shard.keys.set_reply(process.name, producer, reply);
-    process.producers.keep_reply(producer, seq, reply, turn.shard.served());
-    turn.shard.has_expiring = true;
 }
 
 schema::Problem check_name(const Turn& turn, std::string_view name) {

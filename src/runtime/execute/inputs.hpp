@@ -9,9 +9,6 @@ namespace tandem::runtime {
 // `notes` are frames of input_note::Any.
 void take_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes);
 
-// Lets a repeat of an input that has been taken get this reply. `producer` and `seq` are as in its Event.
-void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply);
-
 // Why no process of this shard can have that name, whatever the module.
 [[nodiscard]] schema::Problem check_name(const Turn& turn, std::string_view name);
 

@@ -7,7 +7,7 @@ namespace tandem::runtime {
 
 class Observer {
 public:
-    enum class Effect : std::uint8_t { sent, emitted, replied, scheduled };
+    enum class Effect : std::uint8_t { sent, emitted, replied, scheduled, logged, refused };
 
     Observer() = default;
     Observer(const Observer&) = delete;
@@ -15,7 +15,7 @@ public:
     virtual ~Observer() = default;
 
     virtual void before_event(const Process& process, const Event& event) = 0;
-    // `detail` is the receiver, the record's number or the delay.
+    // `detail` is the receiver, the record's number, the delay or the text.
     virtual void on_effect(const Process& process, Effect effect, std::string_view detail, ByteView message) = 0;
     virtual void after_event(const Process& process, bool exits) = 0;
     virtual void on_parked(const Process& process) = 0;

@@ -8,6 +8,13 @@
 
 namespace tandem::runtime {
 
+// What the envelope of the message that is being handled said.
+struct Occasion {
+    std::uint64_t question = 0;  // A reply goes to this ask of the sender's.
+    std::uint64_t answered = 0;  // This ask of the process's own ends once the handler has returned.
+    std::optional<abi::Ending> ending;
+};
+
 struct Workspace {
     explicit Workspace(const NodeOptions& options)
         : first_layout(options.shard_count),
@@ -20,6 +27,7 @@ struct Workspace {
     Layout first_layout;
     Stopwatch stopwatch;
     Observer* observer = nullptr;
+    const Occasion* occasion = nullptr;  // Null for a plain message.
     Activity activity;
     Chores chores;
     Prefetcher prefetcher;
@@ -32,6 +40,7 @@ struct Workspace {
     Buffer converted;              // A message of another version.
     Buffer state;                  // A state being audited, or saved in case its handler throws.
     std::string refusal;           // Why the running handler's latest call was turned down.
+    std::string notice;            // On its way to a client.
     std::size_t leaked_bytes = 0;  // By crashes that were undone, as their saved states measure it.
     bool has_freed_much = false;
     ModuleHash first_module;

@@ -5,6 +5,7 @@
 #include "protocol/process_order.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/cpu_samples.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -23,8 +24,8 @@ Parking describe_parking(const Turn& turn, const Ties& ties, const Parked& parke
         const Event failed = ties.mail.front();
         parking.sender = failed.sender;
         parking.message_type =
-            name_of_message(turn.shard, turn.workspace.programs, schema::fingerprint_in(failed.message));
-        if (detail == Detail::full) parking.message = failed.message;
+            name_of_message(turn.shard, turn.workspace.programs, schema::fingerprint_in(opened(failed.message)));
+        if (detail == Detail::full) parking.message = opened(failed.message);
     }
     return parking;
 }

@@ -9,6 +9,7 @@
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/inputs.hpp"
+#include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/producer_listing.hpp"
@@ -62,6 +63,15 @@ public:
     void operator()(const request::ReleaseReplies& release) {
         Process* const process = shard_.processes.find(release.process);
         if (process != nullptr) process->producers.drop_replies(release.producer, release.through);
+    }
+
+    void operator()(const request::FindReply& find) { serve_reply(turn_, client_, find); }
+
+    void operator()(const request::ReadLog& read) {
+        if (turn_.outputs == nullptr) return;
+        const Process* const process = shard_.processes.find_to_read(read.process);
+        if (process != nullptr && process->has_log()) return answer(answer::Log{process->ties->log.lines});
+        if (find_alive(read.process) != nullptr) answer(answer::Log{});
     }
 
     void operator()(const request::FindNumbers& query) {

@@ -56,6 +56,7 @@ struct LaterTies {
     WallTime slice_ends;
     std::vector<std::uint64_t> watcher_ids;
     std::vector<WatchIds> watching_ids;
+    LogLines log;
 };
 
 struct Life {
@@ -117,7 +118,7 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                              views_of(ties.watching)});
     wire::put(out, ties.mail.size());
     ties.mail.save(out);
-    wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching)});
+    wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
 }
@@ -137,6 +138,7 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     ties.mail.load(spill, in);
     const LaterTies later = format == 2 ? LaterTies{} : in.get<LaterTies>();
     ties.slice_ends = later.slice_ends;
+    ties.log = later.log;
     ties.watchers = map_of(saved.watchers, later.watcher_ids);
     ties.watching = map_of(saved.watching, later.watching_ids);
     if (format != 2) ties.unsent.load(spill, in);

@@ -52,6 +52,11 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
     count(found->second, 1);
 }
 
+ByteView Keys::reply(std::string_view process, wire::Fixed64 low) const {
+    const auto found = uses_.find(mix(process, low));
+    return found == uses_.end() ? ByteView{} : found->second.reply;
+}
+
 void Keys::expire(WallTime now) {
     while (!empty() && now - oldest_first_.front().since > limits::key_age) {
         if (watcher_ != nullptr) watcher_->before_key_expires(first_number_);

@@ -29,6 +29,7 @@ public:
     void add(std::string_view process, KeyId key, InputDigest digest, ByteView reply, WallTime now);
     // For an input that waited as mail, where only the low half of its key is kept.
     void set_reply(std::string_view process, wire::Fixed64 low, ByteView reply);
+    [[nodiscard]] ByteView reply(std::string_view process, wire::Fixed64 low) const;
     void expire(WallTime now);
     [[nodiscard]] bool empty() const { return oldest_first_.empty(); }
     // Why the process can be given no new key, if that is so.

@@ -89,6 +89,7 @@ struct Process {
         const std::optional<TimerKey> earliest = timers ? timers->earliest() : std::nullopt;
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
+    [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
 };

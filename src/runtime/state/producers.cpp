@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "protocol/notice.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -21,7 +22,8 @@ void Producers::Other::drop_while(const auto& is_unwanted) {
 }
 
 bool Producers::Other::has_expired(const Reply& reply, WallTime now) const {
-    return now - reply.made > (reply.seq == numbering.seq ? limits::latest_reply_age : limits::earlier_reply_age);
+    const bool lasts = reply.seq == numbering.seq || is_sealed(reply.message);
+    return now - reply.made > (lasts ? limits::latest_reply_age : limits::earlier_reply_age);
 }
 
 bool Producers::is_full(const Other* other) {
@@ -82,15 +84,26 @@ void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView repl
     other.add({seq, now, std::string(reply)});
 }
 
+void Producers::replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
+    Other* const other = find(producer);
+    if (other == nullptr) return;
+    const auto found = std::ranges::lower_bound(other->replies, seq, {}, &Reply::seq);
+    if (found == other->replies.end() || found->seq != seq) return;
+    other->reply_bytes += reply.size() - found->message.size();
+    other->replies[static_cast<std::size_t>(found - other->replies.begin())] = {seq, now, std::string(reply)};
+}
+
 void Producers::drop_replies(ProducerId producer, std::uint64_t through) {
     if (Other* const other = find(producer)) other->drop_while([&](const Reply& old) { return old.seq <= through; });
 }
 
-void Producers::drop_replies() {
+void Producers::drop_replies(bool keeps_notices) {
     if (!others_) return;
     for (auto& [producer, other] : *others_) {
-        other.replies = {};
         other.reply_bytes = 0;
+        for (const Reply& reply : std::exchange(other.replies, {})) {
+            if (keeps_notices && is_sealed(reply.message)) other.add(reply);
+        }
     }
     return_to_usual_case();
 }

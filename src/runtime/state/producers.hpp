@@ -63,10 +63,13 @@ public:
     [[nodiscard]] ByteView reply(ProducerId producer, std::uint64_t seq) const;
     // Does nothing unless `seq` is used up, and above that of every reply kept.
     void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
+    // Does nothing unless one is kept for that number.
+    void replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
     // One more large reply would push out one that may still be on its way.
     [[nodiscard]] bool is_full_of_replies(ProducerId producer) const { return others_ && is_full(find(producer)); }
     void drop_replies(ProducerId producer, std::uint64_t through);
-    void drop_replies();
+    // A client may not yet have fetched a deferred reply or heard a refusal, so an exit keeps notices.
+    void drop_replies(bool keeps_notices = false);
     void expire_replies(WallTime now);
     // Counts every reply as made that much later.
     void postpone(Duration by);

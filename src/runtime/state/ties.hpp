@@ -1,4 +1,5 @@
-// The parts of a process that most never need: its kept mail, its parking, its share in back pressure and its watches.
+// The parts of a process that most never need: its kept mail, its parking, its share in back pressure, its watches
+// and its log.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 #include "protocol/requests.hpp"
 #include "runtime/limits.hpp"
 #include "runtime/state/letters.hpp"
+#include "runtime/state/log_lines.hpp"
 
 namespace tandem::runtime {
 
@@ -73,6 +75,8 @@ struct Ties {
     std::map<std::string, std::uint64_t, std::less<>> watchers;  // Each with the id of its latest watch.
     std::map<std::string, WatchIds, std::less<>> watching;
 
+    LogLines log;
+
     void begin_slice(WallTime now) {
         slice_used = 0;
         slice_ends = now + limits::slice_period;
@@ -98,7 +102,7 @@ struct Ties {
 
     [[nodiscard]] bool empty() const {
         return !parked && slice == 0 && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
-               holds.empty() && feeders.empty() && watchers.empty() && watching.empty();
+               holds.empty() && feeders.empty() && watchers.empty() && watching.empty() && log.lines.empty();
     }
 };
 

@@ -38,6 +38,13 @@ std::optional<TimerKey> TimerSet::earliest() const {
     return only_.id == 0 ? other : std::min(only_, other);
 }
 
+ByteView TimerSet::message_of(std::uint64_t id) const {
+    if (id != 0 && only_.id == id) return only_message_;
+    if (!more_) return {};
+    const auto found = more_->due_by_id.find(id);
+    return found == more_->due_by_id.end() ? ByteView{} : more_->messages.at({found->second, id});
+}
+
 std::string TimerSet::take(TimerKey key) {
     if (only_.id == key.id) {
         only_.id = 0;

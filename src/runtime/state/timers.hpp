@@ -38,6 +38,8 @@ public:
     void skip_ids_to(std::uint64_t id) { last_id_ = id; }
     void cancel(std::uint64_t id);
     [[nodiscard]] std::optional<TimerKey> earliest() const;
+    // Empty if there is no such timer.
+    [[nodiscard]] ByteView message_of(std::uint64_t id) const;
     // Removes the timer and returns its message.
     std::string take(TimerKey key);
     [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->messages.size() : 0); }

@@ -248,6 +248,10 @@ private:
         add_process_name(remote(app_, "inspect", "Show a process's state and boxes",
                                 [this](Session& session) { inspect(session, name_); }),
                          name_);
+        CLI::App& logs = remote(app_, "logs", "Show the lines that a process has written with ctx.log",
+                                [this](Session& session) { cli::logs(session, name_, follow_); });
+        add_process_name(logs, name_);
+        logs.add_flag("-f,--follow", follow_, "Keep showing new lines");
         add_process_name(remote(app_, "kill", "End a process and free its state",
                                 [this](Session& session) { cli::kill(session, name_); }),
                          name_);
@@ -418,6 +422,7 @@ private:
     bool no_wait_ = false;
     std::uint32_t split_to_ = 0;
     bool skip_ = false;
+    bool follow_ = false;
     bool all_ = false;
     bool confirmed_ = false;
 };

@@ -122,6 +122,9 @@ void send(Session& session, const SendOptions& options) {
         // With a key that only this run knows, a duplicate is this run's own earlier try.
         std::string sentence = own_key ? "saved" : text_at(answer, "status");
         if (answer.as_object().contains("reply")) sentence += ", reply: " + brief(answer.at("reply"), widest_payload);
+        if (answer.as_object().contains("parked"))
+            sentence += ", but the process is parked: " + text_at(answer, "parked");
+        if (answer.as_object().contains("deferred")) sentence += ", and the handler has not yet replied";
         session.report(response, sentence);
     } catch (const rest::Unreachable& error) {
         if (!session.client().was_repeated()) throw;

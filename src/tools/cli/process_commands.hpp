@@ -30,6 +30,7 @@ struct TailOptions {
 void tail(Session& session, const TailOptions& options);
 
 void inspect(Session& session, const std::string& process);
+void logs(Session& session, const std::string& process, bool follow);
 void kill(Session& session, const std::string& process);
 void resume(Session& session, const std::string& process, bool skip);
 // Throws if any stays parked.

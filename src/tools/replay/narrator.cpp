@@ -87,6 +87,11 @@ void Narrator::on_effect(const runtime::Process& process, Effect effect, std::st
             return tell("reply", "replies", "");
         case Effect::scheduled:
             return tell("timer", "sets a timer for ", fmt::format(R"("after":"{}",)", detail));
+        case Effect::logged:
+            return say(fmt::format("    logs {}", detail), "log", fmt::format(R"("text":{})", json_string(detail)));
+        case Effect::refused:
+            return say(fmt::format("    refuses: {}", detail), "refusal",
+                       fmt::format(R"("text":{})", json_string(detail)));
     }
 }
 

@@ -58,6 +58,7 @@ public:
         to_client([this, id, bytes = encode_frame(answer)] { client.on_answer(id, bytes); });
     }
     void on_failure(std::uint64_t id, Failure /*failure*/) override { on_answer(id, answer::Busy{}); }
+    [[nodiscard]] bool waits_for_reply(std::uint64_t id) const override { return !client.impatient_.contains(id); }
 
     void subscribe(Stream& stream);
     void subscribe(Consumption& consumption);
@@ -170,12 +171,15 @@ Client::Client(World& world, const Options& options, const std::vector<Host*>& h
 
 Client::~Client() = default;
 
-std::uint64_t Client::send(const std::string& process, ByteView message, OnAnswer on_answer) {
+std::uint64_t Client::send(const std::string& process, ByteView message, OnAnswer on_answer, bool waits_for_reply) {
     const std::uint64_t number = ++numbers_[process];
+    if (!waits_for_reply) impatient_.insert(last_id_ + 1);
     call({}, request::Input{process, producer_id(name_), number, message},
          [this, process, on_answer = std::move(on_answer)](const answer::Any& answer) {
              // A refusal uses up no number.
-             if (std::holds_alternative<answer::Refused>(answer)) --numbers_[process];
+             if (std::holds_alternative<answer::Refused>(answer) || std::holds_alternative<answer::NotFound>(answer)) {
+                 --numbers_[process];
+             }
              if (on_answer) on_answer(answer);
          });
     return number;
@@ -216,6 +220,7 @@ void Client::on_answer(std::uint64_t id, const std::string& bytes) {
         if constexpr (std::is_same_v<Answer, answer::Busy> || std::is_same_v<Answer, answer::Gap>) {
             found->second.to_repeat = true;
         } else {
+            impatient_.erase(id);
             calls_.extract(found).mapped().on_answer(answer);
         }
     });

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "tools/sim/host.hpp"
 
@@ -24,8 +25,10 @@ public:
     Client& operator=(const Client&) = delete;
     ~Client();
 
-    // `message` is as from encode_message. Answered by Saved, Duplicate or Refused. Returns the input's number.
-    std::uint64_t send(const std::string& process, ByteView message, OnAnswer on_answer = {});
+    // `message` is as from encode_message. Answered by Saved, Duplicate, Refused or NotFound. Returns the input's
+    // number.
+    std::uint64_t send(const std::string& process, ByteView message, OnAnswer on_answer = {},
+                       bool waits_for_reply = true);
     // Any other request that is answered once.
     void call(ShardId shard, const request::Any& request, OnAnswer on_answer);
     // From the first record on. With no `on_missed`, a record that is no longer kept fails the run.
@@ -83,6 +86,7 @@ private:
     std::map<std::string, std::uint64_t> numbers_;
     std::map<std::uint64_t, Call> calls_;
     std::map<ShardId, std::size_t> under_way_;
+    std::set<std::uint64_t> impatient_;  // Calls that do not wait for a deferred reply.
     std::uint64_t last_id_ = 0;
     std::deque<Stream> streams_;
     std::deque<Consumption> consumptions_;

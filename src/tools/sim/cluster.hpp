@@ -30,6 +30,12 @@ public:
     // Asks through any running box, and runs until there is a result. Returns the refusal, if any.
     std::optional<std::string> change(const change::Any& change);
     BoxId add_box();
+    // Every box has it at once. Returns the hash under which it can be deployed.
+    ModuleHash add_module(std::shared_ptr<const Module> module) {
+        const ModuleHash hash{~options_.modules_to_deploy.size()};
+        options_.modules_to_deploy.emplace(hash, std::move(module));
+        return hash;
+    }
 
     // Faults. Those that need a running host do nothing without one. The network has more.
     void crash(BoxId box);      // Its peers see their links reset.

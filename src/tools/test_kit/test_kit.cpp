@@ -1,6 +1,7 @@
 #include <tandem/test_kit.hpp>
 
 #include "module/module.hpp"
+#include "protocol/notice.hpp"
 #include "tools/sim/cluster.hpp"
 
 namespace tandem {
@@ -14,7 +15,7 @@ constexpr Duration time_to_start = 2 * patience;
 constexpr std::chrono::sys_days earliest_start = 1971y / 1 / 1;
 constexpr std::chrono::sys_days latest_start = 2100y / 1 / 1;
 
-sim::Options simulator_options(abi::Entry module, const TestOptions& options) {
+sim::Options simulator_options(std::shared_ptr<const Module> module, const TestOptions& options) {
     if (std::cmp_less(options.boxes, copies_per_shard) || options.boxes > most_boxes) {
         throw std::invalid_argument(fmt::format("a test cluster has {} to {} boxes", copies_per_shard, most_boxes));
     }
@@ -24,16 +25,23 @@ sim::Options simulator_options(abi::Entry module, const TestOptions& options) {
     return {.seed = options.seed,
             .boxes = static_cast<BoxId>(options.boxes),
             .shards = static_cast<std::uint32_t>(2 * options.boxes),
-            .module = Module::linked(module),
+            .module = std::move(module),
             .start = options.start ? *options.start - time_to_start : sim::Options().start};
+}
+
+std::optional<std::string> refusal_in(const answer::Any& any) {
+    if (const auto* refused = std::get_if<answer::Refused>(&any)) return std::string(refused->detail);
+    if (std::holds_alternative<answer::NotFound>(any)) return std::string(cannot_start);
+    const std::optional<Notice> refusal = notice_in(reply_in(any), Notice::Kind::refused);
+    return refusal ? std::optional<std::string>(refusal->text) : std::nullopt;
 }
 
 }  // namespace
 
 class TestCluster::Simulation {
 public:
-    Simulation(abi::Entry module, const TestOptions& options)
-        : cluster(simulator_options(module, options)), client(cluster.add_client("test")) {
+    Simulation(const std::shared_ptr<const Module>& module, const TestOptions& options)
+        : cluster(simulator_options(module, options)), client(cluster.add_client("test")), running_(module) {
         wait("the cluster to start", [&] { return cluster.healthy(); });
     }
 
@@ -57,20 +65,37 @@ public:
         return static_cast<BoxId>(number);
     }
 
-    [[nodiscard]] const schema::Schema& schema() const { return cluster.options().module->schema(); }
+    [[nodiscard]] const schema::Schema& schema() const { return running_->schema(); }
 
     // The result is filled with the reply, which may be empty, once the input is saved.
-    std::shared_ptr<std::optional<std::string>> submit(std::string_view process, ByteView message) {
-        require_acceptable(process, message);
+    std::shared_ptr<std::optional<std::string>> submit(std::string_view process, ByteView message,
+                                                       bool waits_for_reply) {
+        if (const schema::Problem problem = check_input(process, message)) fail(*problem);
         auto reply = std::make_shared<std::optional<std::string>>();
-        client.send(std::string(process), message, [this, reply](const answer::Any& any) {
-            if (const auto* saved = std::get_if<answer::Saved>(&any)) *reply = saved->reply;
-            if (const auto* duplicate = std::get_if<answer::Duplicate>(&any)) *reply = duplicate->reply;
-            if (const auto* refused = std::get_if<answer::Refused>(&any)) {
-                cluster.world().fail("an input was refused: {}", refused->detail);
-            }
-        });
+        const auto on_answer = [this, reply](const answer::Any& any) {
+            if (const auto refusal = refusal_in(any)) cluster.world().fail("an input was refused: {}", *refusal);
+            *reply = reply_in(any);
+        };
+        client.send(std::string(process), message, on_answer, waits_for_reply);
         return reply;
+    }
+
+    // What a gateway checks before it passes an input on.
+    [[nodiscard]] schema::Problem check_input(std::string_view process, ByteView message) const {
+        const std::string_view type = process.substr(0, process.find('/'));
+        const schema::Process* const receiver = schema().find_process(type);
+        if (receiver == nullptr) return schema::explain_unknown_process(schema(), type);
+        return schema::validate_input(schema(), *receiver, message);
+    }
+
+    // The steps of a gateway's Deployer. The map takes no part, since no other deploy can race this one.
+    void deploy(const std::shared_ptr<const Module>& module, const std::vector<std::string>& drops) {
+        wait("inputs to be saved", [&] { return client.unanswered() == 0; });
+        const ModuleHash hash = cluster.add_module(module);
+        ask_every_shard(request::Check{hash, drops});
+        ask_every_shard(request::Prepare{hash, ++commands, drops});
+        ask_every_shard(request::Switch{hash, commands});
+        running_ = module;
     }
 
     // Waits for the answer, and passes it to `use` if it is an Answer.
@@ -81,7 +106,11 @@ public:
         client.call(cluster.shard_of(process), request, [weak = std::weak_ptr(pending)](const answer::Any& any) {
             const auto waiting = weak.lock();
             if (!waiting) return;
-            if (const auto* answer = std::get_if<Answer>(&any)) (*waiting)(*answer);
+            if constexpr (std::is_same_v<Answer, answer::Any>) {
+                (*waiting)(any);
+            } else if (const auto* answer = std::get_if<Answer>(&any)) {
+                (*waiting)(*answer);
+            }
             *waiting = nullptr;
         });
         wait(fmt::format("an answer about {}", process), [&] { return !*pending; });
@@ -89,6 +118,7 @@ public:
 
     sim::Cluster cluster;
     sim::Client& client;
+    std::uint64_t commands = 0;  // Deploys and resumptions so far.
 
 private:
     void require_no_problem() const {
@@ -96,21 +126,49 @@ private:
         if (cluster.divergences() != 0) fail("two copies of a process differ, so a handler is not deterministic");
     }
 
-    // What a gateway checks before it passes an input on.
-    void require_acceptable(std::string_view process, ByteView message) const {
-        const std::string_view type = process.substr(0, process.find('/'));
-        const schema::Process* const receiver = schema().find_process(type);
-        if (receiver == nullptr) fail(schema::explain_unknown_process(schema(), type));
-        if (const schema::Problem problem = schema::validate_input(schema(), *receiver, message)) fail(*problem);
+    void ask_every_shard(const request::Any& request) {
+        const auto refusal = std::make_shared<std::optional<std::string>>();
+        for (ShardId shard = 0; shard < cluster.map().shard_count(); ++shard) {
+            client.call(shard, request, [refusal](const answer::Any& any) {
+                if (!*refusal) *refusal = refusal_in(any);
+            });
+        }
+        wait("the deploy", [&] { return client.unanswered() == 0; });
+        if (const std::optional<std::string>& why = *refusal) fail("the deploy was refused: " + *why);
     }
+
+    std::shared_ptr<const Module> running_;
 };
 
 TestCluster::TestCluster(abi::Entry module, TestOptions options)
-    : simulation_(std::make_unique<Simulation>(module, options)) {
+    : simulation_(std::make_unique<Simulation>(Module::linked(module), options)) {
+    if (options.start) skip(*options.start - now());
+}
+
+TestCluster::TestCluster(const std::filesystem::path& module_file, TestOptions options)
+    : simulation_(std::make_unique<Simulation>(Module::load(module_file), options)) {
     if (options.start) skip(*options.start - now());
 }
 
 TestCluster::~TestCluster() = default;
+
+void TestCluster::deploy(abi::Entry module, const std::vector<std::string>& drops) {
+    simulation_->deploy(Module::linked(module), drops);
+}
+
+void TestCluster::deploy(const std::filesystem::path& module_file, const std::vector<std::string>& drops) {
+    simulation_->deploy(Module::load(module_file), drops);
+}
+
+void TestCluster::resume(std::string_view process, bool skip) {
+    run_until_saved();
+    std::optional<std::string> problem;
+    const request::Resume resume{process, skip, ProducerId{++simulation_->commands}};
+    simulation_->ask<answer::Any>(process, resume, [&](const answer::Any& any) {
+        problem = std::holds_alternative<answer::NotFound>(any) ? "it is not running" : refusal_in(any);
+    });
+    if (problem) simulation_->fail(fmt::format("{} was not resumed: {}", process, *problem));
+}
 
 void TestCluster::run_until_saved() {
     simulation_->wait("inputs to be saved", [&] { return simulation_->client.unanswered() == 0; });
@@ -167,13 +225,30 @@ std::optional<std::string> TestCluster::why_parked(std::string_view process) {
     return reason;
 }
 
+std::vector<std::string> TestCluster::logs(std::string_view process) {
+    std::vector<std::string> texts;
+    simulation_->ask<answer::Log>(process, request::ReadLog{process}, [&](const answer::Log& log) {
+        for (const LogLine& line : log.lines) texts.push_back(line.text);
+    });
+    return texts;
+}
+
 void TestCluster::submit_encoded(std::string_view process, std::string_view message) {
-    simulation_->submit(process, message);
+    simulation_->submit(process, message, /*waits_for_reply=*/false);
+}
+
+std::optional<std::string> TestCluster::why_refused_encoded(std::string_view process, std::string_view message) {
+    if (schema::Problem problem = simulation_->check_input(process, message)) return problem;
+    const auto refusal = std::make_shared<std::optional<std::string>>();
+    const auto on_answer = [refusal](const answer::Any& any) { *refusal = refusal_in(any); };
+    simulation_->client.send(std::string(process), message, on_answer, /*waits_for_reply=*/false);
+    run_until_saved();
+    return *refusal;
 }
 
 std::string TestCluster::call_encoded(std::string_view process, std::string_view message,
                                       std::uint32_t reply_fingerprint) {
-    const auto result = simulation_->submit(process, message);
+    const auto result = simulation_->submit(process, message, /*waits_for_reply=*/true);
     simulation_->wait(fmt::format("{} to reply", process), [&] { return result->has_value(); });
     const std::string reply = result->value_or("");
     if (schema::fingerprint_in(reply) == reply_fingerprint) return reply.substr(schema::fingerprint_size);

@@ -1,0 +1,76 @@
+// How a gateway waits for a reply that a handler has deferred. The input's own call ends, so that it holds up no other
+// and its shard does not look slow, and the gateway then asks for the reply at growing intervals. The shard keeps
+// nothing about the gateway, so failovers, splits and a client's change of box need no more than any request does.
+#include "base/rare.hpp"
+#include "gateway/dispatch/calls.hpp"
+#include "protocol/notice.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr Duration longest_interval = std::chrono::milliseconds(500);
+constexpr int waited_per_interval = 4;
+
+}  // namespace
+
+class Calls::AwaitedReply final : public Caller, public std::enable_shared_from_this<AwaitedReply> {
+public:
+    AwaitedReply(Calls& calls, const Notice& notice, std::shared_ptr<Caller> caller, std::uint64_t tag, bool is_repeat)
+        : calls_(calls),
+          process_(notice.text),
+          producer_(notice.producer),
+          seq_(notice.seq),
+          caller_(std::move(caller)),
+          tag_(tag),
+          is_repeat_(is_repeat),
+          since_(calls.now_) {}
+
+    void wait() {
+        const Duration interval = std::min((calls_.now_ - since_) / waited_per_interval, longest_interval);
+        calls_.awaited_.emplace(calls_.now_ + interval, shared_from_this());
+    }
+    void ask() {
+        calls_.call(calls_.shard_of(process_), request::FindReply{process_, producer_, seq_}, shared_from_this());
+    }
+    void tell(ByteView reply) {
+        caller_->on_answer(tag_, is_repeat_ ? answer::Any(answer::Duplicate{reply}) : answer::Saved{reply});
+    }
+
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override {
+        const auto* saved = std::get_if<answer::Saved>(&answer);
+        if (saved == nullptr) return on_failure(tag, Failure::unknown);
+        notice_in(saved->reply, Notice::Kind::awaited) ? wait() : tell(saved->reply);
+    }
+    // Never `busy`, which would say that the input had no effect.
+    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override {
+        caller_->on_failure(tag_, Failure::unknown);
+    }
+    [[nodiscard]] bool is_full() const override { return caller_->is_full(); }
+
+private:
+    Calls& calls_;
+    std::string process_;
+    ProducerId producer_;
+    std::uint64_t seq_;
+    std::shared_ptr<Caller> caller_;
+    std::uint64_t tag_;
+    bool is_repeat_;
+    Instant since_;
+};
+
+bool Calls::awaits_reply(Slot slot, ByteView reply, bool is_repeat) {
+    const std::optional<Notice> notice = notice_in(reply, Notice::Kind::awaited);
+    if (!notice || slots_[slot].series == 0) return false;
+    TANDEM_RARE("dispatch: a reply is deferred");
+    const std::uint64_t tag = slots_[slot].tag;
+    const bool waits = awaited_.size() < limits_.awaited_replies && slots_[slot].caller->waits_for_reply(tag);
+    const auto awaited = std::make_shared<AwaitedReply>(*this, *notice, release(slot), tag, is_repeat);
+    waits ? awaited->wait() : awaited->tell(seal(Notice{Notice::Kind::deferred}));
+    return true;
+}
+
+void Calls::ask_for_replies() {
+    while (!awaited_.empty() && awaited_.begin()->first <= now_) awaited_.extract(awaited_.begin()).mapped()->ask();
+}
+
+}  // namespace tandem

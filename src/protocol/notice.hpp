@@ -1,0 +1,59 @@
+// What a shard tells a client in place of a handler's reply. It travels, and is kept, wherever a reply is.
+#pragma once
+
+#include "protocol/requests.hpp"
+
+namespace tandem {
+
+// No message has the fingerprint zero, so bytes that start with it can stand in for one, and a plain message pays
+// nothing for the possibility.
+inline constexpr ByteView seal_mark{"\0\0\0\0", 4};
+
+inline bool is_sealed(ByteView message) {
+    return message.starts_with(seal_mark);
+}
+
+template <class Sealed>
+std::string seal(const Sealed& value) {
+    return std::string(seal_mark).append(wire::encode(value));
+}
+
+// Empty for a plain message.
+template <class Sealed>
+std::optional<Sealed> unseal(ByteView message) {
+    return is_sealed(message) ? wire::decode<Sealed>(message.substr(seal_mark.size())) : std::nullopt;
+}
+
+struct Notice {
+    enum class Kind : std::uint8_t {
+        refused,   // By the handler, with `text` as its reason. The input's number is used up.
+        parked,    // The input is saved, and its process is parked for the reason in `text`.
+        awaited,   // The handler will reply later. Until `until`, a gateway asks for that with request::FindReply.
+        deferred,  // The same, but the client has waited for long enough.
+        replied,   // Only within a shard: `text` is a reply that was deferred.
+    };
+
+    Kind kind = Kind::refused;
+    ByteView text;
+    // These are for `awaited`. The first two are as in request::FindReply.
+    ProducerId producer{};
+    std::uint64_t seq = 0;
+    WallTime until;
+};
+
+inline std::optional<Notice> notice_in(ByteView reply, Notice::Kind kind) {
+    const std::optional<Notice> notice = unseal<Notice>(reply);
+    return notice && notice->kind == kind ? notice : std::nullopt;
+}
+
+// Empty unless the answer is Saved or Duplicate.
+inline ByteView reply_in(const answer::Any& answer) {
+    if (const auto* saved = std::get_if<answer::Saved>(&answer)) return saved->reply;
+    const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
+    return duplicate == nullptr ? ByteView{} : duplicate->reply;
+}
+
+// For an input that is answered NotFound.
+inline constexpr std::string_view cannot_start = "the process is not running, and this message does not start it";
+
+}  // namespace tandem
