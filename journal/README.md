@@ -52,6 +52,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Noticing disks from different moments](old-disks.md)
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
+- [Broadcasts and deadlines are letters for a range](roll-calls.md)
+- [Shared tables](shared-tables.md)
 - [Splitting shards](splitting-shards.md)
 - [Upgrading box by box](rolling-upgrades.md)
 - [Backups and restores](backups.md)

@@ -68,6 +68,10 @@ struct Calls {
     Refusal (*reply_to)(Context* context, const Asker* asker, Bytes message);
     Refusal (*refuse)(Context* context, Bytes why);
     void (*log)(Context* context, Bytes line);
+    Refusal (*broadcast)(Context* context, Bytes prefix, Bytes message);
+    Refusal (*after_delivered)(Context* context, std::int64_t time_us, Bytes message, std::uint64_t* timer);
+    // `*value` is an object that the table's ProcessType has made. It lasts until the handler returns.
+    Refusal (*table)(Context* context, std::uint32_t fingerprint, const void** value);
 };
 
 struct Context {
@@ -119,6 +123,7 @@ struct Module {
     Refusal failure;               // Set if TANDEM_MODULE's body threw. Then the pointers are not valid.
     Sizes sizes;
     const UpgradeMessage* message_upgrades;  // One for each of the description's `message_hooks`.
+    const ProcessType* tables;               // In the order of the description's. They handle nothing.
 };
 
 inline constexpr Sizes sizes{sizeof(Module), sizeof(ProcessType), sizeof(Context), sizeof(Calls)};

@@ -38,6 +38,13 @@ public:
         require(node_.calls->send(&node_, {name.data(), name.size()}, Encoded<>(message).bytes()));
     }
 
+    // As a send to each process whose name starts with the prefix, such as "meter/", and that is alive when the
+    // message reaches its shard. It starts no process.
+    template <class Message>
+    void broadcast(std::string_view prefix, const Message& message) {
+        require(node_.calls->broadcast(&node_, {prefix.data(), prefix.size()}, Encoded<>(message).bytes()));
+    }
+
     // Appends to this process's output, which clients read.
     template <class Record>
     void emit(const Record& record) {
@@ -108,6 +115,24 @@ public:
         TimerId timer;
         require(node_.calls->every(&node_, whole_microseconds(period), Encoded<>(message).bytes(), &timer.id));
         return timer;
+    }
+
+    // As a timer for `time`, but it also waits until this process has handled all that any process sent it before
+    // then. So a failover cannot make a prompt answer look late.
+    template <class Message>
+    TimerId after_delivered(Time time, const Message& message) {
+        TimerId timer;
+        require(node_.calls->after_delivered(&node_, time.time_since_epoch().count(), Encoded<>(message).bytes(),
+                                             &timer.id));
+        return timer;
+    }
+
+    // The shared table that TANDEM_MODULE declares with this type. Until it is first set, it is a Table{}.
+    template <class Table>
+    [[nodiscard]] const Table& table() const {
+        const void* value = nullptr;
+        require(node_.calls->table(&node_, fingerprint_of<Table>, &value));
+        return *static_cast<const Table*>(value);
     }
 
     // Does nothing if the timer is spent or the id is empty.

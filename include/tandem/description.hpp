@@ -94,6 +94,12 @@ struct Rules {
 };
 TANDEM_FIELDS(Rules, internal, starts_on, purposes)
 
+struct Table {
+    std::string name;
+    Message value;
+};
+TANDEM_FIELDS(Table, name, value)
+
 struct Module {
     std::uint32_t format = description::format;
     std::vector<Type> types;
@@ -104,7 +110,8 @@ struct Module {
     std::vector<std::uint32_t> sendable;  // The fingerprints of what handlers send, schedule or reply.
     std::vector<MessageHook> message_hooks;
     std::vector<Rules> rules;  // In the order of `processes`.
+    std::vector<Table> tables;
 };
-TANDEM_FIELDS(Module, format, types, messages, processes, enums, sendable, message_hooks, rules)
+TANDEM_FIELDS(Module, format, types, messages, processes, enums, sendable, message_hooks, rules, tables)
 
 }  // namespace tandem::description

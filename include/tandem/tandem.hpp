@@ -154,6 +154,16 @@ public:
         return {describer_, message_upgrades_};
     }
 
+    // Declares read-only data that `tandem table set NAME FILE` changes, and any handler reads with ctx.table<Table>().
+    template <class Table>
+    void table(std::string_view name) {
+        static_assert(HasFields<Table>, "A table must be a struct with TANDEM_FIELDS.");
+        using Code = detail::ProcessCode<Table>;
+        describer_.module().tables.push_back({std::string(name), describer_.message<Table>()});
+        tables_.push_back({sizeof(Table), alignof(Table), &Code::construct, &Code::destroy, &Code::save, &Code::load,
+                           nullptr, nullptr});
+    }
+
 private:
     friend class detail::Exports;
 
@@ -172,6 +182,7 @@ private:
     detail::Describer describer_;
     std::deque<detail::DefinedProcess> processes_;  // A deque, because ProcessOptions refer to its items.
     std::vector<abi::UpgradeMessage> message_upgrades_;
+    std::vector<abi::ProcessType> tables_;
 };
 
 namespace detail {
@@ -214,13 +225,14 @@ private:
         module_.description = {description_.data(), description_.size()};
         module_.processes = code_.data();
         module_.message_upgrades = types_.message_upgrades_.data();
+        module_.tables = types_.tables_.data();
     }
 
     Types types_;
     std::vector<abi::ProcessType> code_;
     std::string description_;
     std::string failure_;
-    abi::Module module_{abi::version, {}, nullptr, nullptr, abi::sizes, nullptr};
+    abi::Module module_{abi::version, {}, nullptr, nullptr, abi::sizes, nullptr, nullptr};
 };
 
 }  // namespace detail

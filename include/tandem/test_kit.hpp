@@ -59,6 +59,12 @@ public:
     // As `tandem resume`: runs the event that failed again or, with `skip`, drops it. Throws unless it is parked.
     void resume(std::string_view process, bool skip = false);
 
+    // As `tandem table set`: waits until every process has the value.
+    template <class Table>
+    void set_table(std::string_view name, const Table& value) {
+        set_encoded_table(name, encode_message(value));
+    }
+
     // Waits until every input is saved. The messages that they caused may still be on their way.
     void run_until_saved();
     void run_for(std::chrono::microseconds time);
@@ -102,6 +108,7 @@ private:
     void submit_encoded(std::string_view process, std::string_view message);
     std::string call_encoded(std::string_view process, std::string_view message, std::uint32_t reply_fingerprint);
     std::optional<std::string> why_refused_encoded(std::string_view process, std::string_view message);
+    void set_encoded_table(std::string_view name, std::string_view message);
     std::string encoded_state(std::string_view process);
     std::vector<std::string> encoded_output(std::string_view process);
     void require_decoded(bool decoded, std::string_view type) const;

@@ -2,6 +2,7 @@
 // equal ranges, and every later one has taken over the upper part of another's.
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -18,6 +19,8 @@ struct Range {
     [[nodiscard]] bool overlaps(Range other) const { return from < other.to && other.from < to; }
     [[nodiscard]] std::uint64_t width() const { return to - from; }
 };
+
+inline constexpr Range all_points{0, std::uint64_t{std::numeric_limits<Point>::max()} + 1};
 
 // The shard with the next id takes over its parent's points from `at` on.
 struct Split {

@@ -12,6 +12,7 @@ constexpr std::size_t batch_bytes = std::size_t{16} << 20U;
 constexpr std::size_t batch_lines = 10'000;
 constexpr std::size_t batch_answer_bytes = std::size_t{256} << 20U;  // Beyond this, lines with large replies wait.
 constexpr std::size_t module_bytes = std::size_t{64} << 20U;
+constexpr std::size_t table_json_bytes = std::size_t{16} << 20U;
 constexpr std::size_t command_bytes = std::size_t{64} << 10U;  // The body of any other request.
 constexpr std::size_t header_bytes = std::size_t{16} << 10U;
 constexpr std::size_t key_bytes = 200;

@@ -15,6 +15,11 @@ Struct extended(const void* source, std::size_t size) {
     return whole;
 }
 
+abi::ProcessType code_at(const abi::ProcessType* list, std::size_t place, const abi::Sizes& sizes) {
+    return extended<abi::ProcessType>(reinterpret_cast<const char*>(list) + place * sizes.process_type,
+                                      sizes.process_type);
+}
+
 abi::Module exports_of(abi::Entry entry) {
     constexpr abi::Sizes sizes_of_version_1{.module = 40, .process_type = 64, .context = 56, .calls = 64};
     const abi::Module* const given = entry();
@@ -58,11 +63,12 @@ void BufferOutput::make_room(abi::Output* output, std::size_t count) {
 
 Module::Module(Library library, abi::Entry entry)
     : library_(std::move(library)), exports_(exports_of(entry)), schema_(from_abi(exports_.description)) {
-    const std::size_t size = exports_.sizes.process_type;
-    for (std::size_t place = 0; place < schema_.processes().size(); ++place) {
-        const char* const given = reinterpret_cast<const char*>(exports_.processes) + place * size;
-        code_.push_back(extended<abi::ProcessType>(given, size));
-    }
+    for (std::size_t place = 0; place < schema_.processes().size(); ++place)
+        code_.push_back(code_at(exports_.processes, place, exports_.sizes));
+}
+
+abi::ProcessType Module::table_code(std::size_t place) const {
+    return code_at(exports_.tables, place, exports_.sizes);
 }
 
 std::shared_ptr<const Module> Module::load(const std::filesystem::path& file, const LibraryOpener& open) {

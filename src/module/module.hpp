@@ -49,6 +49,8 @@ public:
     [[nodiscard]] const abi::ProcessType& code(const schema::Process& process) const {
         return code_[static_cast<std::size_t>(&process - schema_.processes().data())];
     }
+    // `place` is in schema().tables().
+    [[nodiscard]] abi::ProcessType table_code(std::size_t place) const;
 
     // Fills a newly constructed `object` from a state that was saved as `saved_as`, a process of the version `from`:
     // through the upgrade hook if one fits, and otherwise by the fields' names.

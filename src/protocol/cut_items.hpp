@@ -70,7 +70,14 @@ struct Backlog {
     ByteView records;  // KeptRecords, of any of the shard's processes.
 };
 
-using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog>;
+// In a backup. Every shard has the same.
+struct SharedTable {
+    ByteView name;
+    std::uint64_t version = 0;
+    ByteView message;
+};
+
+using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable>;
 
 }  // namespace item
 

@@ -87,6 +87,7 @@ struct Cut {
     std::uint64_t units = 0;
     std::vector<ModuleHash> modules;  // Every one that the shard has run. The last is running.
     bool is_deploying = false;
+    wire::Fixed64 tables{};  // Of the versions of its shared tables.
 };
 
 struct CutPage {

@@ -14,6 +14,7 @@
 #include "protocol/consumer_requests.hpp"
 #include "protocol/cut_requests.hpp"
 #include "protocol/eras.hpp"
+#include "protocol/table_requests.hpp"
 
 namespace tandem {
 
@@ -162,7 +163,7 @@ struct ReadLog {
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
                          OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog>;
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -324,7 +325,7 @@ struct Log {
 
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log>;
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -16,6 +16,7 @@ inline constexpr std::size_t key_bytes = 200;
 inline constexpr std::size_t message_bytes = 1 * mib + 4 * kib;  // A body of 1 MiB, with room for its encoding.
 inline constexpr std::size_t event_effect_bytes = 128 * mib;     // All that one event sends, emits and schedules.
 inline constexpr std::size_t state_bytes = 256 * mib;
+inline constexpr std::size_t table_bytes = 4 * mib;  // Of all shared tables, which every snapshot holds.
 inline constexpr std::size_t timers_per_process = 1'000'000;
 
 // The bounds of runs (execute/run.hpp). A letter or request has a share of the entry's bytes, by its size. What a run

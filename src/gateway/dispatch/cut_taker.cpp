@@ -70,6 +70,9 @@ private:
         if (contents_.is_backup() && (part.is_deploying || (has_parts_ && part.modules != cut_.modules))) {
             cut_.problem = "a deploy is under way. Try again when it has ended";
         }
+        // Its shards would be mixed in a restore, so a backup waits for a table's switch to end.
+        is_lost_ |= contents_.is_backup() && has_parts_ && part.tables != tables_;
+        tables_ = part.tables;
         has_parts_ = true;
         cut_.modules = part.modules;
         cut_.units[shard] = part.units;
@@ -97,6 +100,7 @@ private:
     std::vector<std::vector<SendNumber>> taken_;  // By sender, and then by receiver.
     TakenCut cut_;
     bool has_parts_ = false;
+    wire::Fixed64 tables_{};
     std::size_t waiting_ = 0;
     void (CutTaker::*next_)() = nullptr;
 };

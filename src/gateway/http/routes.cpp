@@ -35,6 +35,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/states", get_states, read, some_processes, "prefix fields mail"},
     {verb::get, "/v1/producers", list_producers, read, whole_cluster},
     {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
+    {verb::get, "/v1/tables/*", get_table, read, whole_cluster},
     {verb::get, "/v1/schema", get_schema, read},
     even_out_of_touch({verb::post, "/v1/session", post_session, read}),
 
@@ -51,6 +52,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::delete_, "/v1/producers/*", forget_producer, admin, whole_cluster},
     {verb::post, "/v1/deploy", post_deploy, admin, whole_cluster, "check drop", limits::module_bytes},
     {verb::post, "/v1/rollback", post_rollback, admin, whole_cluster, "check drop to"},
+    {verb::put, "/v1/tables/*", put_table, admin, whole_cluster, "", limits::table_json_bytes},
     {verb::post, "/v1/boxes", add_box, admin, whole_cluster},
     {verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster},
     {verb::post, "/v1/split", post_split, admin, whole_cluster},

@@ -64,6 +64,8 @@ void post_session(Exchange& exchange);
 void post_deploy(Exchange& exchange);
 void post_rollback(Exchange& exchange);
 void get_states(Exchange& exchange);
+void get_table(Exchange& exchange);
+void put_table(Exchange& exchange);
 void post_cut(Exchange& exchange);
 void keep_cut(Exchange& exchange);
 void drop_cut(Exchange& exchange);

@@ -97,9 +97,12 @@ void get_schema(Exchange& exchange) {
         processes[process.name] =
             json::object{{"state", speller.spell(process.state)}, {"accepts", std::move(accepts)}};
     }
+    json::object tables;
+    for (const schema::Table& table : schema->tables()) tables[table.name] = table.value.name;
     for (const schema::Message& message : schema->messages()) speller.spell(message.type);
     exchange.reply.json(json::serialize(json::object{{"module", exchange.services.map().modules.current},
                                                      {"processes", std::move(processes)},
+                                                     {"tables", std::move(tables)},
                                                      {"structs", speller.take_structs()}}));
 }
 

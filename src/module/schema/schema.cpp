@@ -42,6 +42,7 @@ void check_references(const description::Module& module) {
         for (const auto& part : type.parts) require_sound(part.type < module.types.size());
     }
     for (const Message& message : module.messages) require_message(message);
+    for (const Table& table : module.tables) require_message(table.value);
     for (const Enum& named : module.enums) {
         require_sound(named.type < module.types.size() && is_integer(module.types[named.type]));
     }
@@ -115,6 +116,21 @@ void check_names(const Schema& schema) {
     }
 }
 
+void check_tables(const Schema& schema) {
+    for (const Table& table : schema.tables()) {
+        if (!is_valid_type_name(table.name)) {
+            throw std::runtime_error(fmt::format("the table {} must be named with 1 to {} letters, digits, '_' or '-'",
+                                                 in_quotes(table.name), longest_process_type));
+        }
+        const Table& first = *std::ranges::find_if(schema.tables(), [&](const Table& other) {
+            return other.name == table.name || other.value.fingerprint == table.value.fingerprint;
+        });
+        if (&first == &table) continue;
+        throw std::runtime_error(
+            fmt::format(R"(the tables "{}" and "{}" need different names and types)", first.name, table.name));
+    }
+}
+
 // Modules have few types, so a scan beats a hash table.
 template <class Item, class Key, class Member>
 const Item* find_by(const std::vector<Item>& items, const Key& key, Member member) {
@@ -141,6 +157,7 @@ Schema::Schema(ByteView description) : encoded_(description) {
     enum_places_.resize(module_.types.size());
     for (std::size_t place = 0; place < enums().size(); ++place) enum_places_[enums()[place].type] = place + 1;
     check_names(*this);
+    check_tables(*this);
 }
 
 bool Schema::may_send(const Message& message) const {
@@ -150,6 +167,10 @@ bool Schema::may_send(const Message& message) const {
 
 const Process* Schema::find_process(std::string_view type_name) const {
     return find_by(module_.processes, type_name, &Process::name);
+}
+
+const Table* Schema::find_table(std::string_view name) const {
+    return find_by(module_.tables, name, &Table::name);
 }
 
 const Message* Schema::find_message(std::uint32_t fingerprint) const {
@@ -167,6 +188,10 @@ const Message* find_accepted(const Process& process, std::uint32_t fingerprint) 
 std::string explain_unknown_process(const Schema& schema, std::string_view type_name) {
     return fmt::format("there is no process type {}; the module has: {}", in_quotes(type_name),
                        names_in(schema.processes()));
+}
+
+std::string explain_unknown_table(const Schema& schema, std::string_view name) {
+    return fmt::format("there is no table {}; the module has: {}", in_quotes(name), names_in(schema.tables()));
 }
 
 std::string explain_unaccepted(const Process& process, std::string_view message_name) {

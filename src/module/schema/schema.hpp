@@ -19,6 +19,7 @@ using description::Message;
 using description::MessageHook;
 using description::Process;
 using description::Rules;
+using description::Table;
 using description::Type;
 using description::TypeId;
 
@@ -51,6 +52,7 @@ public:
     [[nodiscard]] const Rules& rules(const Process& process) const {
         return module_.rules[static_cast<std::size_t>(&process - module_.processes.data())];
     }
+    [[nodiscard]] const std::vector<Table>& tables() const { return module_.tables; }
 
     [[nodiscard]] bool is_of_0_4() const { return module_.format == 1; }  // It then names no enumerator.
     // Whether anything but a client can be the source of this message.
@@ -61,6 +63,7 @@ public:
         return enum_places_[id] == 0 ? nullptr : &module_.enums[enum_places_[id] - 1];
     }
     [[nodiscard]] const Process* find_process(std::string_view type_name) const;
+    [[nodiscard]] const Table* find_table(std::string_view name) const;
     [[nodiscard]] const Message* find_message(std::uint32_t fingerprint) const;
 
     // A type's smallest encoding is this many zero bytes, and at least one.
@@ -79,6 +82,7 @@ const Message* find_accepted(const Process& process, std::uint32_t fingerprint);
 
 // Sentences for a failed search, which list what there is.
 std::string explain_unknown_process(const Schema& schema, std::string_view type_name);
+std::string explain_unknown_table(const Schema& schema, std::string_view name);
 std::string explain_unaccepted(const Process& process, std::string_view message_name);
 
 // Whether a client may send this message, which the process accepts.

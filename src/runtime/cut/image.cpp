@@ -42,7 +42,8 @@ void Image::take() {
     if (contents_.is_backup()) backlogs_ = backlog_parts(shard_);
     summary_ = {.units = first_backlog_unit_ + backlogs_.size(),
                 .modules = shard_.ran,
-                .is_deploying = shard_.prepared != nullptr};
+                .is_deploying = shard_.prepared != nullptr,
+                .tables = checksum_of_tables(shard_)};
     if (contents_.has_letters()) {
         for (const auto& [from, highest] : shard_.taken.list()) summary_.taken.push_back({from, highest});
     }
@@ -120,6 +121,7 @@ void Image::write_tables(Buffer& out) const {
     if (!contents_.is_backup()) return;
     put_item(out, item::Head{snapshot_format, shard_.served(), wire::encode(shard_.losses.running), shard_.era});
     put_item(out, item::Tables{saved(shard_.endings), saved(shard_.last_records), saved(shard_.producer_names)});
+    put_table_items(shard_, out);
 }
 
 void Image::write_key(KeyNumber key, Buffer& out) const {
@@ -154,8 +156,8 @@ void Image::write_letters(ByteView letters, Buffer& out) const {
         if constexpr (std::is_same_v<Letter, letter::Message>) {
             if (!contents_.is_backup()) return write_mail({letter.from, letter.to, opened(letter.message)}, out);
         }
-        // A restored cluster works out its back pressure afresh.
-        if (!contents_.is_backup() || std::is_same_v<Letter, letter::Pressure>) return;
+        // A restored cluster works out its back pressure afresh, and its shards make their own roll calls.
+        if (!contents_.is_backup() || std::is_same_v<Letter, letter::Pressure> || letter.from.empty()) return;
         Buffer frame;
         wire::put_frame<letter::Any>(frame, letter);
         put_item(out, item::Letter{letter.from, frame.view()});

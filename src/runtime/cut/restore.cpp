@@ -54,6 +54,11 @@ public:
         });
     }
 
+    bool operator()(const item::SharedTable& table) {
+        load_table(shard_, table, turn_.workspace);
+        return true;
+    }
+
     bool operator()(const item::Key& key) {
         return read_whole(key.record, [&](wire::Reader& in) { shard_.keys.load_key(in, hold_.postponement); });
     }
@@ -120,7 +125,8 @@ void release(ShardState& shard) {
 schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
     if (shard.hold && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
     if (shard.hold) return "another backup is being restored into this cluster";
-    if (!shard.was_restored && !shard.consumers && shard.tallies.empty() && shard.processes.size() == 0)
+    if (!shard.was_restored && !shard.consumers && !shard.tables && shard.tallies.empty() &&
+        shard.processes.size() == 0)
         return std::nullopt;
     return "this cluster has been used, or has readers. Restore into a new one";
 }
@@ -196,7 +202,7 @@ void begin_held_entry(ShardState& shard, const Entry& entry) {
 
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
     using namespace request;  // NOLINT(google-build-using-namespace)
-    if (is_any_of<Input, Kill, Resume>(request)) {
+    if (is_any_of<Input, Kill, Resume, SetTable>(request)) {
         turn.answer(client, answer::Held{});
         return false;
     }

@@ -17,8 +17,12 @@ bool is_returned(ByteView message) {
 
 void for_each_message_on_its_way(const ShardState& shard, const auto& visit) {
     const auto visit_letters = [&](ByteView letters) {
+        const auto visit_broadcast = [&](const letter::Broadcast& broadcast) {
+            visit(letter::Message{broadcast.prefix, broadcast.from, broadcast.message});
+        };
         wire::for_each_frame<letter::Any>(
-            letters, wire::Overloaded{[&](const letter::Message& message) { visit(message); }, [](const auto&) {}});
+            letters, wire::Overloaded{visit_broadcast, [&](const letter::Message& message) { visit(message); },
+                                      [](const auto&) {}});
     };
     Buffer sends;
     shard.outbox.append_unconfirmed(sends);
@@ -95,7 +99,7 @@ private:
 }  // namespace
 
 bool has_settled(const ShardState& shard) {
-    bool settled = true;
+    bool settled = !is_changing_a_table(shard);
     for_each_message_on_its_way(shard, [&](const letter::Message& letter) {
         const ProcessType* const type = shard.type_of(letter.to);
         if (is_returned(letter.message)) return;
@@ -113,6 +117,7 @@ schema::Problem check_deploy(Turn& turn, const request::Check& check) {
     if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops)) return problem;
 
     const AllowedLoss loss{.drops = check.drops};
+    if (auto problem = check_tables(turn, program, loss)) return problem;
     Trial trial(turn, program, loss);
     shard.processes.peek_at_each([&](const Process& process) { trial.process(process); });
     for_each_message_on_its_way(

@@ -22,17 +22,6 @@ void upgrade_or_park(Turn& turn, Process& process) {
     park(turn, process, Parked::Why::state, std::move(*problem));
 }
 
-void switch_to_prepared(Turn& turn) {
-    ShardState& shard = turn.shard;
-    shard.program = std::exchange(shard.prepared, nullptr);
-    shard.losses.running = std::exchange(shard.losses.prepared, {});
-    std::erase(shard.ran, shard.program->hash());
-    shard.ran.push_back(shard.program->hash());
-    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
-        shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
-    }
-}
-
 bool accepts(const Program* program, const letter::Message& letter) {
     if (program == nullptr || program->type_of(letter.from) == nullptr) return false;
     const ProcessType* const type = program->type_of(letter.to);
@@ -51,6 +40,18 @@ schema::Problem fence(ShardState& shard, ModuleHash module, std::uint64_t versio
 }
 
 }  // namespace
+
+void switch_to_prepared(Turn& turn) {
+    ShardState& shard = turn.shard;
+    shard.program = std::exchange(shard.prepared, nullptr);
+    shard.losses.running = std::exchange(shard.losses.prepared, {});
+    std::erase(shard.ran, shard.program->hash());
+    shard.ran.push_back(shard.program->hash());
+    upgrade_tables(turn);
+    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+        shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
+    }
+}
 
 schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, const AllowedLoss& loss,
                               Instance& converted) {

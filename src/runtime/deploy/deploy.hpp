@@ -24,4 +24,7 @@ void switch_if_sender_has(Turn& turn, const letter::Message& letter);
 [[nodiscard]] schema::Problem convert_state(Turn& turn, const Process& process, const Program& program,
                                             const AllowedLoss& loss, Instance& converted);
 
+// Only once some shard is known to have switched.
+void switch_to_prepared(Turn& turn);
+
 }  // namespace tandem::runtime

@@ -33,6 +33,25 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.module = hash;
         type.chores = &chores;
     }
+    for (const schema::Table& table : schema().tables()) {
+        tables_.push_back({.name = table.name,
+                           .code = module_->table_code(tables_.size()),
+                           .accepts = {ProcessType::Accepted{table.value.fingerprint, table.value.name}},
+                           .program = this,
+                           .module = hash,
+                           .chores = &chores});
+    }
+}
+
+const ProcessType* Program::table_named(std::string_view name) const {
+    const auto found = std::ranges::find(tables_, name, &ProcessType::name);
+    return found == tables_.end() ? nullptr : &*found;
+}
+
+const ProcessType* Program::table_of_type(std::uint32_t fingerprint) const {
+    const auto found = std::ranges::find(tables_, fingerprint,
+                                         [](const ProcessType& table) { return table.accepts.front().fingerprint; });
+    return found == tables_.end() ? nullptr : &*found;
 }
 
 const Program& Programs::get(ModuleHash hash) {

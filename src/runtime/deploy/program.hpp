@@ -74,8 +74,13 @@ public:
         return nullptr;
     }
 
+    // A shared table is held as a process's state is. Its type accepts only the table's value. Null if there is none.
+    [[nodiscard]] const ProcessType* table_named(std::string_view name) const;
+    [[nodiscard]] const ProcessType* table_of_type(std::uint32_t fingerprint) const;
+
 private:
     std::vector<ProcessType> types_;
+    std::vector<ProcessType> tables_;
     ModuleHash hash_;
     std::shared_ptr<const Module> module_;
 };

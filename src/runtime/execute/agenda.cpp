@@ -11,6 +11,7 @@ constexpr WallTime never = WallTime::max();
 struct Agenda {
     std::optional<TimerKey> last_timer;  // A process whose earliest timer comes after this waits for a later Tick.
     std::vector<ByteView> backlogs;      // These processes share one Tick's steps and bytes.
+    bool calls_roll = false;
 };
 
 // They are all chosen first, so that a timer which sets another cannot keep the Tick going.
@@ -39,6 +40,8 @@ void run_agenda(Turn& turn, ByteView encoded) {
     if (!agenda) throw std::runtime_error("a Tick is malformed");
     ++turn.logged_runs;
     if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
+    if (turn.shard.roll_call) spread_table(turn);
+    if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
     for (const ByteView process : agenda->backlogs) {
         run_backlog(turn, process, limits::steps_per_tick / std::ssize(agenda->backlogs),
                     limits::send_bytes_per_entry / agenda->backlogs.size());
@@ -76,7 +79,8 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
         agenda.backlogs.emplace_back(*name++);
     }
     if (!agenda.backlogs.empty()) last_named_ = agenda.backlogs.back();
-    if (agenda.last_timer || !agenda.backlogs.empty()) wire::put(out, agenda);
+    agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= std::max(at, shard.now);
+    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll) wire::put(out, agenda);
 }
 
 void forget_finished_backlogs(ShardState& shard) {

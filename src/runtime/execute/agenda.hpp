@@ -18,8 +18,9 @@ public:
     // When the shard next has work for a Tick.
     [[nodiscard]] static WallTime next_work(ShardState& shard) {
         if (shard.hold) return WallTime::max();
-        return shard.awaiting_tick.empty() ? shard.timers.next_due()
-                                           : std::min(shard.timers.next_due(), next_backlog(shard));
+        WallTime next = shard.timers.next_due();
+        if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));
+        return shard.awaiting_tick.empty() ? next : std::min(next, next_backlog(shard));
     }
     // Whether so many timers have been set since the last plan that its Tick could be long.
     [[nodiscard]] bool is_outdated(const ShardState& shard) const {

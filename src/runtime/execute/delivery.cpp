@@ -7,6 +7,7 @@
 
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
+#include "runtime/all/broadcasts.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/handler.hpp"
@@ -70,6 +71,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
 [[gnu::noinline]] void forget_instance(Turn& turn, Process& process) {
     turn.shard.digests.keep_name(process.name);
     turn.shard.timers.remove(process);
+    forget_deadlines(turn.shard, process);
     process.timers.reset();
     turn.shard.has_expiring |= process.output != nullptr || process.has_log();
     process.producers.drop_replies(/*keeps_notices=*/true);
@@ -219,6 +221,26 @@ void run_or_park(Turn& turn, Process& process, const Event& event) {
     turn.shard.processes.tidy(process);
 }
 
+void receive(Turn& turn, const letter::Broadcast& letter) {
+    on_broadcast(turn, letter);
+}
+
+void receive(Turn& turn, const letter::RollCall& letter) {
+    on_roll_call(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Present& letter) {
+    on_present(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Table& letter) {
+    on_table(turn, letter);
+}
+
+void receive(Turn& turn, const letter::TableSwitch& letter) {
+    on_table_switch(turn, letter);
+}
+
 void receive(Turn& turn, const letter::Watch& letter) {
     on_watch(turn, letter);
 }
@@ -272,6 +294,10 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
         run_or_park(turn, process, event);
     }
     return true;
+}
+
+void receive_message(Turn& turn, const letter::Message& message) {
+    receive(turn, message);
 }
 
 void receive_parcel(Turn& turn, ByteView parcel) {

@@ -10,6 +10,7 @@ namespace tandem::runtime {
 // A reply to an input is left in the workspace. The caller tidies the process afterwards.
 bool deliver(Turn& turn, Process& process, const Event& event);
 
+void receive_message(Turn& turn, const letter::Message& message);
 // Each letter is a run.
 void receive_parcel(Turn& turn, ByteView parcel);
 // Acts on the first of the shard's local letters.

@@ -8,6 +8,7 @@
 
 #include "base/planted.hpp"
 #include "base/rare.hpp"
+#include "runtime/all/broadcasts.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
@@ -53,6 +54,22 @@ public:
     abi::Refusal send(ByteView to, ByteView message) {
         if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
         perform<&Call::do_send>(to, message);
+        return nullptr;
+    }
+
+    abi::Refusal broadcast(ByteView prefix, ByteView message) {
+        const ProcessType* const type = shard_.type_of(prefix);
+        if (type == nullptr || prefix.size() > 2 * limits::key_bytes) {
+            return refuse(fmt::format(
+                "cannot broadcast to {:?}: a prefix is a type of process, a slash, and perhaps the start of a key",
+                prefix.substr(0, 2 * limits::key_bytes)));
+        }
+        if (type->find_accepted(message) == nullptr) return refuse_unaccepted("broadcast to", prefix, *type, message);
+        handled_.effect_bytes +=
+            turn_.layout().size() * weight_of(letter::Broadcast{{}, process_.name, {}, prefix, message});
+        if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
+        digest(prefix);
+        perform<&Call::do_broadcast>(prefix, message);
         return nullptr;
     }
 
@@ -124,7 +141,18 @@ public:
         return schedule(period, message, seal(Envelope{Envelope::Kind::repeat, message, 0, period}), id);
     }
 
+    abi::Refusal after_delivered(WallTime time, ByteView message, std::uint64_t& id) {
+        const WallTime latest = shard_.now + std::chrono::years(1000);
+        return schedule</*IsDeadline=*/true>(std::clamp(time, WallTime{}, latest) - shard_.now, message, message, id);
+    }
+
+    abi::Refusal table(std::uint32_t fingerprint, const void*& value) {
+        schema::Problem problem = find_table(turn_, fingerprint, value);
+        return problem ? refuse(std::move(*problem)) : nullptr;
+    }
+
     // `kept` is the message, or an envelope around it.
+    template <bool IsDeadline = false>
     [[gnu::always_inline]] abi::Refusal schedule(Duration delay, ByteView message, ByteView kept, std::uint64_t& id) {
         const ProcessType& type = process_.instance.type();
         if (type.find_accepted(message) == nullptr) {
@@ -139,7 +167,7 @@ public:
         ++timer_count_;
         if (last_timer_ == 0) last_timer_ = fresh_id();
         id = shard_.in_format_2 ? ++shard_.last_timer : ++last_timer_;
-        perform<&Call::do_schedule>(TimerKey{shard_.now + delay, id}, kept);
+        perform<IsDeadline ? &Call::do_set_deadline : &Call::do_schedule>(TimerKey{shard_.now + delay, id}, kept);
         return nullptr;
     }
 
@@ -240,6 +268,11 @@ private:
         observe(Effect::logged, line, {});
     }
 
+    void do_broadcast(ByteView prefix, ByteView message) {
+        send_broadcast(turn_, process_, prefix, message);
+        observe(Effect::sent, fmt::format("{}*", prefix), message);
+    }
+
     void do_emit(ByteView message) {
         auto& [log, subscribers] = shard_.output_of(process_);
         const Retention& retention = process_.instance.type().retention;
@@ -267,8 +300,16 @@ private:
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
 
+    void do_set_deadline(TimerKey key, ByteView message) {
+        ensure(process_.timers).add_deadline(key, message);
+        tend_deadlines(shard_, process_);
+        observe(Effect::scheduled, key.due - shard_.now, message);
+    }
+
     void do_cancel(std::uint64_t id) {
+        const bool had_deadlines = process_.has_deadlines();
         if (process_.timers) process_.timers->cancel(id);
+        if (had_deadlines) index_deadlines(shard_, process_);
     }
 
     void do_watch(ByteView name) {
@@ -398,6 +439,14 @@ constexpr abi::Calls calls{
                    abi::Bytes message) { return call_of(context).reply_to(*asker, from_abi(message)); },
     .refuse = [](abi::Context* context, abi::Bytes why) { return call_of(context).turn_down(from_abi(why)); },
     .log = [](abi::Context* context, abi::Bytes line) { call_of(context).log(from_abi(line)); },
+    .broadcast = [](abi::Context* context, abi::Bytes prefix,
+                    abi::Bytes message) { return call_of(context).broadcast(from_abi(prefix), from_abi(message)); },
+    .after_delivered =
+        [](abi::Context* context, std::int64_t time_us, abi::Bytes message, std::uint64_t* timer) {
+            return call_of(context).after_delivered(WallTime(Duration(time_us)), from_abi(message), *timer);
+        },
+    .table = [](abi::Context* context, std::uint32_t fingerprint,
+                const void** value) { return call_of(context).table(fingerprint, *value); },
 };
 
 // Finds the event that leaves a state which cannot be saved, by failing in its step.

@@ -22,12 +22,16 @@ inline void begin_logged_run(Turn& turn, std::size_t bytes) {
     begin_run(turn, turn.logged_runs++, limits::steps_per_event, bytes * turn.allowance_per_byte);
 }
 
+[[gnu::always_inline]] inline bool stays_in_group(std::string_view to, std::string_view from) {
+    const std::string_view group = group_of(to);
+    const bool has_braces = group.size() != to.size();
+    return same_bytes(group, has_braces ? group_of(from) : from);
+}
+
 // False if the run has no room for the letter.
 template <class Letter>
 [[gnu::always_inline]] inline bool send_within_run(Turn& turn, const Letter& letter) {
-    const std::string_view group = group_of(letter.to);
-    const bool has_braces = group.size() != letter.to.size();
-    if (same_bytes(group, has_braces ? group_of(letter.from) : letter.from) && !turn.shard.in_format_2) {
+    if (stays_in_group(letter.to, letter.from) && !turn.shard.in_format_2) {
         if (turn.budget <= 0) return false;
         --turn.budget;
         wire::put_frame<letter::Any>(turn.shard.local.letters, letter);

@@ -1,6 +1,7 @@
 // What a node's shards share. Nothing in it lets one event affect another.
 #pragma once
 
+#include "runtime/all/table_values.hpp"
 #include "runtime/execute/observer.hpp"
 #include "runtime/execute/prefetcher.hpp"
 #include "runtime/flow/pacing.hpp"
@@ -45,6 +46,7 @@ struct Workspace {
     bool has_freed_much = false;
     ModuleHash first_module;
     Programs programs;
+    TableValues table_values;  // After the modules that destroy them.
     Spill spill;
     HeldState held_state;
 };

@@ -143,6 +143,7 @@ void reconsider(Turn& turn, Process& process) {
     } else if (ties.has_backlog()) {
         turn.shard.awaiting_tick.insert(process.name);
     }
+    if (process.has_deadlines()) tend_deadlines(turn.shard, process);
     if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
 }
 

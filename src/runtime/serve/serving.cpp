@@ -125,6 +125,8 @@ public:
     void operator()(const request::ReadCut& read) { Cuts::serve(turn_, client_, read); }
     void operator()(const request::Restore& restore) { serve_restore(turn_, client_, restore); }
     void operator()(const request::RestorePart& part) { serve_restore(turn_, client_, part); }
+    void operator()(const request::ReadTable& read) { serve_table(turn_, client_, read); }
+    void operator()(const request::SetTable& set) { serve_table(turn_, client_, set); }
 
     void operator()(const request::PutConsumer& put) { serve_consumer(turn_, client_, put); }
     void operator()(const request::ReadBacklog& read) { serve_consumer(turn_, client_, read); }

@@ -156,6 +156,7 @@ void save_life(const Process& process, std::span<const ModuleHash> modules, Buff
     wire::put(out, has_timers);
     if (!has_timers) return;
     process.timers->save(out);
+    process.timers->save_deadlines(out);
     wire::put(out, process.timers->last_id());
 }
 
@@ -166,6 +167,7 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     const auto state = in.get<ByteView>();
     if (in.get<bool>()) {  // Before the state, so that they lie beside the record.
         ensure(process.timers).load(in);
+        if (format != 2) process.timers->load_deadlines(in);
         if (format != 2) process.timers->skip_ids_to(in.varint());
     }
     constexpr std::uint8_t event_count_bits = 64;
@@ -179,6 +181,7 @@ void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     process.audit_shift = life.audit_shift;
     process.tally = tally_of(shard, type->name);
     shard.timers.enqueue(process);
+    if (process.has_deadlines()) index_deadlines(shard, process);
 }
 
 void save_head(ShardState& shard, Buffer& out) {
@@ -322,6 +325,8 @@ void save_tables(ShardState& shard, Buffer& out) {
     Cuts::save(shard, out);
     save_splitting(shard, out);
     save_consumers(shard, out);
+    save_roll_call(shard, out);
+    save_shared_tables(shard, out);
     wire::put(out, shard.protocol);
     wire::put(out, shard.era);
     shard.recent_inputs.save(out);
@@ -362,6 +367,8 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         Cuts::load(shard, in);
         load_splitting(shard, in, workspace);
         load_consumers(shard, layers, in, workspace.spill);
+        load_roll_call(shard, in);
+        load_shared_tables(shard, in, workspace);
         shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.
         in.read(shard.era);
         shard.recent_inputs.load(in);

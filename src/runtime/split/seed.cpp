@@ -18,6 +18,7 @@ void forget(ShardState& shard, const std::string& name) {
     if (process == nullptr) return;
     shard.digests.keep_name(process->name);
     shard.timers.remove(*process);
+    forget_deadlines(shard, *process);
     shard.parked.erase(name);
     shard.awaiting_tick.erase(name);
     process->instance.reset();

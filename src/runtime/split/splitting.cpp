@@ -5,6 +5,7 @@
 #include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "runtime/execute/turn.hpp"
+#include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/seed.hpp"
 
@@ -66,7 +67,7 @@ void on_split(Turn& turn, const event::Split& split) {
     const bool has_split = was_seeded && edition != before.edition_of(shard.id);
     if (shard.cuts) shard.cuts->end_unsealed();
     if (has_split) fork(turn, edition);
-    shard.outbox.readdress(before, splitting.layout, turn.workspace.spill, turn.outputs);
+    apply_debts(turn, shard.outbox.readdress(before, splitting.layout, turn.workspace.spill, turn.outputs));
     if (has_split) shed(turn);
     if (!split.is_orphan) return;
     TANDEM_RARE("a child goes on without its parent's half");

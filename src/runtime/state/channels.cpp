@@ -77,8 +77,9 @@ SendNumber Outbox::closing_number() const {
     return std::max(last_number_ + 1, numbers_spent_ + limits::send_numbers_per_entry);
 }
 
-void Outbox::readdress(const Layout& before, const Layout& after, Spill& spill, Buffer* sends) {
+DebtChanges Outbox::readdress(const Layout& before, const Layout& after, Spill& spill, Buffer* sends) {
     const auto has_split = [&](ShardId shard) { return before.edition_of(shard) != after.edition_of(shard); };
+    DebtChanges changes;
     Buffer halves;
     const auto divide = [&](SendNumber number, ByteView payload) {
         const Parcel parcel = Parcel::open(payload);
@@ -94,9 +95,12 @@ void Outbox::readdress(const Layout& before, const Layout& after, Spill& spill, 
         if (backlog.empty()) continue;
         TANDEM_RARE("sends that lag are addressed again");
         for (const auto part : {&Backlog::overdue, &Backlog::later}) {
+            const std::int64_t overdue = part == &Backlog::overdue ? 1 : 0;
             (backlog.mapped().*part).for_each([&](const LaggingSend& whole) {
+                charge_authors(changes, Parcel::open(whole.parcel).letters, {-1, -overdue});
                 for_each_send(divide(whole.number, whole.parcel), [&](const output::Send& half) {
                     (lagging_[half.to].*part).push_back(spill, {half.number, whole.since, half.payload});
+                    charge_authors(changes, Parcel::open(half.payload).letters, {1, overdue});
                 });
             });
         }
@@ -106,6 +110,8 @@ void Outbox::readdress(const Layout& before, const Layout& after, Spill& spill, 
         if (has_split(send.to)) return recent_.append(divide(send.number, send.payload));
         wire::put_frame<output::Any>(recent_, send);
     });
+    std::erase_if(changes, [](const auto& change) { return change.second == Debt{}; });
+    return changes;
 }
 
 void Outbox::take_loose_through(SendNumber number, bool wanted) {

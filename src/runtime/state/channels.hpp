@@ -38,7 +38,8 @@ public:
     // Loose letters refer to the layout of their entry, so call the first before that changes. The second then divides
     // each kept parcel for a shard that has split, and appends the output::Recall and Send frames for that to `sends`.
     void pack_all() { take_loose_through(last_number_, /*wanted=*/true); }
-    void readdress(const Layout& before, const Layout& after, Spill& spill, Buffer* sends);
+    // A broadcast that is divided counts twice towards its author's debt.
+    DebtChanges readdress(const Layout& before, const Layout& after, Spill& spill, Buffer* sends);
 
     // Numbers jump above all those of earlier epochs. A shard whose log has gone back in time, as after a restore, is
     // in a new epoch, so receivers cannot take its new letters for repeats.

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/layout.hpp"
 #include "protocol/node_frames.hpp"
 
 namespace tandem::runtime {
@@ -76,7 +77,68 @@ struct Handover {
     HeldSends held;
 };
 
-using Any = std::variant<Message, WatchFormat2, ExitedFormat2, Pressure, Watch, Exited, Seed, Handover>;
+// The letters from here on are for whichever shards own some points, and one that spans several is divided.
+// The width is fixed, because a parcel that a split divides must not grow.
+struct Points {
+    wire::Fixed64 from{};
+    wire::Fixed64 to{};
+
+    static Points of(Range range) { return {wire::Fixed64{range.from}, wire::Fixed64{range.to}}; }
+    [[nodiscard]] Range range() const { return {static_cast<std::uint64_t>(from), static_cast<std::uint64_t>(to)}; }
+};
+
+template <class Letter>
+concept ForPoints = std::is_same_v<decltype(Letter::points), Points>;
+
+// For the live processes under a prefix: either those of the sender's group, or all others at those points.
+struct Broadcast {
+    ByteView to;  // The sender's own name for its group, and otherwise empty.
+    ByteView from;
+    Points points;
+    ByteView prefix;
+    ByteView message;
+
+    [[nodiscard]] bool is_for_own_group() const { return !to.empty(); }
+};
+
+// These four go from shard to shard (all/roll_call.hpp and all/tables.hpp), and name no process.
+struct RollCall {
+    ByteView to;
+    ByteView from;
+    Points points;
+    Points caller;
+    std::uint64_t call = 0;
+};
+
+struct Present {
+    ByteView to;
+    ByteView from;
+    Points points;
+    std::uint64_t call = 0;
+    WallTime now;
+    std::uint64_t answering_points = 0;  // Zero in the answer of an author.
+    std::uint32_t authors = 0;           // So many of the shard's processes answer later, behind their unsent letters.
+};
+
+struct Table {
+    ByteView to;
+    ByteView from;
+    Points points;
+    std::uint64_t change = 0;
+    ByteView name;
+    std::uint64_t version = 0;
+    ByteView message;
+};
+
+struct TableSwitch {
+    ByteView to;
+    ByteView from;
+    Points points;
+    std::uint64_t change = 0;
+};
+
+using Any = std::variant<Message, WatchFormat2, ExitedFormat2, Pressure, Watch, Exited, Seed, Handover, Broadcast,
+                         RollCall, Present, Table, TableSwitch>;
 
 }  // namespace letter
 
@@ -86,6 +148,8 @@ std::size_t weight_of(const Letter& letter) {
     constexpr std::size_t framing = 12;
     std::size_t weight = framing + letter.to.size() + letter.from.size();
     if constexpr (std::is_same_v<Letter, letter::Message>) weight += letter.message.size();
+    if constexpr (std::is_same_v<Letter, letter::Broadcast>)
+        weight += sizeof letter.points + letter.prefix.size() + letter.message.size();
     return weight;
 }
 
@@ -126,8 +190,9 @@ template <class Handler>
 // Reads one letter, and returns the process that is answerable for its bytes. Empty for the runtime's own letters.
 inline ByteView read_author(wire::Reader& letters) {
     ByteView author;
-    read_letter(letters,
-                wire::Overloaded{[&](const letter::Message& message) { author = message.from; }, [](const auto&) {}});
+    read_letter(letters, wire::Overloaded{[&](const letter::Message& message) { author = message.from; },
+                                          [&](const letter::Broadcast& broadcast) { author = broadcast.from; },
+                                          [](const auto&) {}});
     return author;
 }
 

@@ -51,17 +51,49 @@ void put_parcel(ByteView marks, std::span<const Addressed> letters, std::size_t 
     sends.grow(bytes);
 }
 
+ShardId first_shard_in(Range range, const Layout& layout) {
+    return layout.shard_at(static_cast<Point>(range.from));
+}
+
+// The same letters, but one that is for some points is cut into a letter for each shard that owns a part of them.
+[[gnu::cold]] Buffer divide_by_owner(ByteView letters, const Layout& layout) {
+    Buffer divided;
+    wire::for_each_frame<letter::Any>(letters, [&]<class Letter>(Letter letter) {
+        if constexpr (letter::ForPoints<Letter>) {
+            for (Range left = letter.points.range(); left.from < left.to; left.from = letter.points.range().to) {
+                const std::uint64_t end = std::min(left.to, layout.range_of(first_shard_in(left, layout)).to);
+                letter.points = letter::Points::of({left.from, end});
+                wire::put_frame<letter::Any>(divided, letter);
+            }
+        } else {
+            wire::put_frame<letter::Any>(divided, letter);
+        }
+    });
+    return divided;
+}
+
 }  // namespace
 
 SendNumber pack_letters(ByteView letters, const Packing& packing, SendNumbers numbers, Buffer& sends) {
     Letters addressed;
+    bool must_divide = false;
     for (wire::Reader reader(letters); !reader.done();) {
         const char* const start = reader.rest().data();
         ShardId to = 0;
-        read_letter(reader, wire::Overloaded{[&](const letter::Handover& handover) { to = handover.shard; },
-                                             [&](const auto& letter) { to = packing.layout->shard_of(letter.to); }});
+        read_letter(reader, [&]<class Letter>(const Letter& letter) {
+            if constexpr (letter::ForPoints<Letter>) {
+                to = first_shard_in(letter.points.range(), *packing.layout);
+                must_divide |= letter.points.range().to > packing.layout->range_of(to).to;
+            } else if constexpr (std::is_same_v<Letter, letter::Handover>) {
+                to = letter.shard;
+            } else {
+                to = packing.layout->shard_of(letter.to);
+            }
+        });
         addressed.push_back({to, static_cast<std::uint32_t>(reader.rest().data() - start), start});
     }
+    if (must_divide) [[unlikely]]
+        return pack_letters(divide_by_owner(letters, *packing.layout).view(), packing, numbers, sends);
     sort_by_shard(addressed, packing.layout->size());
 
     Buffer marks;

@@ -90,6 +90,7 @@ struct Process {
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
+    [[nodiscard]] bool has_deadlines() const { return timers && timers->has_deadlines(); }
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
 };

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "runtime/all/roll_call.hpp"
+#include "runtime/all/tables.hpp"
 #include "runtime/consume/consumers.hpp"
 #include "runtime/cut/cuts.hpp"
 #include "runtime/cut/hold.hpp"
@@ -47,6 +49,7 @@ struct ShardState {
     std::unique_ptr<Hold> hold;  // Set from the start of a restore until the release.
     std::unique_ptr<Splitting> splitting;
     std::unique_ptr<Consumers> consumers;  // Null while there are none.
+    std::unique_ptr<RollCall> roll_call;
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
     Digests digests;
@@ -72,6 +75,7 @@ struct ShardState {
     LatestDeploy latest_deploy;
     AllowedLosses losses;
     bool was_restored = false;
+    std::unique_ptr<Tables> tables;
     std::unique_ptr<Cuts> cuts;  // After the tables that it watches.
 
     // Only for format 2.

@@ -42,7 +42,9 @@ ByteView TimerSet::message_of(std::uint64_t id) const {
     if (id != 0 && only_.id == id) return only_message_;
     if (!more_) return {};
     const auto found = more_->due_by_id.find(id);
-    return found == more_->due_by_id.end() ? ByteView{} : more_->messages.at({found->second, id});
+    if (found == more_->due_by_id.end()) return {};
+    const TimerKey key{found->second, id};
+    return (more_->deadlines.contains(key) ? more_->deadlines : more_->messages).at(key);
 }
 
 std::string TimerSet::take(TimerKey key) {
@@ -51,12 +53,40 @@ std::string TimerSet::take(TimerKey key) {
         return std::move(only_message_);
     }
     more_->due_by_id.erase(key.id);
-    return std::move(more_->messages.extract(key).mapped());
+    auto timer = more_->messages.extract(key);
+    return std::move((timer.empty() ? more_->deadlines.extract(key) : std::move(timer)).mapped());
+}
+
+void TimerSet::add_deadline(TimerKey key, ByteView message) {
+    last_id_ = key.id;
+    ensure(more_).deadlines.emplace(key, message);
+    more_->due_by_id.emplace(key.id, key.due);
+}
+
+std::optional<WallTime> TimerSet::deadline_after(WallTime time) const {
+    if (!more_) return std::nullopt;
+    const auto found = more_->deadlines.upper_bound(TimerKey::last_at(time));
+    return found == more_->deadlines.end() ? std::nullopt : std::optional(found->first.due);
+}
+
+void TimerSet::release_deadlines(WallTime through) {
+    while (has_deadlines() && more_->deadlines.begin()->first.due <= through)
+        more_->messages.insert(more_->deadlines.extract(more_->deadlines.begin()));
+}
+
+void TimerSet::save_deadlines(Buffer& out) const {
+    wire::put(out, more_ ? more_->deadlines.size() : 0);
+    if (!more_) return;
+    for (const auto& [key, message] : more_->deadlines) wire::put(out, SavedTimer{key, message});
+}
+
+void TimerSet::load_deadlines(wire::Reader& in) {
+    for (const SavedTimer& timer : in.get<std::vector<SavedTimer>>()) add_deadline(timer.key, timer.message);
 }
 
 // In order of firing, so that the bytes do not show which timer has the inline place.
 void TimerSet::save(Buffer& out) const {
-    wire::put(out, size());
+    wire::put(out, size() - (more_ ? more_->deadlines.size() : 0));
     bool only_is_left = only_.id != 0;
     if (more_) {
         for (const auto& [key, message] : more_->messages) {

@@ -42,7 +42,16 @@ public:
     [[nodiscard]] ByteView message_of(std::uint64_t id) const;
     // Removes the timer and returns its message.
     std::string take(TimerKey key);
-    [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->messages.size() : 0); }
+    [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->due_by_id.size() : 0); }
+
+    // A deadline (all/deadlines.hpp) can be cancelled, but is never the earliest timer until it is released.
+    void add_deadline(TimerKey key, ByteView message);
+    [[nodiscard]] bool has_deadlines() const { return more_ && !more_->deadlines.empty(); }
+    [[nodiscard]] std::optional<WallTime> deadline_after(WallTime time) const;
+    void release_deadlines(WallTime through);
+    void save_deadlines(Buffer& out) const;
+    void load_deadlines(wire::Reader& in);
+
     // It has no timers, and the TimerQueue does not refer to its process.
     [[nodiscard]] bool is_unused() const { return size() == 0 && queued_as_.id == 0; }
     // Calls `visit(message)` for each, in order of firing but for one.
@@ -50,6 +59,7 @@ public:
         if (only_.id != 0) visit(only_message_);
         if (!more_) return;
         for (const auto& [key, message] : more_->messages) visit(message);
+        for (const auto& [key, message] : more_->deadlines) visit(message);
     }
 
     void save(Buffer& out) const;
@@ -60,7 +70,8 @@ private:
 
     struct More {
         std::map<TimerKey, std::string> messages;
-        boost::unordered_flat_map<std::uint64_t, WallTime> due_by_id;
+        boost::unordered_flat_map<std::uint64_t, WallTime> due_by_id;  // Of deadlines too.
+        std::map<TimerKey, std::string> deadlines;
     };
 
     TimerKey only_;  // Most processes have one timer at a time. Free if the id is 0.

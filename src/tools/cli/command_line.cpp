@@ -14,6 +14,7 @@
 #include "tools/cli/backup/commands.hpp"
 #include "tools/cli/local_commands.hpp"
 #include "tools/cli/process_commands.hpp"
+#include "tools/cli/table_commands.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/cli/watch_commands.hpp"
 #include "tools/launch/installation.hpp"
@@ -45,6 +46,7 @@ public:
         add_watch_commands();
         add_process_commands();
         add_admin_commands();
+        add_table_commands();
         add_box_commands();
         add_token_commands();
         add_backup_commands();
@@ -287,6 +289,17 @@ private:
         recover.add_flag("--yes", confirmed_, "Accept the risk without being asked");
 
         remote(app_, "rotate", "Replace the authority and every box's keys, in three steps, without a stop", rotate);
+    }
+
+    void add_table_commands() {
+        CLI::App& table = command(app_, "table", "Set or show a table that all processes share", nullptr);
+        CLI::App& set = remote(table, "set", "Switch every process to a new value, and wait until that is done",
+                               [this](Session& session) { set_table(session, name_, path_); });
+        set.add_option("NAME", name_, "The table, such as tariffs")->required();
+        set.add_option("FILE", path_, "Its value as JSON, or - to read that from standard input")->required();
+        remote(table, "get", "Print a table's value as JSON", [this](Session& session) { get_table(session, name_); })
+            .add_option("NAME", name_, "The table, such as tariffs")
+            ->required();
     }
 
     void add_box_commands() {

@@ -4,6 +4,8 @@
 #include "base/check.hpp"
 #include "cluster/health.hpp"
 
+#include "gateway/dispatch/table_setter.hpp"
+
 namespace tandem::sim {
 
 using namespace std::chrono_literals;
@@ -72,6 +74,29 @@ std::optional<std::string> Cluster::change(const change::Any& change) {
     (*asked)->request(change, [result](const std::optional<std::string>& refusal) { *result = refusal; });
     run_until([&] { return result.use_count() == 1; }, 10s);
     return *result;
+}
+
+std::optional<std::string> Cluster::set_table(std::string_view name, ByteView message) {
+    using Kind = gateway::TableResult::Kind;
+    const Instant limit = world_.now() + std::chrono::minutes(1);
+    for (BoxId box = 0; world_.now() < limit; box = static_cast<BoxId>((box + 1) % box_count())) {
+        Host* const through = host(box);
+        if (through == nullptr) {
+            run_for(std::chrono::milliseconds(1));
+            continue;
+        }
+        const auto result = std::make_shared<std::optional<gateway::TableResult>>();
+        GatewayThread& thread = through->lane(0).gateway();
+        thread.post(world_.now(), [&thread, result, name = std::string(name), message = std::string(message)] {
+            gateway::set_table(thread.dispatcher().calls(), name, message,
+                               [result](const auto& end) { *result = end; });
+        });
+        run_until([&] { return result->has_value() || host(box) != through; }, limit - world_.now());
+        const gateway::TableResult end = result->value_or(gateway::TableResult{Kind::unknown});
+        if (end.kind == Kind::done) return std::nullopt;
+        if (end.kind != Kind::unknown) return end.kind == Kind::held ? "the cluster is held" : end.detail;
+    }
+    return "the table was not set within a simulated minute; are too many boxes down?";
 }
 
 BoxId Cluster::add_box() {

@@ -29,6 +29,8 @@ public:
     Client& add_client(std::string_view name, BoxId box = 0);
     // Asks through any running box, and runs until there is a result. Returns the refusal, if any.
     std::optional<std::string> change(const change::Any& change);
+    // Likewise. It tries again while boxes fail, for up to a minute.
+    std::optional<std::string> set_table(std::string_view name, ByteView message);
     BoxId add_box();
     // Every box has it at once. Returns the hash under which it can be deployed.
     ModuleHash add_module(std::shared_ptr<const Module> module) {

@@ -259,6 +259,12 @@ std::string TestCluster::call_encoded(std::string_view process, std::string_view
     simulation_->fail(fmt::format("{} did not reply{}", process, parked ? ", and is parked: " + *parked : ""));
 }
 
+void TestCluster::set_encoded_table(std::string_view name, std::string_view message) {
+    if (simulation_->schema().find_table(name) == nullptr)
+        simulation_->fail(schema::explain_unknown_table(simulation_->schema(), name));
+    if (const auto refusal = simulation_->cluster.set_table(name, message)) simulation_->fail(*refusal);
+}
+
 std::string TestCluster::encoded_state(std::string_view process) {
     std::optional<std::string> bytes;
     simulation_->ask<answer::State>(process, request::Read{process},

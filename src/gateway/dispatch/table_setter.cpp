@@ -1,0 +1,70 @@
+#include "gateway/dispatch/table_setter.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using Kind = TableResult::Kind;
+
+constexpr Duration patience = std::chrono::seconds(20);
+
+class TableSetter final : public Caller, public std::enable_shared_from_this<TableSetter> {
+public:
+    TableSetter(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done)
+        : calls_(calls), name_(std::move(name)), message_(std::move(message)), done_(std::move(done)) {}
+
+    void ask() {
+        const request::Any request = step_ == Step::begin ? request::Any(request::SetTable{name_, version_, message_})
+                                                          : request::ReadTable{name_, /*awaits_change=*/true};
+        calls_.call(0, request, shared_from_this());
+    }
+
+    void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override {
+        std::visit(wire::Overloaded{
+                       [&](const answer::Table& table) { on_settled(table); },
+                       [&](const answer::Done& /*begun*/) { go_on(Step::await_end); },
+                       [&](const answer::Refused& refused) {
+                           done_({Kind::refused, std::string(refused.detail)});
+                       },
+                       [&](const answer::Held& /*held*/) { done_({Kind::held}); },
+                       [&](const auto& /*overtaken*/) { go_on(Step::await_turn); },
+                   },
+                   answer);
+    }
+
+    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override { go_on(step_); }
+
+private:
+    enum class Step : std::uint8_t { await_turn, begin, await_end };
+
+    void on_settled(const answer::Table& table) {
+        if (step_ == Step::await_end) return done_({.version = version_});
+        version_ = table.version + 1;
+        go_on(Step::begin);
+    }
+
+    void go_on(Step next) {
+        step_ = next;
+        if (calls_.now() < gives_up_at_) return ask();
+        done_(
+            {Kind::unknown, step_ == Step::await_end
+                                ? "the change has begun, and ends by itself once every shard serves. See tandem status"
+                                : "the change may not have begun, because a shard is not serving, or a deploy or "
+                                  "another change is under way. See tandem status, and try again"});
+    }
+
+    Calls& calls_;
+    std::string name_;
+    std::string message_;
+    std::function<void(const TableResult&)> done_;
+    Instant gives_up_at_ = calls_.now() + patience;
+    Step step_ = Step::await_turn;
+    std::uint64_t version_ = 0;
+};
+
+}  // namespace
+
+void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done) {
+    std::make_shared<TableSetter>(calls, std::move(name), std::move(message), std::move(done))->ask();
+}
+
+}  // namespace tandem::gateway

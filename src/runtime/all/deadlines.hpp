@@ -1,0 +1,39 @@
+// A *deadline* is a timer of ctx.after_delivered. It becomes an ordinary timer once a roll call has shown that all mail
+// from before its time has arrived, and its process has worked that off.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/ids.hpp"
+
+namespace tandem::runtime {
+
+struct Process;
+struct ShardState;
+
+// The processes whose deadlines need another roll call. It follows from them, and so is in no snapshot.
+class Deadlines {
+public:
+    // An empty time removes the process.
+    void set(const std::string& process, std::optional<WallTime> time);
+    [[nodiscard]] WallTime earliest() const { return in_order_.empty() ? WallTime::max() : in_order_.begin()->first; }
+    [[nodiscard]] std::string earliest_process() const { return std::string(in_order_.begin()->second); }
+
+private:
+    std::map<std::string, WallTime> by_name_;
+    std::set<std::pair<WallTime, std::string_view>> in_order_;  // The names are those of `by_name_`.
+};
+
+// Call after a change to the deadlines or the mail of a process that has timers.
+void tend_deadlines(ShardState& shard, Process& process);
+// For a process that has been loaded.
+void index_deadlines(ShardState& shard, const Process& process);
+// For one that ends or leaves the shard.
+void forget_deadlines(ShardState& shard, const Process& process);
+// After a roll call.
+void release_deadlines(ShardState& shard);
+
+}  // namespace tandem::runtime

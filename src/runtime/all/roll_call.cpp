@@ -1,0 +1,90 @@
+#include "runtime/all/roll_call.hpp"
+
+#include <algorithm>
+
+#include "runtime/execute/run.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A call costs two letters for each shard, so this bounds what one shard's calls add to the cluster's load.
+constexpr Duration pause_per_shard = 2ms;
+constexpr Duration shortest_pause = 50ms;
+// An answer is lost only with a shard's log, as after `tandem recover`. The wait doubles, so that a slow call can end.
+constexpr Duration first_patience = 10s;
+constexpr std::uint8_t most_doublings = 6;
+
+WallTime next_allowed(const RollCall::Logged& call) {
+    return call.unfinished == 0 ? call.allowed_at : call.allowed_at + first_patience * (1U << (call.unfinished - 1U));
+}
+
+}  // namespace
+
+void begin_roll_call(Turn& turn) {
+    const WallTime now = turn.shard.now;
+    RollCall::Logged& call = ensure(turn.shard.roll_call).logged;
+    // From the clock, since a backup can hold answers to another cluster's calls.
+    call.id = std::max(call.id + 1, static_cast<std::uint64_t>(now.time_since_epoch().count()));
+    call.missing_points = all_points.width();
+    call.missing_authors = 0;
+    call.earliest_answer = WallTime::max();
+    call.unfinished = std::min<std::uint8_t>(call.unfinished, most_doublings) + 1;
+    call.allowed_at = now + std::max(shortest_pause, pause_per_shard * turn.layout().size());
+    turn.post(letter::RollCall{.points = letter::Points::of(all_points),
+                               .caller = letter::Points::of(turn.layout().range_of(turn.shard.id)),
+                               .call = call.id});
+}
+
+void begin_roll_call_if_allowed(Turn& turn) {
+    if (turn.shard.now >= next_allowed(ensure(turn.shard.roll_call).logged)) begin_roll_call(turn);
+}
+
+WallTime next_roll_call(const ShardState& shard) {
+    const WallTime wanted = awaits_roll_call_for_table(shard) ? shard.now : shard.roll_call->deadlines.earliest();
+    return std::max(wanted, next_allowed(shard.roll_call->logged));
+}
+
+void on_roll_call(Turn& turn, const letter::RollCall& call) {
+    ShardState& shard = turn.shard;
+    const letter::Present of_author{.points = call.caller, .call = call.call, .now = shard.now};
+    letter::Present of_shard = of_author;
+    of_shard.answering_points = call.points.range().width();
+    for (const std::string& name : shard.awaiting_tick) {
+        const Process* const process = shard.processes.find_to_read(name);
+        if (process == nullptr || !process->ties || process->ties->unsent.empty()) continue;
+        ++of_shard.authors;
+        Process& author = shard.processes.at(process->place);
+        keep_unsent(turn, author, of_author);
+        reconsider(turn, author);
+    }
+    turn.post(of_shard);
+}
+
+void on_present(Turn& turn, const letter::Present& answer) {
+    if (!turn.shard.roll_call) return;
+    RollCall::Logged& call = turn.shard.roll_call->logged;
+    if (answer.call != call.id || call.unfinished == 0) return;
+    call.missing_points -= answer.answering_points;
+    call.missing_authors += answer.answering_points == 0 ? -1 : std::int64_t{answer.authors};
+    call.earliest_answer = std::min(call.earliest_answer, answer.now);
+    if (call.missing_points != 0 || call.missing_authors != 0) return;
+    call.unfinished = 0;
+    call.delivered_before = std::max(call.delivered_before, call.earliest_answer);
+    release_deadlines(turn.shard);
+    advance_table_change(turn);
+}
+
+void save_roll_call(const ShardState& shard, Buffer& out) {
+    wire::put(out, shard.roll_call ? shard.roll_call->logged : RollCall::Logged{});
+}
+
+void load_roll_call(ShardState& shard, wire::Reader& in) {
+    const auto logged = in.get<RollCall::Logged>();
+    if (logged.unfinished > most_doublings + 1) return in.fail();
+    if (logged.id != 0) ensure(shard.roll_call).logged = logged;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,5 @@
+#include "town.hpp"
+
+TANDEM_MODULE(types) {
+    town::define(types);
+}
