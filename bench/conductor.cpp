@@ -28,6 +28,7 @@ public:
           http_(cluster, options.patience),
           first_status_(fetch_status(http_)),
           watch_(cluster),
+          drills_(options, cluster),
           stage_(options, cluster, testbed == nullptr ? nullptr : &testbed->cluster(), fetch_placement(http_)) {}
 
     Results run() {
@@ -46,7 +47,9 @@ public:
                 tell_of(results_.episodes.back());
             }
         }
+        for (std::uint32_t turn = 0; turn < drills_.count(); ++turn) run_drill(turn);
         stage_.finish(results_);
+        drills_.audit();
         results_.failovers = watch_.failovers();
         return std::move(results_);
     }
@@ -73,6 +76,14 @@ private:
         return std::max(results_.from + options_.length * (3 * turn + 1) / (3 * options_.kills), steady_since + 1s);
     }
 
+    // Each comes in the middle of its part of the run. It has a thread of its own, so that the stage goes on.
+    void run_drill(std::uint32_t turn) {
+        stage_.pass_until(results_.from + options_.length * (2 * turn + 1) / (2 * drills_.count()));
+        std::future<Drill> drill = std::async(std::launch::async, [&] { return drills_.run(turn); });
+        stage_.pass_until([&] { return drill.wait_for(0s) == std::future_status::ready; }, 20ms, Duration::max());
+        results_.drills.push_back(drill.get());
+    }
+
     // At once, because a long run that fails later has no figures.
     void tell_of(const Episode& episode) {
         if (options_.demo) return;
@@ -88,6 +99,7 @@ private:
     rest::Client http_;
     json::value first_status_;
     MapWatch watch_;
+    Drills drills_;
     Stage stage_;
     Results results_;
 };

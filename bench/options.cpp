@@ -113,6 +113,11 @@ void add_run_flags(CLI::App& app, Options& options) {
         ->check(CLI::Range(1, 1000));
     add_time(app, "--fault-seconds", options.fault_length, 1s,
              "How long a pause, cut, loss or stuck disk lasts; 1 by default for a blackout");
+    app.add_option("--broadcasts", options.broadcasts,
+                   "Time so many broadcasts to the whole grid, spread over --seconds")
+        ->check(CLI::Range(0, 1000));
+    app.add_option("--scans", options.scans, "The same for scans of one field of every process")
+        ->check(CLI::Range(0, 1000));
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
                  "Warm up until every journal has been trimmed; the default with several kills");
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
@@ -189,6 +194,9 @@ void check(const Options& options) {
     const bool is_trial = options.load == Load::interfaces || options.load == Load::consumer;
     require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");
     require(options.rate > 0 || options.load != Load::consumer, "--rate", "records are emitted at a given rate");
+    require(options.broadcasts + options.scans == 0 ||
+                (options.load == Load::grid && options.fault == Fault::none && options.cluster.empty()),
+            "--broadcasts and --scans", "are for the grid, on the benchmark's own cluster and without a fault");
     require(options.part < options.parts, "--part", "counts from 0, and must be below --parts");
     require(options.parts <= substations_of(options), "--parts", "each part needs a substation of its own");
     require(options.parts == 1 || (options.load != Load::fan_out && !is_trial), "--parts",

@@ -58,6 +58,8 @@ struct Options {
     Fault fault = Fault::none;
     std::uint32_t kills = 1;
     Duration fault_length{15'000'000};
+    std::uint32_t broadcasts = 0;
+    std::uint32_t scans = 0;
     bool after_trim = false;
     Duration patience{30'000'000};
     Duration max_wait{5'000'000};

@@ -40,6 +40,10 @@ std::vector<Stretch> steady_stretches(const Results& results, const std::vector<
         stretches.back().to = episode.felt_from();
         stretches.push_back({episode.settled, results.to});
     }
+    for (const Drill& drill : results.drills) {
+        stretches.back().to = drill.felt_from();
+        stretches.push_back({drill.ended, results.to});
+    }
     std::erase_if(stretches, [](const Stretch& stretch) { return stretch.to <= stretch.from; });
     return stretches;
 }
@@ -145,6 +149,7 @@ json::object figures_of(const Options& options, const Results& results) {
     }
     const std::vector<Episode> episodes = episodes_of(options, results);
     add_steady_waits(results, steady_stretches(results, episodes), figures);
+    add_drills(results.drills, results.timeline, figures);
     add_faults(results, episodes, figures);
     figures["client_moves"] = results.measured.client_moves;
     figures["console_moves"] = results.measured.console_moves;

@@ -3,6 +3,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "bench/drills.hpp"
 #include "bench/driver.hpp"
 #include "bench/episode.hpp"
 
@@ -14,6 +15,7 @@ struct Results {
     Timeline timeline;
     Measurements measured;
     std::vector<Episode> episodes;
+    std::vector<Drill> drills;  // A run has these or episodes.
     std::vector<Failover> failovers;
     std::vector<Usage> usage;  // Each second from `from` to `to`.
     bool journals_trimmed = false;

@@ -63,6 +63,8 @@ struct Meter {
 
     void on(tandem::Context& ctx, const Backfill& backfill) { history.backfill(backfill.samples, ctx.random()); }
 
+    void on(tandem::Context& /*ctx*/, const Notice& /*notice*/) { ++books.notices; }
+
     void on(tandem::Context& ctx, const Audit& /*audit*/) const {
         Ledger ledger = ledger_of(books, total, history);
         ledger.reading_chain = reading_chain;
@@ -130,6 +132,8 @@ struct Feeder {
         history.backfill(backfill.samples, ctx.random());
     }
 
+    void on(tandem::Context& /*ctx*/, const Notice& /*notice*/) { ++books.notices; }
+
     void on(tandem::Context& ctx, const Audit& /*audit*/) const {
         Ledger ledger = ledger_of(books, total, history);
         ledger.cycles = cycles;
@@ -187,6 +191,18 @@ struct Substation {
 
     void on(tandem::Context& ctx, const Backfill& backfill) { history.backfill(backfill.samples, ctx.random()); }
 
+    // Substations come last, so the reply of one shows that its whole shard has had the notice.
+    static void on(tandem::Context& ctx, const Announce& /*announce*/) {
+        for (const char* const prefix : {"meter/", "feeder/", "substation/"}) ctx.broadcast(prefix, Notice{});
+    }
+
+    void on(tandem::Context& ctx, const Notice& /*notice*/) {
+        ++books.notices;
+        ctx.reply(Noted{});
+    }
+
+    void on(tandem::Context& /*ctx*/, const Noted& /*noted*/) { ++books.notices_confirmed; }
+
     void on(tandem::Context& ctx, const Audit& /*audit*/) const { ctx.reply(ledger_of(books, total, history)); }
 };
 TANDEM_FIELDS(Substation, total, feeders, books, history)
@@ -195,7 +211,7 @@ TANDEM_FIELDS(Substation, total, feeders, books, history)
 
 TANDEM_MODULE(types) {
     using namespace grid;
-    types.process<Meter, Reading, SetPoint, Order, Backfill, Audit>("meter");
-    types.process<Feeder, Load, SetPoint, Order, RelayCycle, Backfill, Audit>("feeder");
-    types.process<Substation, Demand, Command, Backfill, Audit>("substation");
+    types.process<Meter, Reading, SetPoint, Order, Backfill, Audit, Notice>("meter");
+    types.process<Feeder, Load, SetPoint, Order, RelayCycle, Backfill, Audit, Notice>("feeder");
+    types.process<Substation, Demand, Command, Backfill, Audit, Announce, Notice, Noted>("substation");
 }

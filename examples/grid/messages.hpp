@@ -53,7 +53,18 @@ TANDEM_FIELDS(Backfill, samples)
 struct Audit {};
 TANDEM_FIELDS(Audit)
 
+// Has a substation broadcast a Notice to the whole grid.
+struct Announce {};
+TANDEM_FIELDS(Announce)
+
 // Between processes.
+
+struct Notice {};
+TANDEM_FIELDS(Notice)
+
+// A substation's reply to a Notice.
+struct Noted {};
+TANDEM_FIELDS(Noted)
 
 struct Load {
     Serial serial = 0;

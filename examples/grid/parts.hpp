@@ -16,8 +16,10 @@ struct Books {
     std::uint64_t set_points = 0;
     std::uint64_t out_of_order = 0;
     std::uint64_t record_chain = 0;
+    std::uint32_t notices = 0;
+    std::uint32_t notices_confirmed = 0;  // By substations, of those that this one announced.
 };
-TANDEM_FIELDS(Books, readings, set_points, out_of_order, record_chain)
+TANDEM_FIELDS(Books, readings, set_points, out_of_order, record_chain, notices, notices_confirmed)
 
 // Like a meter's dial, a total rolls over rather than overflow.
 constexpr void add_energy(std::int64_t& total, std::int64_t watt_hours) {

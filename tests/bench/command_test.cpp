@@ -55,6 +55,14 @@ TEST(Bench, GridIsRightThroughABlackout) {
     EXPECT_GT(figures.at("largest_host_mib").at("peak").to_number<double>(), 0);
 }
 
+TEST(Bench, TimesBroadcastsAndScansUnderLoad) {
+    const Outcome run =
+        bench({"--boxes=3", "--nodes=1", "--processes=600", "--rate=4000", "--broadcasts=2", "--scans=1"});
+    ASSERT_EQ(run.status, 0) << run;
+    EXPECT_GT(run.json().at("broadcast_ms").to_number<double>(), 0);
+    EXPECT_GT(run.json().at("scan_ms").to_number<double>(), 0);
+}
+
 TEST(Bench, AnIdleClusterIsSentNothing) {
     const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=1500", "--load=idle"});
     ASSERT_EQ(run.status, 0) << run;

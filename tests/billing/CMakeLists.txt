@@ -1,0 +1,6 @@
+set(example ${PROJECT_SOURCE_DIR}/examples/billing)
+tandem_add_static_module(tested_billing_example ${example}/billing.cpp)
+tandem_test(billing tandem_test_cluster tandem_test_kit tested_billing_example UNITS InTheKit.*)
+target_include_directories(billing_test PRIVATE ${PROJECT_SOURCE_DIR})
+target_compile_definitions(billing_test PRIVATE BILLING="$<TARGET_FILE:billing>" TARIFFS="${example}/tariffs.json")
+add_dependencies(billing_test billing)
