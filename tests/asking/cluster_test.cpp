@@ -122,5 +122,23 @@ TEST_F(Desks, TimersAndAsksGoOnThroughASplitAndAKill) {
     EXPECT_EQ(cluster.records("desk/1", 21).size(), 21U);
 }
 
+TEST_F(Desks, ARestoredClusterHasTheOpenAsksTheRefusalsAndTheLogs) {
+    const rest::Request negative = numbered("desk/1", "Question", R"({"number":-1})", 1);
+    ASSERT_EQ(cluster.client().call(negative).status, 422);
+    connect().call("caller/a", Ask{"desk/1", {3, -1}, 600'000});
+    ASSERT_TRUE(eventually([&] { return cluster.state("desk/1").at("questions") == 1; }));
+    const TempFolder folder;
+    ASSERT_THAT(cluster.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+
+    TestCluster fresh({.module = DESKS1, .boxes = 3, .shards = 7});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    ASSERT_EQ(fresh.tandem({"release"}).status, 0);
+    EXPECT_EQ(fresh.client().call(negative).status, 422);
+    ASSERT_THAT(fresh.tandem({"send", "desk/1", "Release", "{}"}), prints("saved"));
+    EXPECT_EQ(fresh.records("caller/a", 1).at(0).at_pointer("/body/how"), "reply");
+    EXPECT_THAT(fresh.tandem({"logs", "desk/1"}), prints("question 3"));
+    EXPECT_THAT(cluster.tandem({"replay", "desk/1"}), AllOf(prints("logs question 3"), prints("refuses: the number")));
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -27,9 +27,9 @@ struct Desk {
 
     void on(Context& ctx, const Question& question) {
         if (question.number < 0) return ctx.refuse("the number is negative");
+        ctx.log("question ", question.number);
         if (question.number == 13 && VERSION == 1) throw std::runtime_error("unlucky");
         ++questions;
-        ctx.log("question ", question.number);
         if (question.after_ms == 0) return ctx.reply(Answer{2 * question.number});
         const Due due{ctx.defer(), 2 * question.number};
         if (question.after_ms < 0) return held.push_back(due);

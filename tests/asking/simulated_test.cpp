@@ -198,6 +198,22 @@ TEST_F(Asking, MailBehindAnExitDoesNotStartTheProcessEither) {
     EXPECT_THAT(ended("careful/a").at(0).how, HasSubstr("does not start it"));
 }
 
+// After a failure, a shard holds back the effects of similar events until their handlers have returned.
+TEST_F(Asking, EffectsThatAreHeldBackHappenUnlessTheEventIsUndone) {
+    for (int round = 0; round < 2; ++round) {
+        send("desk/1", Question{13});
+        cluster.resume("desk/1", /*skip=*/true);
+        EXPECT_EQ(cluster.call<Answer>("desk/1", Question{1, 100}).twice, 2);
+        EXPECT_EQ(cluster.why_refused("desk/1", Question{-1}), "the number is negative");
+        send("careful/a", Ask{"desk/1", {-1}});
+        send("careful/a", Ask{"desk/1", {2}, 5000});
+    }
+    EXPECT_THAT(cluster.logs("desk/1"),
+                ElementsAre(testing::_, "question 1", "question 2", "question 1", "question 2"));
+    const Ended refused{0, "Question to desk/1: the number is negative"};
+    EXPECT_THAT(ended("careful/a"), ElementsAre(refused, Ended{2, "reply"}, refused, Ended{2, "reply"}));
+}
+
 TEST_F(Asking, RefusalsReachClientsAndProcesses) {
     EXPECT_EQ(cluster.why_refused("desk/1", Question{-1}), "the number is negative");
     EXPECT_THAT(cluster.why_refused("desk/1", Beat{}), Optional(HasSubstr("internal")));

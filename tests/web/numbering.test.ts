@@ -113,3 +113,15 @@ test("an input that was given up on is not taken for a later one", () => {
     assert.deepEqual(world.applied, [1, 3]);
     assert.deepEqual([...world.outcomes.values()], ["unknown", "unavailable", "saved"]);
 });
+
+test("a handler's refusal uses up its number, and an ask of a parked process is not taken for answered", () => {
+    const world = new World();
+    world.add(1);
+    world.take();
+    world.numbering.settle([{ status: "refused", by_handler: true, detail: "no" }]);
+    world.numbering.giveUp(new TandemError("unavailable", "closed"));
+    world.add(2, true);
+    assert.match(world.take().join(), /"producer":"first","seq":2/);
+    world.numbering.settle([{ status: "saved", parked: "it threw" }]);
+    assert.deepEqual([...world.outcomes.values()], ["refused", "unknown"]);
+});
