@@ -52,7 +52,7 @@ struct Turn {
 
     // Outside the bounds of the run, and out of order with the author's other letters. For those, see `send_letter`.
     template <class Letter>
-    void post(const Letter& letter) {
+    [[gnu::always_inline]] void post(const Letter& letter) {
         if (shard.in_format_2 && shard_of(letter.to) == shard.id) [[unlikely]] {
             return wire::put_frame<letter::Any>(shard.local.letters, letter);
         }

@@ -188,7 +188,7 @@ template <class Handler>
 }
 
 // Reads one letter, and returns the process that is answerable for its bytes. Empty for the runtime's own letters.
-inline ByteView read_author(wire::Reader& letters) {
+[[gnu::always_inline]] inline ByteView read_author(wire::Reader& letters) {
     ByteView author;
     read_letter(letters, wire::Overloaded{[&](const letter::Message& message) { author = message.from; },
                                           [&](const letter::Broadcast& broadcast) { author = broadcast.from; },

@@ -92,7 +92,7 @@ struct ShardState {
         return *process.output;
     }
     // Null if the running module has no such type.
-    [[nodiscard]] const ProcessType* type_of(std::string_view process) const {
+    [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);
     }
 };

@@ -1,0 +1,86 @@
+// The calls with which a handler asks, replies later, refuses, repeats and logs.
+#include "runtime/execute/call.hpp"
+#include "runtime/execute/replies.hpp"
+
+namespace tandem::runtime {
+
+abi::Asker Call::defer() {
+    if (event_.cause == Cause::message) return {to_abi(event_.sender), false, 0, question()};
+    if (event_.cause != Cause::input) return {};
+    digest("defer");
+    if (Buffer& reply = turn_.workspace.reply; reply.empty()) {
+        reply.append(seal(Notice{Notice::Kind::awaited, process_.name, event_.producer, event_.seq,
+                                 shard_.now + limits::deferred_reply_wait}));
+    }
+    return {to_abi(process_.name), true, static_cast<std::uint64_t>(event_.producer), event_.seq};
+}
+
+abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
+    const ByteView name = from_abi(asker.process);
+    if (!asker.is_client) return reply_to_process(name, asker.number, message);
+    if (name != process_.name) return refuse("only the process that a client asked can reply to it");
+    const ProducerId producer{asker.producer};
+    if (event_.cause == Cause::input && event_.producer == producer && event_.seq == asker.number) {
+        return reply(message);
+    }
+    if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
+    digest_number(asker.producer + asker.number);
+    perform<&Call::do_reply_later>(producer, asker.number, message);
+    return nullptr;
+}
+
+abi::Refusal Call::turn_down(ByteView why) {
+    why = why.substr(0, limits::refusal_bytes);
+    if (const abi::Refusal refusal = admit(Effect::refused, why)) return refusal;
+    // A client's answer is no effect until the event is over, and a later reply replaces it.
+    event_.cause == Cause::input ? do_turn_down(why) : perform<&Call::do_turn_down>(why);
+    return nullptr;
+}
+
+abi::Refusal Call::ask(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id) {
+    const std::uint32_t fingerprint = schema::fingerprint_in(purpose);
+    if (std::ranges::count(process_.instance.type().rules->purposes, fingerprint) == 0) {
+        return refuse(fmt::format("ask() needs the handler on(Context&, tandem::Timeout, const {}&)",
+                                  name_of_message(shard_, turn_.workspace.programs, fingerprint)));
+    }
+    if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+    const std::string timer = seal(Envelope{Envelope::Kind::timeout, purpose});
+    if (const abi::Refusal refusal = schedule(timeout, purpose, timer, id)) return refusal;
+    perform<&Call::do_send>(to, ByteView(seal(Envelope{Envelope::Kind::question, message, id})));
+    return nullptr;
+}
+
+abi::Refusal Call::every(Duration period, ByteView message, std::uint64_t& id) {
+    if (period < limits::shortest_period) return refuse("the period of every() must be at least a millisecond");
+    return schedule(period, message, seal(Envelope{Envelope::Kind::repeat, message, 0, period}), id);
+}
+
+void Call::log(ByteView line) {
+    digest(line);
+    perform<&Call::do_log>(line.substr(0, limits::log_line_bytes));
+}
+
+abi::Refusal Call::answer(ByteView to, std::uint64_t asked, ByteView message) {
+    if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+    digest_number(asked);
+    const Envelope envelope{Envelope::Kind::reply, message, asked, shard_.now.time_since_epoch()};
+    perform<&Call::do_send>(to, ByteView(seal(envelope)));
+    return nullptr;
+}
+
+void Call::do_reply_later(ProducerId producer, std::uint64_t seq, ByteView message) {
+    keep_deferred_reply(turn_, process_, producer, seq, message);
+    observe(Effect::replied, "", message);
+}
+
+void Call::do_turn_down(ByteView why) {
+    runtime::turn_down(turn_, process_, event_, why);
+    observe(Effect::refused, why, {});
+}
+
+void Call::do_log(ByteView line) {
+    ensure(process_.ties).log.add(shard_.now, line);
+    observe(Effect::logged, line, {});
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,349 @@
+// The node's side of tandem::Context, for one run of a handler: checks each call, digests it and carries it out.
+#pragma once
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <functional>
+
+#include "base/planted.hpp"
+#include "runtime/all/broadcasts.hpp"
+#include "runtime/deploy/versions.hpp"
+#include "runtime/execute/handler.hpp"
+#include "runtime/execute/run.hpp"
+#include "runtime/execute/watches.hpp"
+#include "runtime/flow/pressure.hpp"
+#include "runtime/state/envelope.hpp"
+
+namespace tandem::runtime {
+
+// SplitMix64. Replays depend on it, so it can never change.
+inline std::uint64_t next_random(std::uint64_t& state) {
+    state += 0x9E3779B97F4A7C15U;
+    std::uint64_t bits = state;
+    bits = (bits ^ (bits >> 30U)) * 0xBF58476D1CE4E5B9U;
+    bits = (bits ^ (bits >> 27U)) * 0x94D049BB133111EBU;
+    return bits ^ (bits >> 31U);
+}
+
+class Call {
+public:
+    // If `holds_effects`, nothing outside the process's state changes before `finish`.
+    Call(Turn& turn, Process& process, const Event& event, Handled& handled, bool holds_effects)
+        : turn_(turn),
+          shard_(turn.shard),
+          process_(process),
+          event_(event),
+          handled_(handled),
+          holds_effects_(holds_effects) {}
+
+    // For a handler that has returned.
+    void finish() {
+        if (later_) [[unlikely]]
+            do_what_was_put_off();
+        if (const Occasion* const occasion = turn_.workspace.occasion) [[unlikely]] {
+            if (occasion->answered != 0) do_cancel(occasion->answered);
+        }
+    }
+
+    abi::Refusal send(ByteView to, ByteView message) {
+        if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+        perform<&Call::do_send>(to, message);
+        return nullptr;
+    }
+
+    abi::Refusal broadcast(ByteView prefix, ByteView message) {
+        const ProcessType* const type = shard_.type_of(prefix);
+        if (type == nullptr || prefix.size() > 2 * limits::key_bytes) {
+            return refuse(fmt::format(
+                "cannot broadcast to {:?}: a prefix is a type of process, a slash, and perhaps the start of a key",
+                prefix.substr(0, 2 * limits::key_bytes)));
+        }
+        if (type->find_accepted(message) == nullptr) return refuse_unaccepted("broadcast to", prefix, *type, message);
+        handled_.effect_bytes +=
+            turn_.layout().size() * weight_of(letter::Broadcast{{}, process_.name, {}, prefix, message});
+        if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
+        digest(prefix);
+        perform<&Call::do_broadcast>(prefix, message);
+        return nullptr;
+    }
+
+    abi::Refusal emit(ByteView message) {
+        if (const abi::Refusal refusal = admit(Effect::emitted, message)) return refusal;
+        perform<&Call::do_emit>(message);
+        return nullptr;
+    }
+
+    // Nobody waits for an answer to a timer or an exit. Of several replies to an input, the last counts.
+    abi::Refusal reply(ByteView message) {
+        if (event_.cause == Cause::message) return reply_to_process(event_.sender, question(), message);
+        if (event_.cause != Cause::input) return nullptr;
+        if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
+        turn_.workspace.reply.clear();
+        turn_.workspace.reply.append(message);
+        observe(Effect::replied, "", message);
+        return nullptr;
+    }
+
+    // These five are in asks.cpp.
+    abi::Asker defer();
+    abi::Refusal reply_to(const abi::Asker& asker, ByteView message);
+    abi::Refusal turn_down(ByteView why);
+    abi::Refusal ask(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id);
+    abi::Refusal every(Duration period, ByteView message, std::uint64_t& id);
+
+    abi::Refusal after_delivered(WallTime time, ByteView message, std::uint64_t& id) {
+        const WallTime latest = shard_.now + std::chrono::years(1000);
+        return schedule</*IsDeadline=*/true>(std::clamp(time, WallTime{}, latest) - shard_.now, message, message, id);
+    }
+
+    abi::Refusal table(std::uint32_t fingerprint, const void*& value) {
+        schema::Problem problem = find_table(turn_, fingerprint, value);
+        return problem ? refuse(std::move(*problem)) : nullptr;
+    }
+
+    // `kept` is the message, or an envelope around it.
+    template <bool IsDeadline = false>
+    [[gnu::always_inline]] abi::Refusal schedule(Duration delay, ByteView message, ByteView kept, std::uint64_t& id) {
+        const ProcessType& type = process_.instance.type();
+        if (type.find_accepted(message) == nullptr) {
+            return refuse_unaccepted("set a timer for", process_.name, type, message);
+        }
+        look_at_timers();
+        if (timer_count_ >= limits::timers_per_process) {
+            return refuse(fmt::format("a process may have at most {} timers", limits::timers_per_process));
+        }
+        if (const abi::Refusal refusal = admit(Effect::scheduled, message)) return refusal;
+        digest_number(static_cast<std::uint64_t>(delay.count()));
+        ++timer_count_;
+        if (last_timer_ == 0) last_timer_ = fresh_id();
+        id = shard_.in_format_2 ? ++shard_.last_timer : ++last_timer_;
+        perform<IsDeadline ? &Call::do_set_deadline : &Call::do_schedule>(TimerKey{shard_.now + delay, id}, kept);
+        return nullptr;
+    }
+
+    void cancel(std::uint64_t id) {
+        digest_number(id);
+        look_at_timers();
+        perform<&Call::do_cancel>(id);
+    }
+
+    void log(ByteView line);  // In asks.cpp.
+
+    std::uint64_t random() {
+        const std::uint64_t value = next_random(own_stream());
+        digest_number(value);
+        return value;
+    }
+
+    void exit() {
+        digest("exit");
+        handled_.exits = true;
+    }
+
+    abi::Refusal watch(ByteView name) {
+        if (shard_.type_of(name) == nullptr || !is_process_name(name)) return refuse_name("watch", name);
+        if (process_.instance.type().find_accepted(exited_message(name)) == nullptr) {
+            return refuse("watch() needs a handler for tandem::Exited");
+        }
+        digest(name);
+        perform<&Call::do_watch>(name);
+        return nullptr;
+    }
+
+private:
+    using Effect = Observer::Effect;
+
+    struct Later {
+        std::vector<std::function<void()>> effects;
+        Names watches;  // They wait to see whether the event sends to the process as well.
+    };
+
+    static std::string owned(ByteView bytes) { return std::string(bytes); }
+    static auto owned(const auto& value) { return value; }
+
+    template <auto Act, class... Arguments>
+    [[gnu::always_inline]] void perform(Arguments... arguments) {
+        if (holds_effects_) [[unlikely]]
+            return hold<Act>(arguments...);
+        (this->*Act)(arguments...);
+    }
+    template <auto Act, class... Arguments>
+    [[gnu::cold]] void hold(Arguments... arguments) {
+        ensure(later_).effects.emplace_back([this, ... kept = owned(arguments)] { (this->*Act)(kept...); });
+    }
+
+    [[gnu::cold]] void do_what_was_put_off() {
+        for (const auto& effect : later_->effects) effect();
+        for (const std::string& name : later_->watches) begin_watch(turn_, process_, name, fresh_id(), false);
+    }
+
+    [[gnu::always_inline]] void do_send(ByteView to, ByteView message) {
+        if (later_) [[unlikely]]
+            watch_before_sending(to);
+        send_letter(turn_, process_, letter::Message{to, process_.name, message});
+        if (process_.pressed && feeds_congestion(turn_, process_, to)) handled_.fed_congestion = true;
+        observe(Effect::sent, to, message);
+    }
+
+    [[gnu::cold]] void watch_before_sending(ByteView to) {
+        if (later_->watches.erase(std::string(to)) != 0) begin_watch(turn_, process_, to, fresh_id(), true);
+    }
+
+    [[nodiscard]] std::uint64_t question() const {
+        return turn_.workspace.occasion == nullptr ? 0 : turn_.workspace.occasion->question;
+    }
+
+    abi::Refusal reply_to_process(ByteView to, std::uint64_t asked, ByteView message) {
+        return asked == 0 ? send(to, message) : answer(to, asked, message);
+    }
+
+    // These four are in asks.cpp too.
+    abi::Refusal answer(ByteView to, std::uint64_t asked, ByteView message);
+    void do_reply_later(ProducerId producer, std::uint64_t seq, ByteView message);
+    void do_turn_down(ByteView why);
+    void do_log(ByteView line);
+
+    void do_broadcast(ByteView prefix, ByteView message) {
+        send_broadcast(turn_, process_, prefix, message);
+        observe(Effect::sent, fmt::format("{}*", prefix), message);
+    }
+
+    void do_emit(ByteView message) {
+        auto& [log, subscribers] = shard_.output_of(process_);
+        const Retention& retention = process_.instance.type().retention;
+        const Era began = log.enter(shard_.era) ? shard_.era : 0;
+        const ByteView record = log.append(message, shard_.served(), retention);
+        shard_.has_expiring |= log.has_expiring(retention);
+        ++shard_.tallies[process_.tally].records;
+        if (turn_.outputs != nullptr && !has_reminded_) push(subscribers, {log.latest(), record, began});
+        if (shard_.consumers && keep_for_consumers(turn_, process_, log.latest(), message)) [[unlikely]]
+            handled_.filled_backlog = handled_.fed_congestion = true;
+        observe(Effect::emitted, log.latest(), message);
+    }
+
+    // A burst is not copied for each gateway. Told that it is behind, each fetches the rest at its readers' pace.
+    void push(const std::vector<Subscriber>& subscribers, const answer::Records& records) {
+        has_reminded_ = turn_.outputs->size() > limits::burst_bytes;
+        for (const Subscriber& to : subscribers) {
+            has_reminded_ ? turn_.answer(to, answer::Reminder{records.first}) : turn_.answer(to, records);
+        }
+    }
+
+    void do_schedule(TimerKey key, ByteView message) {
+        ensure(process_.timers).add(key, message);
+        shard_.timers.enqueue(process_);
+        observe(Effect::scheduled, key.due - shard_.now, message);
+    }
+
+    void do_set_deadline(TimerKey key, ByteView message) {
+        ensure(process_.timers).add_deadline(key, message);
+        tend_deadlines(shard_, process_);
+        observe(Effect::scheduled, key.due - shard_.now, message);
+    }
+
+    void do_cancel(std::uint64_t id) {
+        const bool had_deadlines = process_.has_deadlines();
+        if (process_.timers) process_.timers->cancel(id);
+        if (had_deadlines) index_deadlines(shard_, process_);
+    }
+
+    void do_watch(ByteView name) {
+        if (shard_.in_format_2) return begin_watch(turn_, process_, name, 0, true);
+        ensure(later_).watches.emplace(name);
+    }
+
+    // Only as the event found them, so that it makes no difference whether effects are held.
+    void look_at_timers() {
+        if (std::exchange(has_seen_timers_, true) && !shard_.in_format_2) return;
+        timer_count_ = process_.timers ? process_.timers->size() : 0;
+        if (timer_count_ != 0) last_timer_ = process_.timers->last_id();
+    }
+
+    // The same for every call within one step, and no other step's.
+    [[nodiscard]] std::uint64_t fresh_id() const {
+        std::uint64_t step = shard_.random + (static_cast<std::uint64_t>(shard_.position.index) << 32U) + turn_.ordinal;
+        if (TANDEM_PLANTED("seed-not-logged") && turn_.outputs == nullptr) ++step;
+        return short_id(next_random(step));
+    }
+
+    // Not the shard's, or one handler that drew more or less on a replay would change what all later ones drew.
+    std::uint64_t& own_stream() {
+        if (stream_) return *stream_;
+        const std::array<std::uint64_t, 4> place{shard_.random, static_cast<std::uint64_t>(shard_.position.index),
+                                                 shard_.in_format_2 ? turn_.lives_ended : turn_.ordinal,
+                                                 process_.events};
+        return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
+    }
+
+    [[gnu::always_inline]] abi::Refusal admit_send(ByteView to, ByteView message) {
+        const ProcessType* const type = shard_.type_of(to);
+        if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
+        if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
+        if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
+        digest(to);
+        return nullptr;
+    }
+
+    abi::Refusal admit(Effect effect, ByteView message) {
+        constexpr std::size_t bookkeeping = 64;
+        handled_.effect_bytes += bookkeeping + message.size();
+        if (message.size() > limits::message_bytes || handled_.effect_bytes > limits::event_effect_bytes) [[unlikely]] {
+            return refuse_size(message);
+        }
+        handled_.digest = hash64(message, handled_.digest + static_cast<std::uint64_t>(effect));
+        return nullptr;
+    }
+
+    void digest(ByteView bytes) { handled_.digest = hash64(bytes, handled_.digest); }
+    void digest_number(std::uint64_t number) {
+        std::uint64_t mixed = handled_.digest ^ number;
+        handled_.digest = next_random(mixed);
+    }
+
+    [[gnu::always_inline]] void observe(Effect effect, const auto& detail, ByteView message) const {
+        if (turn_.workspace.observer != nullptr) [[unlikely]]
+            tell_observer(effect, detail, message);
+    }
+    [[gnu::cold]] void tell_observer(Effect effect, auto detail, ByteView message) const {
+        turn_.workspace.observer->on_effect(process_, effect, fmt::format("{}", detail), opened(message));
+    }
+
+    abi::Refusal refuse(std::string why) { return (turn_.workspace.refusal = std::move(why)).c_str(); }
+
+    [[gnu::cold]] abi::Refusal refuse_size(ByteView message) {
+        if (message.size() > limits::message_bytes) {
+            return refuse(fmt::format("a message of {} bytes is over the limit of 1 MiB", message.size()));
+        }
+        return refuse(fmt::format("one event may send, emit and schedule at most {} MiB",
+                                  limits::event_effect_bytes / limits::mib));
+    }
+
+    [[gnu::cold]] abi::Refusal refuse_name(std::string_view action, ByteView name) {
+        return refuse(fmt::format("cannot {} {:?}: {}", action, name.substr(0, 2 * limits::key_bytes),
+                                  explain_bad_name(shard_.program, name)));
+    }
+
+    [[gnu::cold]] abi::Refusal refuse_unaccepted(std::string_view action, ByteView name, const ProcessType& type,
+                                                 ByteView message) {
+        const std::string kind = name_of_message(shard_, turn_.workspace.programs, schema::fingerprint_in(message));
+        return refuse(
+            fmt::format("cannot {} {}: {}", action, name, schema::explain_unaccepted(*type.description, kind)));
+    }
+
+    Turn& turn_;
+    ShardState& shard_;
+    Process& process_;
+    const Event& event_;
+    Handled& handled_;
+    bool holds_effects_;
+    bool has_seen_timers_ = false;
+    std::size_t timer_count_ = 0;
+    std::uint64_t last_timer_ = 0;
+    std::optional<std::uint64_t> stream_;
+    bool has_reminded_ = false;
+    std::unique_ptr<Later> later_;
+};
+
+}  // namespace tandem::runtime
