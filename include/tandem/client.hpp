@@ -44,6 +44,8 @@ namespace client {
 class Catalogue;
 class Session;
 
+using OnScanned = std::function<void(std::string_view process, std::string_view state)>;
+
 // A C++ message type, as the parts that are not templates see it.
 struct LocalType {
     std::uint32_t fingerprint = 0;
@@ -163,6 +165,13 @@ struct ConsumedRecord {
     bool reset = false;
 };
 
+// A message that a scan found sent and not yet handled. Valid only during the callback.
+struct ScannedMail {
+    std::string_view from;
+    std::string_view to;
+    Received body;
+};
+
 enum class ReaderId : std::uint64_t {};
 
 // Callbacks may send, follow, consume, acknowledge and unfollow, but must not poll or wait.
@@ -171,6 +180,7 @@ public:
     using OnOutcome = std::function<void(const Outcome&)>;
     using OnRecord = std::function<void(const Record&)>;
     using OnConsumed = std::function<void(const ConsumedRecord&)>;
+    using OnMail = std::function<void(const ScannedMail&)>;
 
     // Connects in the background of later calls. Throws ClientError if an endpoint or the authority is malformed.
     explicit Client(const Access& access, const ClientOptions& options = {});
@@ -219,6 +229,17 @@ public:
         return client::decode<State>(*state);
     }
 
+    // Gives each process under the prefix, in no order and all from one cut, and returns how many there were. Only
+    // State's fields travel. Throws ClientError if the scan breaks off: discard what it gave, and ask again.
+    template <class State>
+    std::uint64_t scan(std::string_view prefix, const std::function<void(std::string_view process, State)>& on_state,
+                       const OnMail& on_mail = {}) {
+        const auto decode = [&](std::string_view process, std::string_view state) {
+            on_state(process, client::decode<State>(state));
+        };
+        return scan_as(prefix, client::local_type<State>, decode, on_mail);
+    }
+
     // Reads the process's output after the given record or, with none, from when the cluster gets this request.
     ReaderId follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record,
                     std::uint64_t era = 0);
@@ -251,6 +272,8 @@ private:
     std::string exchange(std::string_view process, const client::LocalType& type, std::string_view message,
                          std::string* why_parked = nullptr);
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
+    std::uint64_t scan_as(std::string_view prefix, const client::LocalType& type, const client::OnScanned& on_state,
+                          const OnMail& on_mail);
     Received received(std::string_view message);
 
     [[nodiscard]] client::Session& session() const;

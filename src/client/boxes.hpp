@@ -35,6 +35,7 @@ public:
     [[nodiscard]] int descriptor() const;
     [[nodiscard]] std::size_t endpoint() const { return current_.box; }
     [[nodiscard]] std::uint64_t moves() const { return moves_; }
+    [[nodiscard]] std::uint64_t history() const { return history_; }
     // For an error message.
     [[nodiscard]] std::string describe() const;
 

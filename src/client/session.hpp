@@ -24,6 +24,8 @@ public:
     // One to take an inherited session's place. Throws ClientError if work is open, which would be dropped unseen.
     [[nodiscard]] std::unique_ptr<Session> start_afresh() const;
 
+    [[nodiscard]] const Access& access() const { return access_; }
+    [[nodiscard]] const ClientOptions& options() const { return options_; }
     Catalogue& catalogue() { return catalogue_; }
     Inputs& inputs() { return inputs_; }
     Queries& queries() { return queries_; }

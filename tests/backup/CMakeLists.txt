@@ -1,4 +1,4 @@
-tandem_test(backup tandem_test_cluster)
+tandem_test(backup tandem_test_cluster tandem_client)
 
 tandem_add_module(bank bank.cpp)
 target_compile_definitions(backup_test PRIVATE BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>"

@@ -38,6 +38,16 @@ TEST_F(Json, EveryKindOfFieldHasTheBytesThatCppGivesIt) {
     EXPECT_EQ(shown(filled()), filled_json);
 }
 
+TEST_F(Json, WhatIsShownCanBeReadBackThoughNoClientMaySendIt) {
+    Everything odd = filled();
+    odd.ratio = -std::numeric_limits<double>::infinity();
+    odd.phases[0].volts = std::numeric_limits<float>::quiet_NaN();
+    odd.mode = static_cast<Mode>(9);
+    EXPECT_NE(convert(shown(odd)), std::nullopt);
+    ASSERT_EQ(value_from_json(schema, schema.processes()[0].state, shown(odd), out), std::nullopt);
+    EXPECT_EQ(out.view(), encode_value(odd));
+}
+
 TEST_F(Json, RecordNamesItsType) {
     ASSERT_EQ(message_to_json(schema, encode_message(Phase{3, 1.5}), out), std::nullopt);
     EXPECT_EQ(out.view(), R"({"type":"Phase","body":{"amps":3,"volts":1.5}})");

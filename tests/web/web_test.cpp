@@ -50,6 +50,10 @@ TEST(Client, ConsumesFromARealCluster) {
     run_script_on_cluster("consume");
 }
 
+TEST(Client, ScansAddUpOrSayThatTheyBrokeOff) {
+    run_script_on(TestCluster({.module = BANK}), "scan");
+}
+
 TEST(Client, FollowsHundredsOfProcessesInChromium) {
     run_script_on_cluster("page");
 }

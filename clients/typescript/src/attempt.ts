@@ -22,7 +22,7 @@ export class Attempt {
         readonly endpoint: string,
         private readonly token: string,
         private readonly limitMs: (chars: number) => number,
-        private readonly pulse: Pulse,
+        readonly pulse: Pulse,
         private readonly link: Link,
         private readonly history: History,
     ) {}

@@ -71,12 +71,11 @@ export class Boxes {
     }
 
     /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */
-    begin(failures: number): Attempt {
-        const { silenceMs } = this.timing;
+    begin(failures: number, { heartbeatMs, silenceMs }: Omit<Timing, "patienceMs"> = this.timing): Attempt {
         const growth = 2 ** Math.max(failures - 1, 0);
         const forBoxMs = Math.max(silenceMs, Math.min(silenceMs * growth, longestWaitMs));
         const limitMs = (chars: number): number => forBoxMs + this.link.allowanceMs(chars);
-        const pulse = this.pulseOf(this.current);
+        const pulse = this.pulseOf(this.current, heartbeatMs);
         const attempt = new Attempt(this.current, this.token, limitMs, pulse, this.link, this.history);
         this.attempts.add(attempt);
         return attempt;
@@ -129,22 +128,23 @@ export class Boxes {
         return this.endpoints.filter((box) => box !== endpoint).sort((one, other) => leftAt(one) - leftAt(other));
     }
 
-    private attemptsOn(endpoint: string): Attempt[] {
-        return [...this.attempts].filter((attempt) => attempt.endpoint === endpoint);
+    private attemptsUnder(pulse: Pulse): Attempt[] {
+        return [...this.attempts].filter((attempt) => attempt.pulse === pulse);
     }
 
-    private pulseOf(endpoint: string): Pulse {
-        const pulse =
-            this.pulses.get(endpoint) ??
-            new Pulse(endpoint, this.timing.heartbeatMs, this.link, {
-                isAwaited: () => this.attemptsOn(endpoint).some((attempt) => attempt.waiting),
+    private pulseOf(endpoint: string, heartbeatMs: number): Pulse {
+        const key = `${heartbeatMs} ${endpoint}`;
+        const pulse: Pulse =
+            this.pulses.get(key) ??
+            new Pulse(endpoint, heartbeatMs, this.link, {
+                isAwaited: () => this.attemptsUnder(pulse).some((attempt) => attempt.waiting),
                 alternatives: () => this.alternativesTo(endpoint),
                 onDead: (alternative) => {
                     if (this.current === endpoint) this.current = alternative;
-                    for (const attempt of this.attemptsOn(endpoint)) attempt.fail("silent, while other boxes answer");
+                    for (const attempt of this.attemptsUnder(pulse)) attempt.fail("silent, while other boxes answer");
                 },
             });
-        this.pulses.set(endpoint, pulse);
+        this.pulses.set(key, pulse);
         return pulse;
     }
 }

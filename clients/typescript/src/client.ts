@@ -7,6 +7,7 @@ import { parseJson, stringifyJson } from "./json.js";
 import { Outputs } from "./output.js";
 import { Positions } from "./positions.js";
 import { randomName } from "./random.js";
+import { scan, type ScannedMail, type ScannedState, type ScanOptions } from "./scan.js";
 import { Sender } from "./sender.js";
 import type {
     AnyTypes,
@@ -117,6 +118,19 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
     /** A durable consumer, to loop over with `for await`. With a prefix, it keeps records once this has resolved. */
     consume<Outputs = Record<string, unknown>>(name: string, options: ConsumeOptions = {}): Promise<Consumer<Outputs>> {
         return Consumer.open(this.boxes, name, options);
+    }
+
+    /** Every process under the prefix, in no order and all from one cut. It throws if the scan breaks off. */
+    scan<State = unknown>(
+        prefix?: string,
+        options?: ScanOptions & { mail?: false },
+    ): AsyncGenerator<ScannedState<State>, void>;
+    scan<State = unknown>(
+        prefix: string,
+        options: ScanOptions,
+    ): AsyncGenerator<ScannedState<State> | ScannedMail, void>;
+    scan(prefix = "", options: ScanOptions = {}): AsyncGenerator<ScannedState | ScannedMail, void> {
+        return scan(this.boxes, prefix, options);
     }
 
     async list(options: ListOptions = {}): Promise<Listing> {

@@ -2,4 +2,5 @@ export { Client, type Access, type ClientOptions } from "./client.js";
 export type { ConsumeOptions, Consumer } from "./consumer.js";
 export { TandemError, type ErrorKind } from "./error.js";
 export { parseJson, stringifyJson } from "./json.js";
+export type { ScannedMail, ScannedState, ScanOptions } from "./scan.js";
 export * from "./types.js";

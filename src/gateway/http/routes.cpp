@@ -36,7 +36,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/producers", list_producers, read, whole_cluster},
     {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
     {verb::get, "/v1/tables/*", get_table, read, whole_cluster},
-    {verb::get, "/v1/schema", get_schema, read},
+    {verb::get, "/v1/schema", get_schema, read, some_processes, "encoded"},
     even_out_of_touch({verb::post, "/v1/session", post_session, read}),
 
     even_out_of_touch({verb::get, "/v1/status", get_status, read, whole_cluster}),

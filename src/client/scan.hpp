@@ -1,0 +1,42 @@
+// Reads GET /v1/states, and gives each state and message the C++ type that a read would. A scan ends whole, or throws.
+#pragma once
+
+#include <tandem/client.hpp>
+
+#include "client/catalogue.hpp"
+#include "client/rest/client.hpp"
+
+namespace tandem::client {
+
+class Session;
+
+class Scan {
+public:
+    Scan(const Session& session, const LocalType& wanted, const OnScanned& on_state, const Client::OnMail& on_mail);
+
+    // Returns how many states there were. Throws ClientError, or what a callback throws.
+    std::uint64_t run(std::string_view prefix);
+
+private:
+    void open(const std::string& target);
+    void try_to_open(const std::string& target);
+    std::string fetch_description();
+    std::string_view next_line();
+    void take_state(std::string_view process, std::string_view json);
+    void take_mail(const std::string& from, const std::string& to, std::string_view type, std::string_view json);
+
+    const Duration patience_;
+    const std::map<std::string, std::string> headers_;
+    const LocalType& wanted_;
+    const OnScanned& on_state_;
+    const Client::OnMail& on_mail_;
+    rest::Client boxes_;
+    std::optional<rest::Connection> connection_;
+    std::string text_;
+    std::size_t line_start_ = 0;
+    std::optional<schema::Schema> module_;
+    Catalogue catalogue_;
+    Buffer encoded_;
+};
+
+}  // namespace tandem::client
