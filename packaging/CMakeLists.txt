@@ -2,6 +2,8 @@ install(FILES tandem@.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION share/tandem)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tandem)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tandem RENAME changelog)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python DESTINATION share/tandem
+        REGEX "/(__pycache__|python/build|tandem\\.egg-info|\\.gitignore)$" EXCLUDE)
 install(FILES copyright DESTINATION share/doc/tandem)
 install(FILES lintian-overrides DESTINATION share/lintian/overrides RENAME tandem)
 

@@ -1,0 +1,45 @@
+"""A durable consumer: the records of all processes under a prefix, kept until they are acknowledged."""
+from typing import Any, NamedTuple
+
+from ._boxes import Boxes, Request
+from ._errors import error_of_status
+from ._stream import Event, Stream
+from ._text import escape, to_json
+
+
+class ConsumedRecord(NamedTuple):
+    process: str
+    number: int
+    type: str
+    body: Any
+    id: str  # The position just after this record. Acknowledge it, or store it and resume from it.
+    reset: bool  # The cluster went back to an earlier history, as after a restore, so numbers may come again.
+
+
+class Consumer(Stream[ConsumedRecord]):
+    def __init__(self, boxes: Boxes, name: str, after: str | None) -> None:
+        super().__init__(boxes)
+        self._path = f"/v1/consumers/{escape(name)}"
+        self._after = after
+        self._was_reset = False
+
+    def ack(self, id: str) -> None:
+        """Returns once the cluster has let go, for good, of the record with this id and of all before it."""
+        self._boxes.call(Request("POST", self._path + "/ack", to_json({"id": id})))
+
+    def _request(self) -> Request:
+        after = f"&after={escape(self._after)}" if self._after else ""
+        return Request("GET", f"{self._path}/output?keepalive={self._boxes.keepalive_ms()}{after}")
+
+    def _hear(self, event: Event) -> None:
+        data = event.data
+        if event.name == "refused":
+            raise error_of_status(data["status"], data["detail"])
+        if event.name == "":
+            if not event.id:
+                raise ValueError("a record came without its id")
+            self._arrived.append(ConsumedRecord(data["process"], data["number"], data["type"], data["body"], event.id,
+                                                self._was_reset))
+            self._was_reset = False
+        self._was_reset |= event.name == "reset"
+        self._after = event.id or self._after

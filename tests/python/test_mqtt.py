@@ -1,0 +1,142 @@
+"""examples/mqtt against a real Mosquitto, with Mosquitto's own clients as the devices."""
+import json
+import signal
+import subprocess
+import sys
+import threading
+import time
+from functools import partial
+
+from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, in_background, new_folder
+
+EXAMPLE = SOURCES / "examples/mqtt"
+BROKER = ["-h", "127.0.0.1", "-p", str(SERVER_PORT), "-q", "1"]
+KEYS = ["a", "b", "c"]
+
+
+def publish(key: str, payloads: list[str]) -> None:
+    subprocess.run(["mosquitto_pub", *BROKER, "-t", f"devices/{key}/readings", "-l"], input="\n".join(payloads) + "\n",
+                   text=True, check=True, timeout=PATIENCE)
+
+
+def readings(first: int, count: int) -> list[str]:
+    return [json.dumps({"serial": serial, "watt_hours": serial}) for serial in range(first, first + count)]
+
+
+def commands_had_by(device: Program) -> list[bool]:
+    """As a device does, it drops a command whose number is not above the last."""
+    had: list[bool] = []
+    last = 0
+    for line in device.log().split("\n")[:-1]:
+        command = json.loads(line)
+        if command["number"] > last:
+            last = command["number"]
+            had.append(command["body"]["on"])
+    return had
+
+
+class Bridge(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.config = new_folder() / "mosquitto.conf"
+        # With `user root`, it stays whoever started it, and so can write to the folder.
+        self.config.write_text(f"listener {SERVER_PORT} 127.0.0.1\nallow_anonymous true\nuser root\n"
+                               f"persistence_location {self.config.parent}/\n"
+                               + (EXAMPLE / "mosquitto.conf").read_text())
+        self.start_broker()
+        self.start_bridge()
+
+    def start_broker(self) -> None:
+        self.broker = self.start(["/usr/sbin/mosquitto", "-c", self.config])
+        self.broker.wait_for(" running")
+
+    def start_bridge(self, until: str = "subscribed") -> None:
+        self.bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", SERVER_PORT])
+        self.bridge.wait_for(until)
+
+    def listen(self, key: str, *more: str) -> Program:
+        return self.start(["mosquitto_sub", *BROKER, "-c", "-i", key, "-t", f"devices/{key}/commands", *more])
+
+    def enrol(self, key: str) -> None:
+        self.assertEqual(self.listen(key, "-E").process.wait(PATIENCE), 0)
+
+    def has_readings(self, key: str, count: int) -> None:
+        eventually(lambda: self.state(f"device/{key}").get("serial") == count)
+        self.assertEqual(self.state(f"device/{key}"),
+                         {"serial": count, "readings": count, "total": count * (count + 1) // 2})
+
+    def test_nothing_is_lost_or_repeated_when_a_box_and_the_bridge_are_killed(self) -> None:
+        for key in KEYS:
+            self.enrol(key)
+        devices = {key: self.listen(key) for key in KEYS[1:]}  # The first is offline until the end.
+        is_done = threading.Event()
+        commands: list[bool] = []
+
+        def report(key: str) -> int:
+            count = 0
+            while not is_done.is_set():
+                publish(key, readings(count + 1, 100))
+                count += 100
+            return count
+
+        def operate() -> None:
+            while not is_done.is_set() or len(commands) < 1500:
+                commands.append(len(commands) % 3 == 0)
+                self.client.send_many((f"device/{key}", "Switch", {"on": commands[-1]}) for key in KEYS)
+
+        def make_progress() -> None:
+            read, switched = self.state("device/b").get("readings", 0), len(commands_had_by(devices["b"]))
+            eventually(lambda: self.state("device/b").get("readings", 0) > read + 100)
+            eventually(lambda: len(commands_had_by(devices["b"])) > switched + 10)
+
+        reporting = {key: in_background(partial(report, key)) for key in KEYS}
+        operating = in_background(operate)
+        for box in range(5):  # One of them serves the bridge.
+            make_progress()
+            self.cluster.kill(f"b{box}")
+            make_progress()
+            self.bridge.stop()
+            self.start_bridge()
+            self.cluster.revive()
+        is_done.set()
+        operating.result(4 * PATIENCE)
+
+        devices["a"] = self.listen("a")
+        for key in KEYS:
+            self.has_readings(key, reporting[key].result(PATIENCE))
+            eventually(lambda: len(commands_had_by(devices[key])) >= len(commands))
+            self.assertEqual(commands_had_by(devices[key]), commands)
+
+    def test_a_reading_is_not_acknowledged_before_it_is_saved(self) -> None:
+        self.cluster.black_out()
+        publish("a", readings(1, 50))
+        time.sleep(0.5)  # For the bridge to read them.
+        self.bridge.stop()
+        self.cluster.start()
+        self.start_bridge()
+        self.has_readings("a", 50)
+
+    def test_commands_wait_for_a_broker_that_is_away(self) -> None:
+        self.enrol("a")
+        self.broker.stop(signal.SIGTERM)
+        for is_bridge_killed in (True, False):
+            self.client.send("device/a", "Switch", {"on": is_bridge_killed})
+            self.bridge.wait_for("no broker")
+            if is_bridge_killed:
+                self.bridge.stop()
+                self.start_bridge("no broker")
+        self.start_broker()
+        device = self.listen("a")
+        eventually(lambda: commands_had_by(device) == [True, False])
+        publish("a", readings(1, 5))
+        self.has_readings("a", 5)
+
+    def test_bad_messages_hold_up_no_others(self) -> None:
+        self.enrol("a")
+        publish("a", ["{", '{"serial":"x"}', '{"serial":1,"watt_hours":NaN}', "[" * 5000, *readings(1, 3)])
+        self.has_readings("a", 3)
+        self.client.send("device/#", "Switch", {"on": False})
+        self.client.send("device/a", "Switch", {"on": True})
+        device = self.listen("a")
+        eventually(lambda: commands_had_by(device) == [True])
+        eventually(lambda: self.bridge.log().count("dropped") == 5)

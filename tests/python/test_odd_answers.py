@@ -1,0 +1,123 @@
+"""The client against a server of the test's own, for answers that a sound cluster seldom gives."""
+import json
+import random
+import threading
+import unittest
+from collections.abc import Callable
+from functools import partial
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import tandem
+from rig import eventually, in_background
+
+EVENTS = (b'event: start\ndata: {"reader":0,"after":0}\n\nevent: era\ndata: {"reader":0,"era":7}\n\n'
+          b'data: {"reader":0,"number":3,"record":{"type":"A","body":{"text":"\xc3\xbc"}}}\n\n')
+
+
+def answer(body: bytes, status: int = 200, headers: bytes = b"") -> bytes:
+    return b"HTTP/1.1 %d X\r\nConnection: close\r\n%bContent-Length: %d\r\n\r\n%b" % (status, headers, len(body), body)
+
+
+class OddAnswers(unittest.TestCase):
+    def connect(self, serve: Callable[[bytes], bytes], patience: float = 30) -> tandem.Client:
+        histories: list[str | None] = []
+        self.histories = histories
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                histories.append(self.headers["Tandem-History"])
+                self.wfile.write(serve(self.rfile.read(int(self.headers["Content-Length"]))))
+
+            do_GET = do_POST
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        client = tandem.Client({"endpoints": [f"http://127.0.0.1:{server.server_port}"], "token": "t"},
+                               patience=patience, heartbeat=60, silence=600)
+        self.addCleanup(client.close)
+        return client
+
+    def test_shrinks_its_batches_for_a_proxy(self) -> None:
+        seen: list[int] = []
+
+        def serve(body: bytes) -> bytes:
+            if len(body) > 5000:
+                return answer(b"<html>", 413)
+            seen.extend(json.loads(line)["body"]["place"] for line in body.splitlines())
+            return answer(b'{"status":"saved"}\n' * body.count(b"\n"))
+
+        self.assertEqual(self.connect(serve).send_many(("a/b", "A", {"place": place}) for place in range(500)), 500)
+        self.assertEqual(seen, list(range(500)))
+
+    def test_deferred_replies_hold_up_no_other_process(self) -> None:
+        asked: set[str] = set()
+        is_sent = threading.Event()
+
+        def serve(body: bytes) -> bytes:
+            line = json.loads(body)
+            if line["type"] == "Slow":
+                asked.add(line["to"])
+                is_sent.wait()
+            return answer(json.dumps({"status": "saved", "reply": line["to"]}).encode())
+
+        client = self.connect(serve)
+        self.addCleanup(is_sent.set)
+        asks = {name: in_background(partial(client.ask, name, "Slow")) for name in (f"a/{key}" for key in range(4))}
+        eventually(lambda: len(asked) == len(asks))
+        client.send("a/other", "Quick")
+        is_sent.set()
+        self.assertEqual([ask.result() for ask in asks.values()], list(asks))
+
+    def test_repeats_the_highest_history(self) -> None:
+        numbers = iter((5, 3, 0))
+        client = self.connect(lambda _: answer(b"{}", headers=b"Tandem-History: %d\r\n" % next(numbers)))
+        for _ in range(3):
+            client.inspect("a/b")
+        self.assertEqual(self.histories, [None, "5", "5"])
+
+    def test_resumes_after_the_last_whole_record(self) -> None:
+        requests = []
+
+        def serve(body: bytes) -> bytes:
+            requests.append(json.loads(body))
+            return answer(EVENTS + b'data: {"reader":0,"number":4,') if len(requests) == 1 else answer(b"", 403)
+
+        stream = self.connect(serve).follow("a/b")
+        self.assertEqual(next(stream), ("a/b", 3, "A", {"text": "ü"}, 2, False, 7))
+        self.assertRaises(tandem.TandemError, next, stream)
+        self.assertEqual(requests[1], {"process": "a/b", "after": 3, "era": 7})
+
+    def test_a_scan_without_its_end_is_never_whole(self) -> None:
+        client = self.connect(lambda _: answer(b'{"process":"a/b","state":{}}\n'))
+        self.assertRaisesRegex(tandem.TandemError, "broke off", lambda: list(client.scan()))
+
+    def test_damaged_answers_raise_nothing_but_its_own_error(self) -> None:
+        dice = random.Random(1)
+        sound = b""
+
+        def serve(_: bytes) -> bytes:
+            body = bytearray(sound)
+            start = dice.randrange(len(body))
+            body[start:start + dice.choice((0, 1, 8, 200))] = dice.choice((b"", b"1", b"[]", b'"', b"\n", b"\xff"))
+            whole = answer(bytes(body))
+            return whole if dice.random() < 0.8 else whole[dice.randrange(9):dice.randrange(len(whole))]
+
+        client = self.connect(serve, patience=1e-6)
+        calls: list[tuple[bytes, Callable[[], object]]] = [
+            (b'{"status":"saved","reply":{}}\n', lambda: client.ask("a/b", "A")),
+            (b'{"status":"gap","expected":1}\n', lambda: client.send("a/b", "A")),
+            (b'{"status":"refused","detail":"no"}\n', lambda: client.send("a/b", "A")),
+            (b'{"state":{}}', lambda: client.inspect("a/b")),
+            (EVENTS, lambda: client.follow("a/b").read(0)),
+            (b'{"process":"a/b","state":{}}\n{"end":true}\n', lambda: list(client.scan())),
+        ]
+        for sound, call in calls:
+            failures = 0
+            for _ in range(300):
+                try:
+                    call()
+                except tandem.TandemError:
+                    failures += 1
+            self.assertGreater(failures, 0)

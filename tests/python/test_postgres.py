@@ -1,0 +1,107 @@
+"""examples/postgres against a real PostgreSQL."""
+import glob
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import psycopg
+
+from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, in_background, new_folder
+
+PROGRAMS = max(glob.glob("/usr/lib/postgresql/*/bin"))
+DATABASE = f"host=127.0.0.1 port={SERVER_PORT} user=tester dbname=postgres"
+NAMES = [f"tally/{key}" for key in range(30)]
+
+
+def query(text: str) -> list[Any]:
+    with psycopg.connect(DATABASE, autocommit=True) as database:
+        return database.execute(text).fetchall()
+
+
+def rows() -> int:
+    return int(query("SELECT count(*) FROM tandem_records")[0][0])
+
+
+class Historian(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.data = new_folder()
+        # PostgreSQL refuses to run as root.
+        self.owner: dict[str, Any] = {"user": "postgres", "cwd": "/"} if os.geteuid() == 0 else {}
+        if self.owner:
+            self.data.parent.chmod(0o711)
+            subprocess.run(["chown", "postgres", self.data], check=True)
+        subprocess.run([f"{PROGRAMS}/initdb", "--no-sync", "--auth=trust", "--username=tester", "--encoding=UTF8",
+                        "--locale=C", self.data], check=True, stdout=subprocess.DEVNULL, **self.owner)
+        self.start_database()
+
+    def start_database(self) -> None:
+        words = [f"{PROGRAMS}/postgres", "-D", self.data, "-h", "127.0.0.1", "-p", SERVER_PORT, "-k", ""]
+        self.server = self.start(words, **self.owner)
+        self.addCleanup(self.server.stop, signal.SIGQUIT)
+        self.server.wait_for("ready to accept")
+
+    def start_historian(self) -> Program:
+        return self.start([sys.executable, SOURCES / "examples/postgres/historian.py", self.cluster.file,
+                           DATABASE, "--prefix", "tally/"])
+
+    def test_each_record_is_written_once_whatever_is_killed(self) -> None:
+        historian = self.start_historian()
+        historian.wait_for("writing from")
+        is_done = threading.Event()
+
+        def inputs() -> Iterator[tuple[str, str, Any]]:
+            while not is_done.is_set():
+                yield from ((name, "Add", {"amount": 1}) for name in NAMES)
+                time.sleep(0.01)
+
+        def make_progress() -> None:
+            before = rows()
+            eventually(lambda: rows() > before + 100)
+
+        sending = in_background(lambda: self.client.send_many(inputs()))
+        dice = random.Random(1)
+        for box in range(5):  # One of them serves the historian.
+            standby = self.start_historian()
+            self.cluster.kill(f"b{box}")
+            make_progress()
+            time.sleep(dice.random() / 20)
+            historian.stop()
+            historian = standby
+            make_progress()
+            self.cluster.revive()
+        self.server.stop(signal.SIGQUIT)  # As in a crash.
+        self.start_database()
+        make_progress()
+        is_done.set()
+
+        count = sending.result(PATIENCE)
+        eventually(lambda: rows() >= count)
+        written = query("SELECT process, number, (body->>'total')::int FROM tandem_records ORDER BY process, place")
+        numbers = range(1, count // len(NAMES) + 1)
+        self.assertEqual(written, [(name, number, number) for name in sorted(NAMES) for number in numbers])
+
+    def test_a_commit_that_was_never_acknowledged_is_not_written_again(self) -> None:
+        historian = self.start_historian()
+        historian.wait_for("writing from")
+        with psycopg.connect(DATABASE) as blocker:
+            blocker.execute("LOCK TABLE tandem_positions")
+            self.client.send("tally/a\0", "Note", {"text": "\0\t\\ü"})
+            eventually(lambda: query("SELECT 1 FROM pg_locks WHERE NOT granted"))
+            self.cluster.black_out()
+        eventually(lambda: rows() == 1)
+        historian.stop()
+
+        self.cluster.start()
+        self.start_historian()
+        self.client.send("tally/a\0", "Note", {"text": "last"})
+        eventually(lambda: rows() >= 2)
+        self.assertEqual(query("SELECT process, number, body FROM tandem_records ORDER BY place"),
+                         [("tally/a\N{SYMBOL FOR NULL}", 1, {"text": "\0\t\\ü"}),
+                          ("tally/a\N{SYMBOL FOR NULL}", 2, {"text": "last"})])
