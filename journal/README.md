@@ -97,6 +97,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Tokens on a box that is behind, and sessions in a browser](tokens-and-sessions.md)
 - [Figures that stay true when the cluster stops](true-figures.md)
 - [The TypeScript client and the dashboard](web-client-and-dashboard.md)
+- [One history, also of the times when nothing could be written](the-clusters-history.md)
+- [The Python client, its bridges, and typed scans](python-client.md)
 - [One program, and how it keeps a local cluster in hand](command-line.md)
 
 ## Speed and scale

@@ -5,6 +5,8 @@ import { clock, compact, countOf } from "./format.js";
 
 // With more boxes than this, a card has only a name and nodes, and the rest shows when it has the focus.
 const mostFullCards = 60;
+// With more than this, a box that is up says only then whether it may be switched off.
+const mostTallCards = 18;
 const shades = 3;
 const nearlyFull = 90;
 
@@ -64,7 +66,7 @@ function card(box: BoxStatus, status: Status, rate: number | undefined, mostPrim
         html("div", { class: "nodes" }, ...(box.nodes ?? []).map((node, place) => square(node, place, mostPrimaries))),
         html("small", {}, [box.fault, load].filter(Boolean).join(" ")),
         box.figures && machineUse(box.figures),
-        html("small", {}, switchingOff(box, status)),
+        html("small", { class: "switching" }, switchingOff(box, status)),
     );
 }
 
@@ -84,9 +86,6 @@ export function showBoxes(status: Status, rates: ReadonlyMap<string, number>): v
         "restarted",
     );
     const cards = boxes.map((box) => card(box, status, rates.get(box.name), mostPrimaries));
-    show(
-        "#boxes",
-        heading("Boxes and nodes", legend),
-        html("ul", { class: boxes.length > mostFullCards ? "dense" : "" }, ...cards),
-    );
+    const crowding = boxes.length > mostFullCards ? "dense" : boxes.length > mostTallCards ? "many" : "";
+    show("#boxes", heading("Boxes and nodes", legend), html("ul", { class: crowding }, ...cards));
 }
