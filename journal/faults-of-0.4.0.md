@@ -3,14 +3,15 @@
 **Problem.** Routine use of 0.4.0 found 58 ways to get a wrong answer, lose data or stop the cluster, and 12 pauses past the promise. The aim for 0.5.0 was
 that each of the 58 has a test which failed before its fix. This page checks that. Its table of pauses is as of `27546dd`.
 
-**In short.** Of the 58, 57 are closed in whole and 1 in part, and each has a test. For 40 the test was run against 0.4.0 and failed there, for 10 it
-failed once its fix was undone, and for 5 an earlier failure is on record. **For 3 the failure is only reasoned.**
+**In short.** All 58 are closed, within the bounds that the tables give, and each has a test. For 43 the test or its scenario was run against 0.4.0 and failed there,
+for 10 it failed once its fix was undone, and for 5 an earlier failure is on record.
 
 ## How it was checked
 
 The tests of real clusters run the `tandem` that lies beside them. So copies of those programs were put beside a script that runs 0.4.0 without the one option and
 the one key that it does not know, and their modules were built against 0.4.0's headers. Each test was run once, and its output was read, since a failure counts
 only if it is the fault itself. The TypeScript tests were bundled with 0.4.0's client. Unit tests and those of the C++ client contain the new code, so for them the fix was undone in a copy of the source.
+Where the evidence says *by script*, the test's steps were carried out on five real boxes of 0.4.0 by a script, and not by the test itself.
 
 | Evidence | Meaning |
 |---|---|
@@ -36,12 +37,12 @@ only if it is the fault itself. The TypeScript tests were bundled with 0.4.0's c
 | A reused key gets another caller's reply | `Inputs.AKeyUsedForAnotherInputIsRefused`, `Inputs.KeysDifferByAnyOf128Bits` | Whole | Run: 200 for another body |
 | A retry after a deploy is refused, though applied | `Inputs.ARetryAcrossADeployGetsTheFirstAnswer` | Whole | Run: 400 |
 | A handler doubles or loses its neighbour's message | `SharedBound.*`, `Divergence.InHowManyTimers...` | Whole, outside its own group | Recorded: 0.4.0's stories asserted the damage |
-| Disks from different moments lose new messages | `live_copies`, `Isolation.AShardThatHasGoneBackInTime...` | **Part.** No new message is lost, but shards whose logs are each whole [do not notice](send-numbers.md#a-log-that-has-gone-back-in-time) that they disagree | [Recorded](real-faults.md#new-scenarios-and-whether-they-can-fail) |
+| Disks from different moments lose new messages | `live_copies`, `Isolation.AShardThatHasGoneBackInTime...`, `HighWaterTest.AnotherDisk...` | Whole. No new message is lost, and [an alert names the disks](old-disks.md) | [Recorded](real-faults.md#new-scenarios-and-whether-they-can-fail) |
 | A reader misses records after a restore | `Streams.StartWhereTheReaderAsks`, `Client.ReadersAreReset...` | Whole. Once the output has grown past the reader, that takes a position with an [era](eras.md) | Run: it waited for the `reset` until it was ended, after 110 s |
 | A majority that was named as gone serves on | `NamedAsGone.AMajorityThatRanOn...`, `TwoBoxes.ABoxThatAnswersIsLeft...`, `retries.test.ts` | Whole, as far as the journals reach back | Run: the status had no history, and the TypeScript client sent none |
-| A page can follow only 30 processes | `page.test.ts`, `client.test.ts` | Whole | Run: the page's script failed. Its error was not kept |
+| A page can follow only 30 processes | `page.test.ts`, `client.test.ts` | Whole | Run: the second send hung, and was given up |
 | A batch too large for a proxy is called invalid | `retries.test.ts` | Whole | Run: rejected with 413 |
-| Signing out leaves a way in | Two cases in `dashboard.test.ts` | Whole | Reasoned |
+| Signing out leaves a way in | Two cases in `dashboard.test.ts` | Whole | Run: four requests went on after signing out, and Back showed no form |
 | A stopped cluster is shown as safe | `Figures.ShowAStopAndAClimbingWait...`, `dashboard.test.ts` | Whole | Run: 40 shards safe |
 | Counters fall | The same test of `Figures` | Whole | Run: 100 fell to 42 |
 | A name has two series; a dead cluster has no alert | `Figures.HaveOneSeries...`, `Alerts.FireForEachClusterThatDies` | Whole | Run: two series. The alert is [recorded](true-figures.md#alerts) |
@@ -76,17 +77,17 @@ only if it is the fault itself. The TypeScript tests were bundled with 0.4.0's c
 | A firewall's forgetting delays a failover | `forgetful_firewall`, `Outside.AConnectionThatAFirewall...` | Whole | [Recorded](surroundings.md#a-firewall-that-forgets): 8.76 s |
 | SIGHUP ends a host; the kernel kills it before its nodes | `Surroundings.AHangUpEndsNoBox`, `Memory.*` | Whole | Run: all five hosts ended |
 | One unreadable sector stops a host | `HighWaterTest.ASectorThatCannotBeRead...`, `Damage.AnUnreadableSector...` | Whole, tested without a cluster | Undone: the read threw |
-| A full first disk stops the founding | `bad_boots`, `Seats.AFounderThatCannotRunEtcd...` | Whole | Reasoned |
+| A full first disk stops the founding | `bad_boots`, `Seats.AFounderThatCannotRunEtcd...` | Whole | Run, by script: 503 after 60 s, which "should pass in seconds" |
 | A deleted module stops its box's shards | `ModuleFiles.ADeletedFileIsFetchedAgain` | Whole | Run: no answer for 60 s |
-| An edited `shards` is believed | `Surroundings.AnEditOfTheClustersPart...` | Whole | Reasoned. On 0.4.0 it had not ended after 110 s, as when the host runs on |
+| An edited `shards` is believed | `Surroundings.AnEditOfTheClustersPart...` | Whole | Run, by script: healthy, and 12 of 20 live processes got 404 |
 | An ended process keeps 507 bytes | `Processes.OnceItsRecordsHaveExpired...` | Whole: 12 bytes | Undone: 70 bytes each in the snapshot |
 | Keys have no bound | `Inputs.AProcessFullOfKeys...`, `Inputs.AShardFullOfKeys...` | Whole | Undone: no key was refused |
-| Replies stay for good, and producers cannot be listed | `Inputs.AReplyGoesOnce...`, `Inputs.AnEarlierReply...`, `Inputs.ProducersAreListed...` | Whole | Run: there was no listing. The expiry is reasoned |
+| Replies stay for good, and producers cannot be listed | `Inputs.AReplyGoesOnce...`, `Inputs.AnEarlierReply...`, `Inputs.ProducersAreListed...` | Whole | Run: there was no listing. By script, a reply was still served after 11 minutes |
 | Every old module must load | `ModuleFiles.AModuleThatNothingNeedsMayBeLostEverywhere` | Whole | Run: the empty box never served |
 | A handler that gets its node killed restarts it for ever | `Memory.AHandlerThatGetsItsNodeKilledParks` | Whole | [Recorded](killed-nodes.md) |
 | An earlier large event raises the limit on memory | `Node.AnEarlierLargeEvent...` | Whole | Undone: nothing had parked after 60 s |
-| A small request takes much memory | `Binary.ChecksTheToken...`, `Catalog.StopsFillingInDefaults...`, `Outputs.ABurstIsLeft...` | Whole. Memory was [measured](kept-replies.md), and is not asserted | Run: a stranger's batch was awaited. The other two are reasoned |
-| Data on tmpfs is taken, and on `noexec` fails | `Damage.AHostRefusesADataFolderInMemory`, `ModuleFiles.ANodeMapsNoCode...` | Whole. No test makes a `noexec` mount | Run: code was mapped from the data folder. The refusal is reasoned |
+| A small request takes much memory | `Binary.ChecksTheToken...`, `Catalog.StopsFillingInDefaults...`, `Outputs.ABurstIsLeft...` | Whole. Memory was [measured](kept-replies.md), and is not asserted | Run: a stranger's batch was awaited. By script, defaults took each host from 60 to 875 MiB. A burst of 120 MB took two hosts to 184 and 214 MiB, which is far less than was first reported |
+| Data on tmpfs is taken, and on `noexec` fails | `Damage.AHostRefusesADataFolderInMemory`, `ModuleFiles.ANodeMapsNoCode...` | Whole. No test makes a `noexec` mount | Run: code was mapped from the data folder. By script, a cluster on tmpfs was healthy and acknowledged an input |
 | Sectors of 16 KiB kill a host that has joined | `Damage.AHostRefusesSectorsOf16KiB...` | Whole: it refuses. The test imitates such a disk | Run: it joined, and died with "Invalid argument" |
 
 ## Two tests that passed on 0.4.0
