@@ -111,6 +111,9 @@ void Socket::send() {
     if (tls_ && failure_.empty()) encrypt();
     if (wire_.empty() || !failure_.empty()) return;
     const ssize_t sent = ::send(fd(), wire_.data(), wire_.size(), MSG_NOSIGNAL);
+    // A box that refuses early closes without reading it all. Its answer says why, and reading finds the end after
+    // that.
+    if (sent < 0 && (errno == EPIPE || errno == ECONNRESET)) return wire_.clear();
     if (sent < 0) return check_errno();
     wire_.consume(static_cast<std::size_t>(sent));
 }
@@ -141,6 +144,14 @@ bool Socket::receive(Buffer& into) {
     }
     if (total != 0 && ticket_) keep_ticket();
     return total != 0;
+}
+
+bool Socket::is_established() const {
+    if (!failure_.empty()) return false;
+    sockaddr_storage peer{};
+    socklen_t size = sizeof peer;
+    return tls_ ? SSL_is_init_finished(tls_.get()) != 0
+                : ::getpeername(fd(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
 }
 
 std::uint64_t Socket::arrivals() const {
@@ -178,17 +189,24 @@ void Socket::check_tls(int result) {
     if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return;
     const auto verdict = SSL_get_verify_result(tls_.get());
     const char* const reason = ERR_reason_error_string(ERR_peek_last_error());
+    was_refused_ = error == SSL_ERROR_SSL && SSL_is_init_finished(tls_.get()) == 0 &&
+                   ERR_GET_REASON(ERR_peek_last_error()) != SSL_R_UNEXPECTED_EOF_WHILE_READING;
     if (verdict != X509_V_OK) {
         failure_ = fmt::format("its certificate is not trusted: {}", X509_verify_cert_error_string(verdict));
     } else if (error == SSL_ERROR_SYSCALL && errno != 0) {
-        failure_ = std::generic_category().message(errno);
+        fail_with_errno();
     } else {
         failure_ = fmt::format("TLS ended: {}", reason == nullptr ? "the box closed the connection" : reason);
     }
 }
 
 void Socket::check_errno() {
-    if (errno != EAGAIN && errno != EINTR && errno != EINPROGRESS) failure_ = std::generic_category().message(errno);
+    if (errno != EAGAIN && errno != EINTR && errno != EINPROGRESS) fail_with_errno();
+}
+
+void Socket::fail_with_errno() {
+    was_refused_ = errno == ECONNREFUSED;
+    failure_ = std::generic_category().message(errno);
 }
 
 }  // namespace tandem::client

@@ -41,6 +41,10 @@ public:
     [[nodiscard]] int fd() const { return fd_.get(); }
     // Empty while all is well. A socket that has failed does nothing more.
     [[nodiscard]] const std::string& failure() const { return failure_; }
+    // It has failed because nothing listens there, or something that is not this cluster.
+    [[nodiscard]] bool was_refused() const { return was_refused_; }
+    // It has connected, and the box has proved who it is.
+    [[nodiscard]] bool is_established() const;
     // Whether bytes wait for the socket to become writable.
     [[nodiscard]] bool is_blocked() const { return !wire_.empty(); }
 
@@ -65,6 +69,7 @@ private:
     std::size_t read_tls(char* into, std::size_t room);
     void check_tls(int result);
     void check_errno();
+    void fail_with_errno();
 
     struct FreeTls {
         void operator()(SSL* tls) const;
@@ -76,6 +81,7 @@ private:
     Buffer plain_;
     Buffer wire_;
     std::string failure_;
+    bool was_refused_ = false;
 };
 
 }  // namespace tandem::client

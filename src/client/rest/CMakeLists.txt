@@ -1,1 +1,1 @@
-tandem_library(rest tandem_config Boost::json Boost::url OpenSSL::SSL)
+tandem_library(rest tandem_client Boost::json)

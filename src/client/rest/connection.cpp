@@ -1,41 +1,40 @@
 #include "client/rest/connection.hpp"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/url.hpp>
 #include <optional>
+#include <sstream>
+
+#include "client/socket.hpp"
 
 namespace tandem::rest {
 
-namespace asio = boost::asio;
 namespace http = boost::beast::http;
-using asio::ip::tcp;
 using boost::system::error_code;
 
-class Connection::Socket {
+// HTTP over the same socket as the C++ client's, so that both trust a box by the same rules.
+class Connection::Exchange {
 public:
-    Socket(const ClusterFile& cluster, const std::string& endpoint, Instant deadline)
+    Exchange(const ClusterFile& cluster, const std::string& endpoint, Instant deadline)
         : endpoint_(endpoint), token_(cluster.token) {
-        buffer_.reserve(64 * 1024);  // Beast reads no more than there is room for, or else 512 bytes at a time.
-        const auto url = boost::urls::parse_uri(endpoint);
-        if (!url || !url->has_port()) throw std::runtime_error(fmt::format("'{}' is not a URL with a port", endpoint));
-        authority_ = url->encoded_host_and_port();
-        const std::string host = url->host_address();
-        error_code error;
-        const auto addresses = tcp::resolver(io_).resolve(host, std::string(url->port()), error);
-        if (error) fail(error.message());
-        error = attempt(deadline, [&](auto done) { asio::async_connect(socket_, addresses, done); });
-        if (error == asio::error::connection_refused) throw Refused(fmt::format("{}: {}", endpoint, error.message()));
-        if (error) fail(error.message());
-        socket_.set_option(tcp::no_delay(true), error);
-        if (url->scheme_id() == boost::urls::scheme::https) secure(cluster.ca, host, deadline);
+        client::Target target = client::targets_of({.endpoints = {endpoint}, .ca = cluster.ca}).front();
+        authority_ = boost::urls::parse_uri(endpoint)->encoded_host_and_port();
+        std::string failure;
+        const std::shared_ptr<addrinfo> addresses = client::look_up(target, failure);
+        if (!addresses) fail(failure);
+        for (addrinfo* address = addresses.get(); address != nullptr; address = address->ai_next) {
+            target.address = {addresses, address};
+            if (connect(target, deadline)) return;
+        }
+        if (socket_->was_refused()) throw Refused(fmt::format("{}: {}", endpoint_, socket_->failure()));
+        fail(socket_->failure());
     }
 
     Response open(const Request& request, Instant deadline) {
@@ -46,13 +45,13 @@ public:
         if (!request.body.empty()) message.set(http::field::content_type, "application/json");
         for (const auto& [name, value] : request.headers) message.set(name, value);
         message.prepare_payload();
-        // A box that refuses a request early closes without reading it all, and its answer says why.
-        attempt(deadline, on_stream([&](auto& stream, auto done) { http::async_write(stream, message, done); }));
+        socket_->outgoing().append((std::ostringstream() << message.base()).str());
+        socket_->outgoing().append(request.body);
 
-        Parser& parser = parser_.emplace();
+        Parser& parser = *(parser_ = std::make_unique<Parser>());
         parser.body_limit(std::numeric_limits<std::uint64_t>::max());
-        await(deadline,
-              on_stream([&](auto& stream, auto done) { http::async_read_header(stream, buffer_, parser, done); }));
+        while (!parser.is_header_done()) parse_some(deadline);
+        parser.eager(true);
         Response response{.status = parser.get().result_int()};
         for (const auto& field : parser.get()) {
             response.headers[boost::to_lower_copy(std::string(field.name_string()))] = field.value();
@@ -62,55 +61,51 @@ public:
 
     bool read_some(std::string& body, Instant deadline) {
         if (!parser_ || parser_->is_done()) return false;
-        Parser& parser = *parser_;
-        await(deadline,
-              on_stream([&](auto& stream, auto done) { http::async_read_some(stream, buffer_, parser, done); }));
-        body += parser.get().body();
-        parser.get().body().clear();
+        parse_some(deadline);
+        body += parser_->get().body();
+        parser_->get().body().clear();
         return true;
     }
 
 private:
     using Parser = http::response_parser<http::string_body>;
 
-    void secure(const std::string& ca, const std::string& host, Instant deadline) {
-        asio::ssl::context context(asio::ssl::context::tls_client);
-        error_code error;
-        context.add_certificate_authority(asio::buffer(ca), error);
-        if (error)
-            throw std::runtime_error("an https endpoint needs the cluster's certificate as 'ca' in cluster.json");
-        context.set_verify_mode(asio::ssl::verify_peer);
-        auto& tls = tls_.emplace(socket_, context);
-        tls.set_verify_callback(asio::ssl::host_name_verification(host));
-        error = attempt(deadline, [&](auto done) { tls.async_handshake(asio::ssl::stream_base::client, done); });
-        if (error.category() == asio::error::get_ssl_category()) {
-            throw Refused(fmt::format("{}: {}; is 'ca' in cluster.json this cluster's?", endpoint_, error.message()));
+    bool connect(const client::Target& target, Instant deadline) {
+        socket_ = std::make_unique<client::Socket>(target);
+        for (;;) {
+            socket_->send();
+            if (socket_->is_established()) return true;
+            if (!socket_->failure().empty()) return false;
+            await(!target.tls || socket_->is_blocked() ? POLLIN | POLLOUT : POLLIN, deadline);
+            socket_->receive(unread_);
         }
-        if (error) fail(error.message());
     }
 
-    template <typename Operation>
-    auto on_stream(Operation operation) -> std::function<void(std::function<void(error_code, std::size_t)>)> {
-        return [this, operation](auto done) { tls_ ? operation(*tls_, done) : operation(socket_, done); };
+    // Returns once the parser has taken something.
+    void parse_some(Instant deadline) {
+        for (;; receive_some(deadline)) {
+            error_code error = http::error::need_more;
+            const std::size_t taken = unread_.empty() ? 0 : parser_->put(boost::asio::buffer(unread_.view()), error);
+            unread_.consume(taken);
+            if (error && error != http::error::need_more) fail(error.message());
+            if (taken != 0) return;
+            if (socket_->failure().empty()) continue;
+            if (!parser_->is_header_done() || !parser_->need_eof()) fail(socket_->failure());
+            return parser_->put_eof(error);
+        }
     }
 
-    // Asio has timeouts only for asynchronous calls, so each is started and then waited for.
-    template <typename Start>
-    error_code attempt(Instant deadline, Start start) {
-        error_code result = asio::error::would_block;
-        start([&result](error_code error, auto&&...) { result = error; });
-        io_.restart();
-        io_.run_until(deadline);
-        if (result != asio::error::would_block) return result;
-        socket_.close(result);
-        io_.restart();
-        io_.run();
-        fail("no answer in time");
+    void receive_some(Instant deadline) {
+        for (socket_->send(); !socket_->receive(unread_) && socket_->failure().empty(); socket_->send()) {
+            await(socket_->is_blocked() ? POLLIN | POLLOUT : POLLIN, deadline);
+        }
     }
 
-    template <typename Start>
-    void await(Instant deadline, Start start) {
-        if (const error_code error = attempt(deadline, start)) fail(error.message());
+    void await(int events, Instant deadline) const {
+        pollfd watched{.fd = socket_->fd(), .events = static_cast<decltype(pollfd::events)>(events)};
+        const std::int64_t left = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_now()).count();
+        if (left <= 0) fail("no answer in time");
+        ::poll(&watched, 1, static_cast<int>(std::min<std::int64_t>(left, std::numeric_limits<int>::max())));
     }
 
     [[noreturn]] void fail(std::string_view reason) const {
@@ -120,31 +115,29 @@ private:
     std::string endpoint_;
     std::string token_;
     std::string authority_;
-    asio::io_context io_{1};
-    tcp::socket socket_{io_};
-    std::optional<asio::ssl::stream<tcp::socket&>> tls_;
-    boost::beast::flat_buffer buffer_;
-    std::optional<Parser> parser_;
+    std::unique_ptr<client::Socket> socket_;
+    Buffer unread_;
+    std::unique_ptr<Parser> parser_;
 };
 
 Connection::Connection(const ClusterFile& cluster, const std::string& endpoint, Duration timeout)
-    : socket_(std::make_unique<Socket>(cluster, endpoint, steady_now() + timeout)) {}
+    : exchange_(std::make_unique<Exchange>(cluster, endpoint, steady_now() + timeout)) {}
 
 Connection::~Connection() = default;
 
 Response Connection::call(const Request& request, Duration timeout) {
     const Instant deadline = steady_now() + timeout;
-    Response response = socket_->open(request, deadline);
-    while (socket_->read_some(response.body, deadline)) continue;
+    Response response = exchange_->open(request, deadline);
+    while (exchange_->read_some(response.body, deadline)) continue;
     return response;
 }
 
 Response Connection::open(const Request& request, Duration timeout) {
-    return socket_->open(request, steady_now() + timeout);
+    return exchange_->open(request, steady_now() + timeout);
 }
 
 bool Connection::read_some(std::string& body, Duration timeout) {
-    return socket_->read_some(body, steady_now() + timeout);
+    return exchange_->read_some(body, steady_now() + timeout);
 }
 
 boost::json::value Response::json() const {

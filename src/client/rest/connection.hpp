@@ -55,8 +55,8 @@ public:
     bool read_some(std::string& body, Duration timeout);
 
 private:
-    class Socket;
-    std::unique_ptr<Socket> socket_;
+    class Exchange;
+    std::unique_ptr<Exchange> exchange_;
 };
 
 // "/v1/processes/meter/a%2Fb" for "meter/a/b". Throws std::runtime_error unless the name is TYPE/KEY.
