@@ -73,6 +73,10 @@ bool fields(ByteView input) {
     const bool shows = !schema::message_to_json(schema, input, json);
     const bool carries = !schema::transcode_message(schema, input, schema, process, carried);
     TANDEM_CHECK(!shows || is_json(json.view()));
+    Buffer some;
+    const ByteView body = input.substr(std::min(input.size(), schema::fingerprint_size));
+    const std::vector<std::string> names{"text", "tree"};
+    TANDEM_CHECK(schema::fields_to_json(schema, process.state, body, names, some, &schema) || is_json(some.view()));
     TANDEM_CHECK(!is_valid || (decodes && shows && carries));
     return is_valid;
 }

@@ -1,12 +1,16 @@
 // What travels between boxes, between a host and its nodes, and on the binary client protocol.
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/frames.hpp"
+#include "control/control_frames.hpp"
 #include "control/errand_frames.hpp"
 #include "io/etcd/seat_frames.hpp"
+#include "io/etcd/tunnel.hpp"
 #include "io/net/hello.hpp"
 #include "io/net/packet.hpp"
 #include "protocol/client_frames.hpp"
+#include "protocol/cut_items.hpp"
 #include "protocol/gateway_frames.hpp"
+#include "protocol/input_notes.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "replication/frames.hpp"
@@ -21,7 +25,8 @@ namespace mp11 = boost::mp11;
 using Families =
     mp11::mp_list<peer::Any, agent_frame::Any, change::Any, errand::Any, etcd::frame::Any, event::Any, request::Any,
                   answer::Any, runtime::letter::Any, output::Any, to_node::Any, from_node::Any, from_gateway::Any,
-                  to_gateway::Any, from_client::Any, to_client::Any, std::variant<net::Hello, net::Reply>>;
+                  to_gateway::Any, from_client::Any, to_client::Any, std::variant<net::Hello, net::Reply>,
+                  control_frame::Any, etcd::tunnel_frame::Any, item::Any, input_note::Any>;
 constexpr std::size_t family_count = mp11::mp_size<Families>::value;
 
 // Whatever is read can be written, and then reads as the same.

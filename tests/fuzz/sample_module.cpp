@@ -2,13 +2,15 @@
 #include <cstdlib>
 
 struct Limits {
+    enum class Side { below = -1, above = 1000 };
     int low;
     int high;
+    Side side;
 };
 
 int calls = 0;
 thread_local int calls_here = 0;
-const Limits limits{std::rand(), 9};
+const Limits limits{std::rand(), 9, Limits::Side::above};
 
 extern "C" int tandem_module() {
     return ++calls + ++calls_here + limits.low + static_cast<int>(__builtin_ia32_rdtsc());

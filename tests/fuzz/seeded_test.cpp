@@ -18,9 +18,11 @@ TEST_P(Parser, TakesItsSeedsAndSurvivesTheirMutations) {
     const Seeds seeds = GetParam().seeds();
     for (const std::string& seed : seeds) EXPECT_TRUE(GetParam().run(seed)) << testing::PrintToString(seed);
 
+    const char* const asked = std::getenv("TANDEM_FUZZ_ROUNDS");
+    const std::size_t rounds = asked == nullptr ? 2000 : std::stoul(asked);
     std::mt19937 random(1);
     int refused = 0;
-    for (std::size_t round = 0; round < 2000; ++round) {
+    for (std::size_t round = 0; round < rounds; ++round) {
         if (!GetParam().run(samples::mutated(seeds[round % seeds.size()], random))) ++refused;
     }
     EXPECT_GT(refused, 0);

@@ -1,18 +1,24 @@
-// What is read back from a disk, and what a node makes of it: journals, snapshots, entries, maps and modules.
+// The files of a data folder and of a backup.
 #include <fcntl.h>
 
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
+#include "cluster/map/map_of_0_4.hpp"
+#include "control/history/history_file.hpp"
+#include "control/history/incidents.hpp"
 #include "control/map_journal.hpp"
 #include "coordination/placed_map.hpp"
 #include "io/storage/block.hpp"
+#include "io/storage/high_water.hpp"
 #include "io/storage/snapshot_files.hpp"
-#include "module/module.hpp"
+#include "module/elf_file.hpp"
 #include "module/module_file.hpp"
+#include "protocol/cut_items.hpp"
+#include "protocol/heap_shelf.hpp"
 #include "replication/repair/chain.hpp"
-#include "runtime/rig.hpp"
 #include "support/temp_folder.hpp"
 #include "targets.hpp"
+#include "tools/cli/backup/archive.hpp"
 
 namespace tandem::fuzz {
 namespace {
@@ -27,7 +33,8 @@ const std::filesystem::path& scratch() {
 }
 
 void write_file(const std::filesystem::path& path, ByteView bytes) {
-    os::File(path, O_WRONLY | O_CREAT | O_TRUNC).write_at(0, bytes);
+    std::filesystem::remove(path);  // Truncating would make the file system wait for the disk.
+    os::File(path, O_WRONLY | O_CREAT).write_at(0, bytes);
 }
 
 std::string block_of(ByteView payload) {
@@ -36,10 +43,6 @@ std::string block_of(ByteView payload) {
     block.append(payload);
     storage::seal_block(block, place);
     return std::string(block.view());
-}
-
-std::string entry_of(std::uint64_t index, ByteView events) {
-    return wire::encode(Entry{0, {Term{1}, LogIndex{index}}, Term{index > 1 ? 1U : 0U}, WallTime(1h), events});
 }
 
 // The input is a block's payload, and also the rubbish after that block.
@@ -75,100 +78,6 @@ Seeds snapshot_file_seeds() {
     return {wire::encode(storage::SnapshotSummary{0, {}, 5, wire::Fixed64{hash64("state")}})};
 }
 
-// The snapshot that a node takes after loading `start` and obeying the orders, unless it gives up on the shard.
-std::optional<std::string> snapshot_after(ByteView start, const std::string& orders, const ModuleSource& modules) {
-    HeapShelf shelf;
-    const BinPtr loaded = shelf.shelve(start);
-    const BinPtr saved = shelf.take_bin();
-    NodeCore node({rig::shard_count, rig::first_version, modules, nullptr, &shelf});
-    Buffer reports;
-    node.receive(frames_of<to_node::Any>(to_node::Load{.snapshot = loaded->contents()}) + orders +
-                     frames_of<to_node::Any>(to_node::TakeSnapshot{.bin = saved->number()}),
-                 reports);
-    while (node.has_backlog()) node.work(reports);
-    std::optional<std::string> snapshot;
-    const auto keep = [&](const from_node::Snapshot&) { snapshot = saved->view(); };
-    wire::for_each_frame<from_node::Any>(reports.view(), wire::Overloaded{keep, [](const auto&) {}});
-    return snapshot;
-}
-
-// The input lacks the checksum. A state that loads can be saved, and that loads again.
-bool snapshot(ByteView input) {
-    const auto reload = [](ByteView state) { return snapshot_after(state, "", rig::test_module); };
-    const auto saved = reload(std::string(input) + wire::encode(wire::Fixed64{hash64(input)}));
-    TANDEM_CHECK(!saved || reload(*saved));
-    return saved.has_value();
-}
-
-Seeds snapshot_seeds() {
-    using enum rig::Verb;
-    rig::Rig rig;
-    rig.stopped = {1};
-    rig.ask(request::Subscribe{rig::name_on(0), std::nullopt});
-    rig.run(rig::name_on(0), {{emit, 3}, {watch, 0, rig::name_on(2)}, {reply}, {after, 9000}});
-    rig.run(rig::name_on(0, 1), {{send, 0, rig::name_on(1)}});
-    rig.run(rig::name_on(0, 2), {{fail}});
-    rig.pass(2s);
-    const std::string state = rig.snapshot_of(0, true);
-    return {state.substr(0, state.size() - sizeof(wire::Fixed64))};
-}
-
-// Does with a text all that a handler can do, whatever the text says.
-struct Echo {
-    std::string heard;
-
-    void on(Context& context, const rig::Report& report) {
-        heard = report.text;
-        context.emit(report);
-        context.after(1s, report);
-        if (context.sender().empty()) context.reply(report);
-        if (report.number == 1) context.send(report.text, rig::Report{});
-        if (report.number == 2) context.watch(report.text);
-        if (report.number == 3) context.exit();
-    }
-    void on(Context& /*context*/, const Exited& exited) { heard = exited.name; }
-};
-TANDEM_FIELDS(Echo, heard)
-
-void define_echo(Types& types) {
-    types.process<Echo, rig::Report>("w");
-}
-
-// The input is requests, as a gateway passes them on. A primary and a backup end in the same state, which loads.
-bool requests(ByteView input) {
-    static const std::shared_ptr<const Module> echo = Module::linked(&module_entry<&define_echo>);
-    const auto modules = [](ModuleHash) { return echo; };
-    std::string events = frames_of<event::Any>(event::Begin{});
-    wire::Reader reader(input);
-    for (std::uint64_t id = 1; !reader.done(); ++id) {
-        events += frames_of<event::Any>(event::Request{{}, id, reader.get<ByteView>()}, event::Tick{});
-    }
-    const std::string execute = frames_of<to_node::Any>(to_node::Execute{entry_of(1, events)});
-    const auto state = snapshot_after("", frames_of<to_node::Any>(to_node::Lead{}) + execute, modules);
-    TANDEM_CHECK(state == snapshot_after("", execute, modules));
-    TANDEM_CHECK(!state || snapshot_after(*state, "", modules));
-    return state && reader.ok();
-}
-
-Seeds request_seeds() {
-    const std::string name = rig::name_on(0);
-    std::string requests;
-    const auto add = [&](const auto& request) { requests += wire::encode(frames_of<request::Any>(request)); };
-    add(request::Subscribe{name, 0});
-    for (const std::int64_t number : {1, 2, 3, 4}) {
-        const std::string message = encode_message(rig::Report{number, rig::name_on(0, 1)});
-        add(request::Input{name, {}, static_cast<std::uint64_t>(number), message});
-    }
-    add(request::Read{name});
-    add(request::ReadPart{name, 1});
-    add(request::List{.limit = 5});
-    add(request::Prepare{rig::second_version, 1});
-    add(request::Switch{rig::second_version, 1});
-    add(request::Resume{name});
-    add(request::Kill{name});
-    return {requests};
-}
-
 // The input is a map before it is compressed and sealed, and also what is taken for the sealed one and for its file.
 bool map(ByteView input) {
     static_cast<void>(decode_map(input));
@@ -178,6 +87,88 @@ bool map(ByteView input) {
     const MapPtr decoded = plain ? decode_map(encode_map(*plain)) : nullptr;
     TANDEM_CHECK(!decoded || *decoded == *plain);
     return decoded != nullptr;
+}
+
+// The input is the map that 0.4.0 stored, decompressed.
+bool map_of_0_4(ByteView input) {
+    const auto converted = convert_map_of_0_4(input);
+    return converted && decode_map(encode_map(*converted));
+}
+
+// The input is the payload of the mark's block.
+bool high_water(ByteView input) {
+    const storage::Folder folder{scratch(), place.cluster};
+    write_file(folder.high_water(place.file), block_of(input));
+    const storage::HighWater mark(folder, false, [](const std::exception_ptr&) { TANDEM_CHECK(false); });
+    return mark.of(1) != Position{};
+}
+
+Seeds high_water_seeds() {
+    const support::TempFolder made;
+    const storage::Folder folder{made.path(), place.cluster};
+    {
+        storage::HighWater mark(folder, false, {});
+        mark.witness(2, {3, 4});
+        mark.note_saved(1, {Term{2}, LogIndex{300}});
+        mark.add_segment(1, 4096);
+    }
+    return {std::string(storage::parse_any_block(os::read_file(folder.high_water(1))).value().payload)};
+}
+
+// The input is a history as boxes exchange it, and also what is taken for its file. Any history can be merged and
+// shown.
+bool history(ByteView input) {
+    write_file(scratch() / "history", input);
+    ClusterHistory known = HistoryFile(scratch()).load();
+    const auto news = wire::decode<ClusterHistory>(input);
+    if (!news) return false;
+    known.merge(*news);
+    for (const Duration span : {1h, 24h}) history_json(known, WallTime(30h) - span, WallTime(30h));
+    return true;
+}
+
+Seeds history_seeds() {
+    const WallTime at(29h + 30min);
+    return {wire::encode(ClusterHistory{.milestones = {{at, "failover", "b1", "b1 was taken out", 1s, 7}},
+                                        .actions = {{at, "admin", "b0", "POST /v1/deploy", 200}},
+                                        .served = {{at - 1h, at}, {at + 8s, at + 9s}},
+                                        .waits = {{at - 1s, at + 9s, 9s}},
+                                        .fine = {{at, 2, 300, 1s}},
+                                        .coarse = {{at, 2, 300, 1s}}})};
+}
+
+const std::string& backed_up_item() {
+    static const std::string bytes = wire::encode(frames_of<item::Any>(item::Key{"w/1", "record"}));
+    return bytes;
+}
+
+// The input is a manifest, with and without its checksum. It is read as a restore and as a later backup would.
+bool backup_folder(ByteView input) try {
+    const std::filesystem::path folder = scratch() / "backup";
+    std::filesystem::create_directories(folder / "packs");
+    write_file(folder / "packs/0000000000000001", backed_up_item());
+    const cli::Archive archive(folder);
+    write_file(folder / "manifest", input);
+    static_cast<void>(archive.earlier_manifest());
+    write_file(folder / "manifest", '\1' + wire::encode(input) + wire::encode(wire::Fixed64{hash64(input, 1)}));
+    const cli::Manifest manifest = archive.manifest();
+    TANDEM_CHECK(manifest.ranges.size() == manifest.shards.size());
+    for (const cli::Extents& extents : manifest.shards) {
+        const cli::ShardWriter later(archive, extents);
+        archive.read(extents, [](ByteView item) { TANDEM_CHECK(item == backed_up_item()); });
+    }
+    return true;
+} catch (const std::runtime_error&) {
+    return false;
+}
+
+Seeds backup_folder_seeds() {
+    const cli::Extent all{wire::Fixed64{1}, 0, backed_up_item().size(), wire::Fixed64{hash64(backed_up_item())}};
+    return {wire::encode(cli::Manifest{7, WallTime(1h), {"module"}, {{all, all}, {}}, {{0, 9}, {9, 1ULL << 32U}}})};
+}
+
+bool module_enums(ByteView input) try { return !ElfFile(input).enums().empty(); } catch (const std::runtime_error&) {
+    return false;
 }
 
 // Accepted means that it got as far as naming an offence.
@@ -190,8 +181,11 @@ bool module_file(ByteView input) {
 std::vector<Target> stored_targets() {
     return {{"journal", journal, journal_seeds},
             {"snapshot_file", snapshot_file, snapshot_file_seeds},
-            {"snapshot", snapshot, snapshot_seeds},
-            {"requests", requests, request_seeds},
+            {"high_water", high_water, high_water_seeds},
+            {"history", history, history_seeds},
+            {"backup_folder", backup_folder, backup_folder_seeds},
+            {"map_of_0_4", map_of_0_4, [] { return Seeds{os::read_file(MAP_OF_0_4)}; }},
+            {"module_enums", module_enums, [] { return Seeds{os::read_file(SAMPLE_MODULE)}; }},
             {"map", map, [] { return Seeds{wire::encode(after_deaths(placed_map(4, 3), {1}))}; }},
             {"module_file", module_file, [] { return Seeds{os::read_file(SAMPLE_MODULE)}; }}};
 }

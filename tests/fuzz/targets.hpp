@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/wire.hpp"
+#include "protocol/entry.hpp"
 
 namespace tandem::fuzz {
 
@@ -21,12 +22,13 @@ struct Target {
 
 std::vector<Target> frame_targets();
 std::vector<Target> stored_targets();
+std::vector<Target> node_targets();
 std::vector<Target> field_targets();
 std::vector<Target> text_targets();
 
 inline std::vector<Target> all_targets() {
     std::vector<Target> all;
-    for (const auto& group : {frame_targets(), stored_targets(), field_targets(), text_targets()}) {
+    for (const auto& group : {frame_targets(), stored_targets(), node_targets(), field_targets(), text_targets()}) {
         all.insert(all.end(), group.begin(), group.end());
     }
     return all;
@@ -37,6 +39,11 @@ std::string frames_of(const Frames&... frames) {
     Buffer out;
     (wire::put_frame<Family>(out, frames), ...);
     return std::string(out.view());
+}
+
+inline std::string entry_of(std::uint64_t index, ByteView events, ShardId shard = 0) {
+    return wire::encode(
+        Entry{shard, {Term{1}, LogIndex{index}}, Term{index > 1 ? 1U : 0U}, WallTime(std::chrono::hours(1)), events});
 }
 
 }  // namespace tandem::fuzz

@@ -1,8 +1,10 @@
 // The pieces of text that Tandem takes apart itself, after or without a library.
 #include <boost/json/parse.hpp>
 
+#include "client/rest/layout_json.hpp"
 #include "client/rest/output_reader.hpp"
 #include "gateway/consumers.hpp"
+#include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/target.hpp"
 #include "gateway/http/text.hpp"
@@ -79,11 +81,41 @@ bool box_address(ByteView input) try {
     return false;
 }
 
+bool etcd_url(ByteView input) try { return !parse_etcd_url(input).host.empty(); } catch (const std::runtime_error&) {
+    return false;
+}
+
+// The input is a body and an Idempotency-Key. White space around a body does not make it another input.
+bool input_identity(ByteView input) try {
+    TANDEM_CHECK(!gateway::unquoted_key(input).empty());
+    const InputDigest digest = gateway::digest_of_json("Add", input);
+    TANDEM_CHECK(digest != 0 && digest == gateway::digest_of_json("Add", std::string(input) + " \n"));
+    return true;
+} catch (const gateway::Refusal&) {
+    return false;
+}
+
+// In any layout that is accepted, each shard owns the two ends of its range.
+bool splits(ByteView input) {
+    Layout layout;
+    try {
+        layout = rest::layout_from(6, boost::json::parse(input));
+    } catch (const std::exception&) {
+        return false;
+    }
+    for (ShardId shard = 0; shard < layout.size(); ++shard) {
+        const auto [from, to] = layout.range_of(shard);
+        for (const std::uint64_t end : {from, to - 1}) TANDEM_CHECK(layout.shard_at(static_cast<Point>(end)) == shard);
+    }
+    return true;
+}
+
 bool etcd_reply(ByteView input) {
     boost::json::error_code error;
     const boost::json::value reply = boost::json::parse(input, error);
     static_cast<void>(etcd::read_status(reply));
     static_cast<void>(etcd::read_swap(reply));
+    static_cast<void>(etcd::read_version(reply));
     static_cast<void>(etcd::read_members(reply));
     return !error;
 }
@@ -91,6 +123,7 @@ bool etcd_reply(ByteView input) {
 Seeds etcd_seeds() {
     return {R"({"header":{"member_id":"7","revision":"9"},"leader":"7","raftTerm":"2","isLearner":true})",
             R"({"succeeded":false,"responses":[{"response_range":{"kvs":[{"value":"bWFw"}]}}]})",
+            R"({"kvs":[{"value":"MTI="}]})",
             R"({"members":[{"ID":"7","name":"b0","peerURLs":["https://127.0.0.1:7403"],"isLearner":true}]})"};
 }
 
@@ -107,6 +140,15 @@ std::vector<Target> text_targets() {
              [] {
                  return Seeds{"b0=[::1]:7400", "b1=localhost:7404"};
              }},
+            {"etcd_url", etcd_url,
+             [] {
+                 return Seeds{"https://etcd1:2379", "http://[::1]:2379"};
+             }},
+            {"input_identity", input_identity,
+             [] {
+                 return Seeds{R"({"a":[7.00,null,{}],"b":"c"})", R"("k\"ey")"};
+             }},
+            {"splits", splits, [] { return Seeds{R"([{"parent":0,"at":1000},{"parent":4,"at":123456789}])"}; }},
             {"etcd_reply", etcd_reply, etcd_seeds}};
 }
 

@@ -9,6 +9,7 @@
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/snapshot.hpp"
+#include "runtime/split/seed.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -71,7 +72,10 @@ public:
         const auto load = [&](wire::Reader& in) {
             load_process(shard_, in, snapshot_format, modules, turn_.workspace);
         };
-        if (!read_whole(saved.record, load)) return false;
+        if (!read_whole(saved.record, load)) {
+            forget_process(shard_, std::string(saved.name()));  // Half of one would make a snapshot that cannot load.
+            return false;
+        }
         shard_.processes.change(place, [&](Process& process) { settle_in(process); });
         if (shard_.processes.awake_at(place) != nullptr) shard_.processes.tidy(shard_.processes.at(place));
         return true;

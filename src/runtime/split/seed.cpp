@@ -6,10 +6,8 @@
 #include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
-namespace {
 
-// Nobody is told, since the process lives on in the other half.
-void forget(ShardState& shard, const std::string& name) {
+void forget_process(ShardState& shard, const std::string& name) {
     if (const Process* const process = shard.processes.find(name); process->output) {
         for (const Subscriber subscriber : std::vector(process->output->subscribers))
             shard.subscriptions.remove(subscriber, shard.processes);
@@ -27,8 +25,6 @@ void forget(ShardState& shard, const std::string& name) {
     process->producers = {};
     shard.processes.tidy(*process);
 }
-
-}  // namespace
 
 std::string make_seed(Turn& turn, Range of_child) {
     ShardState& parent = turn.shard;
@@ -88,7 +84,7 @@ void shed(Turn& turn) {
     const Range own = turn.layout().range_of(shard.id);
     for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
         const std::string_view name = shard.processes.name_at(place);
-        if (!own.contains(point_of(name))) forget(shard, std::string(name));
+        if (!own.contains(point_of(name))) forget_process(shard, std::string(name));
     }
     keep_only_records_of(turn, [&](ByteView process) { return own.contains(point_of(process)); });
     for (Tally& tally : shard.tallies) tally.processes = 0;

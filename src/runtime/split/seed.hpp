@@ -10,5 +10,7 @@ std::string make_seed(Turn& turn, Range of_child);
 // Into a shard that has run nothing. Throws as `load_snapshot` does.
 void plant_seed(Turn& turn, const std::string& seed);
 void shed(Turn& turn);
+// Tells nobody, since the process lives on in the other half, or has never run here.
+void forget_process(ShardState& shard, const std::string& name);
 
 }  // namespace tandem::runtime

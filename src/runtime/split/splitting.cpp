@@ -44,6 +44,8 @@ void fork(Turn& turn, ShardId child) {
 
 void begin_to_own(Turn& turn) {
     const Layout& layout = turn.layout();
+    if (turn.shard.id < layout.first_count() || turn.shard.id >= layout.size())
+        throw std::runtime_error("a split does not name this shard as its child");
     turn.shard.taken.note(layout.splits()[turn.shard.id - layout.first_count()].parent, last_seed_number);
     turn.has_inherited = true;
 }

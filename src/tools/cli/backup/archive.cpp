@@ -67,7 +67,8 @@ std::optional<Manifest> Archive::earlier_manifest() const {
         throw std::runtime_error(fmt::format("the backup in {} is of format {}, and this version reads format {}",
                                              folder_.string(), file->format, backup_format));
     }
-    return wire::decode<Manifest>(file->manifest);
+    const auto manifest = wire::decode<Manifest>(file->manifest);
+    return manifest && manifest->ranges.size() == manifest->shards.size() ? manifest : std::nullopt;
 }
 
 Manifest Archive::manifest() const {
@@ -80,6 +81,7 @@ Manifest Archive::manifest() const {
 bool Archive::read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const {
     try {
         if (const fs::path file = pack_file(extent.pack); !pack || pack->path() != file) pack.emplace(file, O_RDONLY);
+        if (extent.size > pack->size()) return false;
         bytes.resize(extent.size);
         return pack->read_at(extent.offset, bytes) == extent.size && wire::Fixed64{hash64(bytes)} == extent.checksum;
     } catch (const std::system_error& error) {
