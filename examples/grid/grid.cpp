@@ -191,7 +191,7 @@ struct Substation {
 
     void on(tandem::Context& ctx, const Backfill& backfill) { history.backfill(backfill.samples, ctx.random()); }
 
-    // Substations come last, so the reply of one shows that its whole shard has had the notice.
+    // Only substations reply. They are spread evenly among the others, and each comes after those in its turn.
     static void on(tandem::Context& ctx, const Announce& /*announce*/) {
         for (const char* const prefix : {"meter/", "feeder/", "substation/"}) ctx.broadcast(prefix, Notice{});
     }

@@ -28,8 +28,9 @@ struct Announce {
     std::string prefix;
     std::uint32_t houses = 0;
     std::uint32_t times = 0;
+    std::uint32_t longest_pause_ms = 20;
 };
-TANDEM_FIELDS(Announce, prefix, houses, times)
+TANDEM_FIELDS(Announce, prefix, houses, times, longest_pause_ms)
 
 // Sends `burst` notes to some of the first `houses`, so many times.
 struct Chat {
@@ -49,8 +50,9 @@ TANDEM_FIELDS(Close, times, waits_for_delivery, as_of)
 
 struct News {
     std::uint64_t number = 0;
+    tandem::Time sent;
 };
-TANDEM_FIELDS(News, number)
+TANDEM_FIELDS(News, number, sent)
 
 struct Note {
     std::uint64_t latest_news = 0;
@@ -86,10 +88,12 @@ struct House {
     static void on(tandem::Context& /*ctx*/, const Trip& /*trip*/) { throw std::runtime_error("tripped"); }
 
     void on(tandem::Context& ctx, const Announce& announce) {
-        ctx.broadcast(announce.prefix, News{++announced});
+        ctx.broadcast(announce.prefix, News{++announced, ctx.now()});
         if (announce.houses != 0) send_note(ctx, announce.houses);
         if (announce.times <= 1) return;
-        ctx.after(milliseconds(ctx.random() % 20), Announce{announce.prefix, announce.houses, announce.times - 1});
+        Announce next = announce;
+        --next.times;
+        ctx.after(milliseconds(ctx.random() % announce.longest_pause_ms), next);
     }
     void on(tandem::Context& ctx, const Chat& chat) {
         for (std::uint32_t note = 0; note < chat.burst; ++note) send_note(ctx, chat.houses);
@@ -110,6 +114,7 @@ struct House {
 
     void on(tandem::Context& ctx, const News& news) {
         if (news.number != ++heard[std::string(ctx.sender())]) ++out_of_order;
+        if (news.sent < closed) ++after_closing;
     }
     void on(tandem::Context& ctx, const Note& note) {
         ++notes;

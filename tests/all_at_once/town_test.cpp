@@ -55,6 +55,34 @@ TEST(Broadcast, ReachesEachLiveProcessUnderItsPrefixOnceThroughASplitAndAKill) {
                 testing::HasSubstr("a prefix is a type of process, a slash"));
 }
 
+TEST(Broadcast, ThatIsBeingSpreadOutIsWholeInABackup) {
+    constexpr std::size_t many = 2000;
+    constexpr int times = 30;
+    const TempFolder folder;
+    const std::string backup = folder.path() / "backup";
+    {
+        TestCluster cluster({.module = TOWN, .boxes = 3, .shards = 3});
+        std::string batch;
+        for (std::size_t house = 0; house < many; ++house)
+            batch +=
+                fmt::format(R"({{"to":"house/{}","type":"MoveIn","producer":"p","seq":1,"body":{{}}}}{})", house, "\n");
+        ASSERT_TRUE(cluster.client().call({"POST", "/v1/inputs", batch}, patience).ok());
+        cluster.send("house/0", "Announce",
+                     fmt::format(R"({{"prefix":"house/","times":{},"longest_pause_ms":200}})", times));
+        EXPECT_THAT(cluster.tandem({"backup", "--to", backup}), prints());
+    }
+    TestCluster restored({.module = TOWN, .boxes = 3, .shards = 5});
+    EXPECT_THAT(restored.tandem({"restore", "--from", backup}), prints());
+    EXPECT_THAT(restored.tandem({"release"}), prints());
+    const std::string whole = fmt::format(R"({{"heard":{{"house/0":{}}},"out_of_order":0}})", times);
+    EXPECT_TRUE(eventually([&] {
+        const std::string lines = restored.tandem({"export", "--fields", "heard,out_of_order"}).out;
+        std::size_t count = 0;
+        for (std::size_t at = lines.find(whole); at != std::string::npos; at = lines.find(whole, at + 1)) ++count;
+        return count == many;
+    }));
+}
+
 TEST(Deadline, NothingSentBeforeOneComesAfterItThroughASplitAndAKill) {
     TestCluster cluster({.module = TOWN, .shards = 3});
     tell_all(cluster, "Chat", fmt::format(R"({{"houses":{},"times":100000}})", houses));

@@ -8,15 +8,13 @@ namespace {
 using town::House;
 using town::house_name;
 
-constexpr std::uint32_t houses = 40;
-
 Options town_options(int seed) {
     static const std::shared_ptr<const Module> module = Module::linked(&module_entry<&town::define>);
     return {.seed = static_cast<std::uint64_t>(seed), .boxes = 5, .shards = 4, .module = module};
 }
 
 struct Town : testing::TestWithParam<int> {
-    Town() {
+    explicit Town(std::uint32_t houses = 40) : houses(houses) {
         settle();
         tell_all(town::MoveIn{});
     }
@@ -77,11 +75,11 @@ struct Town : testing::TestWithParam<int> {
         std::vector<House> all(houses);
         for (std::uint32_t number = 0; number < houses; ++number) {
             const std::string name = house_name(number);
-            client.call(cluster.shard_of(name), request::Read{name}, [&](const answer::Any& answer) {
+            client.call(cluster.shard_of(name), request::Read{name}, [&, number](const answer::Any& answer) {
                 EXPECT_TRUE(decode_value(std::get<answer::State>(answer).state, all[number]));
             });
-            await_answers();
         }
+        await_answers();
         return all;
     }
     std::uint64_t total(std::uint64_t House::*count) {
@@ -90,6 +88,7 @@ struct Town : testing::TestWithParam<int> {
         return sum;
     }
 
+    const std::uint32_t houses;
     Cluster cluster{town_options(GetParam())};
     Client& client = cluster.add_client("mayor");
 };
@@ -187,7 +186,35 @@ TEST_P(Town, ATableOfAnotherTypeOrTooLargeIsRefused) {
     EXPECT_THAT(set_edition(1, 2U << 20U), testing::Optional(testing::HasSubstr("over the limit of 1 MiB")));
 }
 
+// So many that shards spread a broadcast out.
+struct City : Town {
+    City() : Town(3000) {}
+};
+
+TEST_P(City, ABroadcastIsSpreadOverHalfASecond) {
+    tell(0, town::Announce{"house/", 0, 1});
+    cluster.run_for(200ms);
+    const auto has_heard = [](const House& house) { return !house.heard.empty(); };
+    EXPECT_THAT(std::ranges::count_if(read_all(), has_heard), testing::AllOf(testing::Gt(0), testing::Lt(houses)));
+    cluster.run_for(400ms);
+    EXPECT_EQ(std::ranges::count_if(read_all(), has_heard), houses);
+}
+
+TEST_P(City, SpreadBroadcastsKeepTheirOrderWithNotesAndDeadlines) {
+    constexpr std::uint32_t times = 30;
+    tell(0, town::Announce{"house/", houses, times, 200});
+    tell(0, town::Chat{houses, 300, 10});
+    for (std::uint32_t house = 100; house < 200; ++house) tell(house, town::Close{5});
+    schedule_faults();
+    outlast_faults();
+    for (const House& house : read_all())
+        ASSERT_THAT(house.heard, testing::ElementsAre(std::pair(house_name(0), times)));
+    EXPECT_EQ(total(&House::out_of_order) + total(&House::after_closing), 0);
+    EXPECT_EQ(total(&House::closings), 100 * 5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Town, testing::Range(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, City, testing::Range(1, 5));
 
 }  // namespace
 }  // namespace tandem::sim

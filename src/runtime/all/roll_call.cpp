@@ -72,7 +72,8 @@ void on_present(Turn& turn, const letter::Present& answer) {
     call.earliest_answer = std::min(call.earliest_answer, answer.now);
     if (call.missing_points != 0 || call.missing_authors != 0) return;
     call.unfinished = 0;
-    call.delivered_before = std::max(call.delivered_before, call.earliest_answer);
+    call.delivered_before =
+        std::max(call.delivered_before, std::min(call.earliest_answer, handed_out_before(turn.shard)));
     release_deadlines(turn.shard);
     advance_table_change(turn);
 }

@@ -68,6 +68,11 @@ void Cuts::end_entry(ByteView sends) {
     }
 }
 
+bool Cuts::awaits_backup_cut(const ShardState& shard) {
+    const auto is_awaited = [](const Cut& cut) { return cut.is_backup && cut.phase == Phase::open; };
+    return shard.cuts && std::ranges::any_of(shard.cuts->cuts_, is_awaited);
+}
+
 void Cuts::end_unsealed() {
     for (Cut& cut : cuts_) {
         if (cut.phase < Phase::sealed) end(cut);
@@ -104,6 +109,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     }
     cuts.push_back(
         {{open.cut, is_backup, Phase::open, shard.now + cut_lease}, std::make_unique<Image>(shard, open.contents)});
+    if (is_backup) finish_broadcasts(turn);
     turn.answer(client, answer::Done{});
 }
 

@@ -36,6 +36,9 @@ public:
     // With the entry's frames of output::Send.
     void end_entry(ByteView sends);
 
+    // A backup has no place for a broadcast that is half handed out, so none may be while this holds.
+    [[nodiscard]] static bool awaits_backup_cut(const ShardState& shard);
+
     // For a split. A sealed cut outlasts one, since it saves each process before that leaves.
     void end_unsealed();
 

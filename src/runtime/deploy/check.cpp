@@ -28,6 +28,10 @@ void for_each_message_on_its_way(const ShardState& shard, const auto& visit) {
     shard.outbox.append_unconfirmed(sends);
     for_each_send(sends.view(), [&](const output::Send& send) { visit_letters(Parcel::open(send.payload).letters); });
     visit_letters(shard.local.letters.view());
+    if (shard.broadcasts) {
+        for (const Broadcasts::Pending& broadcast : shard.broadcasts->pending)
+            visit(letter::Message{broadcast.prefix, broadcast.from, broadcast.message});
+    }
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
         const Process* const author = shard.processes.awake_at(place);
         if (author == nullptr || !author->ties) continue;

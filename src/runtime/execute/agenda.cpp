@@ -12,6 +12,7 @@ struct Agenda {
     std::optional<TimerKey> last_timer;  // A process whose earliest timer comes after this waits for a later Tick.
     std::vector<ByteView> backlogs;      // These processes share one Tick's steps and bytes.
     bool calls_roll = false;
+    std::optional<WallTime> last_broadcast;  // Those that arrived by then are finished.
 };
 
 // They are all chosen first, so that a timer which sets another cannot keep the Tick going.
@@ -40,6 +41,7 @@ void run_agenda(Turn& turn, ByteView encoded) {
     if (!agenda) throw std::runtime_error("a Tick is malformed");
     ++turn.logged_runs;
     if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
+    if (turn.shard.broadcasts) step_broadcasts(turn, agenda->last_broadcast);
     if (turn.shard.roll_call) spread_table(turn);
     if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
     for (const ByteView process : agenda->backlogs) {
@@ -80,7 +82,9 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     }
     if (!agenda.backlogs.empty()) last_named_ = agenda.backlogs.back();
     agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= std::max(at, shard.now);
-    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll) wire::put(out, agenda);
+    if (shard.broadcasts) agenda.last_broadcast = latest_small_broadcast(shard);
+    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast)
+        wire::put(out, agenda);
 }
 
 void forget_finished_backlogs(ShardState& shard) {

@@ -19,6 +19,7 @@ public:
     [[nodiscard]] static WallTime next_work(ShardState& shard) {
         if (shard.hold) return WallTime::max();
         WallTime next = shard.timers.next_due();
+        if (shard.broadcasts) next = std::min(next, next_broadcast_step(shard));
         if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));
         return shard.awaiting_tick.empty() ? next : std::min(next, next_backlog(shard));
     }

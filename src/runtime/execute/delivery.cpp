@@ -303,6 +303,8 @@ void receive_message(Turn& turn, const letter::Message& message) {
 void receive_parcel(Turn& turn, ByteView parcel) {
     for (wire::Reader letters(Parcel::open(parcel).letters); !letters.done();) {
         read_letter(letters, [&](const auto& letter) {
+            if (turn.shard.broadcasts) [[unlikely]]
+                catch_up_on_broadcasts(turn, letter.from, letter.to);
             begin_logged_run(turn, weight_of(letter));
             receive(turn, letter);
             finish_run(turn, letter.to);

@@ -325,6 +325,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     Cuts::save(shard, out);
     save_splitting(shard, out);
     save_consumers(shard, out);
+    save_broadcasts(shard, out);
     save_roll_call(shard, out);
     save_shared_tables(shard, out);
     wire::put(out, shard.protocol);
@@ -367,6 +368,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
         Cuts::load(shard, in);
         load_splitting(shard, in, workspace);
         load_consumers(shard, layers, in, workspace.spill);
+        load_broadcasts(shard, in);
         load_roll_call(shard, in);
         load_shared_tables(shard, in, workspace);
         shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.

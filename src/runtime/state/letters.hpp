@@ -97,6 +97,7 @@ struct Broadcast {
     Points points;
     ByteView prefix;
     ByteView message;
+    WallTime sent;
 
     [[nodiscard]] bool is_for_own_group() const { return !to.empty(); }
 };
@@ -149,7 +150,7 @@ std::size_t weight_of(const Letter& letter) {
     std::size_t weight = framing + letter.to.size() + letter.from.size();
     if constexpr (std::is_same_v<Letter, letter::Message>) weight += letter.message.size();
     if constexpr (std::is_same_v<Letter, letter::Broadcast>)
-        weight += sizeof letter.points + letter.prefix.size() + letter.message.size();
+        weight += sizeof letter.points + sizeof letter.sent + letter.prefix.size() + letter.message.size();
     return weight;
 }
 

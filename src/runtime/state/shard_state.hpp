@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "runtime/all/broadcasts.hpp"
 #include "runtime/all/roll_call.hpp"
 #include "runtime/all/tables.hpp"
 #include "runtime/consume/consumers.hpp"
@@ -49,6 +50,7 @@ struct ShardState {
     std::unique_ptr<Hold> hold;  // Set from the start of a restore until the release.
     std::unique_ptr<Splitting> splitting;
     std::unique_ptr<Consumers> consumers;  // Null while there are none.
+    std::unique_ptr<Broadcasts> broadcasts;
     std::unique_ptr<RollCall> roll_call;
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
