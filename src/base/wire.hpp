@@ -154,7 +154,8 @@ public:
             if (count > rest().size() || count > value.max_size()) return fail();
             for (std::uint64_t i = 0; i < count && ok_; ++i) read(value.emplace_back());
         } else if constexpr (Optional<T>) {
-            if (get<bool>()) read(value.emplace());
+            // Clang may take a nested struct with initialisers to have no default constructor.
+            if (get<bool>()) read(value.emplace(typename T::value_type{}));
         } else if constexpr (Span<T>) {
             value = T(get<typename T::rep>());
         } else if constexpr (Moment<T>) {

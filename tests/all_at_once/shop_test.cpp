@@ -27,6 +27,10 @@ TEST_F(Prices, HaveTheirDefaultsUntilSetAndSurviveBadInput) {
     EXPECT_THAT(set(""), fails_with("Prices"));
     EXPECT_THAT(cluster.tandem({"table", "set", "prices", "no-such.json"}), fails_with("no-such.json"));
     EXPECT_THAT(cluster.tandem({"table", "get", "prizes"}), fails_with("the module has: prices"));
+    const Outcome token = cluster.tandem({"token", "create", "clerk", "--role", "send", "--json"});
+    const std::string secret(token.json().at("token").as_string());
+    EXPECT_TRUE(eventually([&] { return cluster.tandem({"--token", secret, "table", "get", "prices"}).status == 0; }));
+    EXPECT_EQ(cluster.tandem({"--token", secret, "table", "set", "prices", "-"}, "{}").status, 1);
     expect_all_to_see(R"({"bread":2,"milk":5})");
 }
 

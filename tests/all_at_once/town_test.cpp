@@ -96,6 +96,7 @@ TEST(Table, SwitchesWithoutGoingBackThroughASplitAndAKill) {
     TestCluster cluster({.module = TOWN, .shards = 3});
     tell_all(cluster, "Chat", fmt::format(R"({{"houses":{},"times":100000}})", houses));
     EXPECT_THAT(set_edition(cluster, 1, 1'000'000), prints("version 1 of prices"));
+    EXPECT_THAT(set_edition(cluster, 1, 2'000'000), fails_with("over the limit of 1 MiB"));
     std::jthread operator_at_work([&] {
         for (int edition = 2; edition <= 20; ++edition) EXPECT_THAT(set_edition(cluster, edition), prints());
     });

@@ -22,6 +22,22 @@ std::string unconfirmed_of(const Outbox& outbox) {
     return std::string(sends.view());
 }
 
+TEST(Outbox, ABroadcastThatLagsIsChargedToItsAuthorUntilBothHalvesOfASplitHaveIt) {
+    const Layout before(1);
+    const Layout after(1, {{0, Point{1} << 31U}});
+    Spill spill;
+    Outbox outbox;
+    outbox.add(letter::Broadcast{{}, "worker/author", letter::Points::of(all_points), "worker/", "news"});
+    const SendNumber number = outbox.closing_number();
+    outbox.close_entry({&before, limits::parcel_bytes}, nullptr);
+
+    const std::int64_t once = outbox.confirm({number, {{0, number}}}, {}, spill).at("worker/author").bytes;
+    EXPECT_GT(once, 0);
+    EXPECT_EQ(outbox.readdress(before, after, spill, nullptr).at("worker/author").bytes, once);
+    EXPECT_EQ(outbox.confirm({number, {{1, number}}}, {}, spill).at("worker/author").bytes, -once);
+    EXPECT_EQ(outbox.confirm({number}, {}, spill).at("worker/author").bytes, -once);
+}
+
 TEST(Outbox, PacksOneParcelForEachShardWithItsLettersInOrder) {
     for (const std::uint32_t shards : {1U, 2U, 256U, 257U, 65'536U}) {
         for (const int count : {3, 2000}) {
