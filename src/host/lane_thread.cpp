@@ -23,6 +23,12 @@ NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
     return static_cast<NodeId>((config.nodes + config.lanes - 1 - lane) / config.lanes);
 }
 
+// Half of its cores, so that the rest are free for the nodes that have caught up.
+std::size_t replays_of_lane(const BoxConfig& config) {
+    const std::size_t cores = config.cpus.empty() ? std::thread::hardware_concurrency() : config.cpus.size();
+    return std::max<std::size_t>(1, cores / config.lanes / 2);
+}
+
 }  // namespace
 
 LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem::path& data, net::Listener& listener,
@@ -37,7 +43,7 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
       nodes_(nodes_of_lane(config, id)),
-      lane_({config.self, id}, nodes_of_lane(config, id), *this, store_),
+      lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, {.replays_at_once = replays_of_lane(config)}),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {
     poller_.watch(log_links_.fd(), from_log_links);
     poller_.watch(bulk_links_.fd(), from_bulk_links);

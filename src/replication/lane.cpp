@@ -8,6 +8,7 @@
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/membership.hpp"
+#include "replication/repair/loading.hpp"
 #include "replication/seating.hpp"
 
 namespace tandem {
@@ -52,7 +53,7 @@ void Lane::sweep() {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());
     }
-    lane_.has_election = true;
+    lane_.has_election = lane_.has_loading = true;
     start_fetches();
 }
 
@@ -73,6 +74,7 @@ void Lane::tend_roles() {
 
 void Lane::end_turn(Entries entries) {
     if (lane_.now >= sweep_at_) sweep();
+    if (lane_.has_loading) pace_loading(lane_, memberships_);
     if (lane_.has_election || lane_.now >= tend_at_ ||
         (tend_at_ == Instant::max() && lane_.peers.misses_any(lane_.now)))
         tend_roles();
@@ -131,7 +133,7 @@ Membership* Lane::touch(ShardId shard) {
 }
 
 Instant Lane::next_turn() const {
-    if (!lane_.to_self.empty() || !open_.empty() || lane_.has_election) return lane_.now;
+    if (!lane_.to_self.empty() || !open_.empty() || lane_.has_election || lane_.has_loading) return lane_.now;
     const Instant due = std::min({sweep_at_, tend_at_, lane_.peers.next_due(lane_.now)});
     if (lane_.alarms.empty()) return due;
     return lane_.now + std::min(due - lane_.now, lane_.alarms.top().first - lane_.wall);
@@ -357,7 +359,7 @@ void Lane::on_snapshot_saved(ShardId shard, Position position) {
 
 void Lane::on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) {
     uploads_.on_read(ticket, holdings);
-    if (Membership* membership = touch(shard)) membership->replica.on_read(ticket, holdings);
+    if (Membership* membership = touch(shard)) membership->replica.on_read(ticket, std::move(holdings));
     lane_.has_election = true;
 }
 

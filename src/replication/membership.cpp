@@ -282,7 +282,7 @@ void Membership::sweep() {
 
 Duration Membership::node_lag() const {
     if (replica.state() != Replica::State::live) return {};
-    return std::max(replica.lag(), primary ? primary->lead_lag() : Duration{});
+    return std::max(replica.is_node_busy() ? replica.lag() : Duration{}, primary ? primary->lead_lag() : Duration{});
 }
 
 void Membership::add_to(LaneReport& report) const {

@@ -1,4 +1,5 @@
 // A box that returns with its disk, and has missed more of the log than the others keep in memory.
+#include "simulation/expect_rare_path.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -58,6 +59,24 @@ TEST(ReturningCopy, IsSentOnlyTheProcessesThatChanged) {
 
 TEST(ReturningCopy, IsSentEverythingIfItsOwnSnapshotCannotBeLoaded) {
     for (std::uint64_t seed = 1; seed <= 3; ++seed) EXPECT_GT(bytes_for_returning_box(seed, true), cells * ballast);
+}
+
+// With pieces of one entry, every load spans many turns.
+TEST(ReturningCopy, LoadsInPiecesAndLosesNothing) {
+    Options options = with_boxes(4, 1);
+    options.lane_tuning.load_bytes = 1;
+    options.lane_tuning.replays_at_once = 1;
+    Story story(options);
+    const ExpectRarePath paced("a replay goes in pieces");
+    story.cluster.run_for(1s);
+    const BoxId away = story.member(1);
+    for (const Duration alive : {Duration(60ms), Duration(3s)}) {
+        story.cluster.crash(away);
+        story.cluster.run_for(200ms);
+        story.cluster.start(away);
+        story.cluster.run_for(alive);
+    }
+    story.finish();
 }
 
 }  // namespace

@@ -40,6 +40,8 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(lane.least_patience, 5ms);
     sometimes(lane.kept_bytes, random.one_of<std::size_t>({0, 2000}));
 
+    if (lane.chunk_bytes == 2048) lane.load_bytes = 2048;
+
     sometimes(lane.probe_after, 10ms);
     sometimes(lane.channel_probe_after, 20ms);
     sometimes(lane.confirmed_interval, 25ms);

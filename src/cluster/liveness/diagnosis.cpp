@@ -41,10 +41,6 @@ bool is_relied_on(const Map& map, BoxId box) {
     });
 }
 
-bool leads_a_shard(const Map& map, BoxId box) {
-    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) { return plan.primary() == box; });
-}
-
 bool has_returned(const Box& before, const Box& after) {
     const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
     return restarted || (after.serves() && !before.serves() && after.strikes > 0);
@@ -87,9 +83,6 @@ void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
         if (known && before->boxes[box].serves() && map.boxes[box].is_set_aside()) witness_of(box).set_aside = now;
         // Its probation begins now, even if this box had seen nothing wrong with it.
         if (known && before->boxes[box].serves() && !map.boxes[box].serves()) witness_of(box).well_since = far_ahead;
-        if (known && before->boxes[box].incarnation != 0 &&
-            before->boxes[box].incarnation != map.boxes[box].incarnation)
-            witness_of(box).restarted = now;
         // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
     }
@@ -269,14 +262,6 @@ void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, In
 
 void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
     std::vector<Trouble> troubles = find_troubles(map, conditions, now);
-    // A lane stalls while it loads its journal. That delays no shard until one needs it, and a verdict would not cure
-    // it.
-    for (const BoxId box : roster_.boxes()) {
-        const bool is_loading = now - witnesses_[box].restarted < tuning_.longest_stall;
-        if (!is_loading || leads_a_shard(map, box) || is_relied_on(map, box)) continue;
-        std::erase_if(troubles,
-                      [&](const Trouble& each) { return each.involves(box) && each.fault != BoxFault::stuck_disk; });
-    }
     learn_stall_limit(troubles, now);
     excuse_takers(map, troubles, now);
     for (std::size_t taken = 0; taken < faulty_at_once; ++taken) {

@@ -53,7 +53,6 @@ private:
         Instant set_aside = long_ago;
         Instant excused = long_ago;  // When a stall of it was last put down to a copy.
         Instant returned = long_ago;
-        Instant restarted = long_ago;
         bool is_down = false;
         std::optional<BoxId> other_end;  // Of the link for which it was last blamed, if no other link was stalled.
     };

@@ -13,7 +13,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<BlockHeader>);
 
 constexpr std::uint32_t block_magic = 0x4D444E54;       // "TNDM"
-constexpr std::uint32_t compressed_magic = 0x5A444E54;  // "TNDZ"
+constexpr std::uint32_t compressed_magic = 0x5A444E54;  // "TNDZ", which only 0.4.0 wrote.
 constexpr std::size_t largest_compressed = std::size_t{64} << 20U;
 using PlainLength = std::uint32_t;
 
@@ -27,14 +27,6 @@ BlockHeader header_of(ByteView bytes) {
     return header;
 }
 
-void seal(Pages& block, std::uint32_t magic, BlockPlace place, WriteNumber write) {
-    BlockHeader header{0, magic, disk_format, place, write, block.size() - sizeof header};
-    std::memcpy(block.data(), &header, sizeof header);
-    header.checksum = checksum_of(block.view());
-    std::memcpy(block.data(), &header, sizeof header);
-    block.pad();
-}
-
 }  // namespace
 
 void begin_block(Pages& block) {
@@ -43,28 +35,11 @@ void begin_block(Pages& block) {
 }
 
 void seal_block(Pages& block, BlockPlace place, WriteNumber write) {
-    seal(block, block_magic, place, write);
-}
-
-bool seal_compressed(const Pages& block, Pages& packed, BlockPlace place, WriteNumber write) {
-    if (block.size() <= page_bytes || block.size() > largest_compressed) return false;
-    constexpr std::size_t prefix = sizeof(BlockHeader) + sizeof(PlainLength);
-    const ByteView plain = block.view().substr(sizeof(BlockHeader));
-    packed.resize(whole_pages(block.size()) - page_bytes);
-    const int size = LZ4_compress_default(plain.data(), packed.data() + prefix, static_cast<int>(plain.size()),
-                                          static_cast<int>(packed.size() - prefix));
-    if (size == 0) return false;
-    const auto length = static_cast<PlainLength>(plain.size());
-    std::memcpy(packed.data() + sizeof(BlockHeader), &length, sizeof length);
-    packed.resize(prefix + static_cast<std::size_t>(size));
-    seal(packed, compressed_magic, place, write);
-    return true;
-}
-
-void seal_smallest(Pages& block, Pages& sealed, BlockPlace place, WriteNumber write) {
-    if (seal_compressed(block, sealed, place, write)) return;
-    std::swap(block, sealed);
-    seal_block(sealed, place, write);
+    BlockHeader header{0, block_magic, disk_format, place, write, block.size() - sizeof header};
+    std::memcpy(block.data(), &header, sizeof header);
+    header.checksum = checksum_of(block.view());
+    std::memcpy(block.data(), &header, sizeof header);
+    block.pad();
 }
 
 ByteView plain_payload(const Block& block, Buffer& scratch) {

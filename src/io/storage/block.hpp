@@ -43,11 +43,6 @@ struct Block {
 void begin_block(Pages& block);
 void seal_block(Pages& block, BlockPlace place, WriteNumber write = 0);
 
-// Begins `packed` with the payload of `block`, compressed, and seals it. False, with neither changed in any way that
-// matters, if that would save no page.
-bool seal_compressed(const Pages& block, Pages& packed, BlockPlace place, WriteNumber write);
-// Leaves the sealed block in `sealed`, compressed if that is smaller. `block` must then be begun again.
-void seal_smallest(Pages& block, Pages& sealed, BlockPlace place, WriteNumber write = 0);
 // The payload as it was appended, which may lie in `scratch`. Empty if it cannot be decompressed.
 ByteView plain_payload(const Block& block, Buffer& scratch);
 

@@ -20,6 +20,10 @@ constexpr std::uint64_t largest_segment = std::uint64_t{16} << 20U;
 constexpr std::uint64_t segments_in_journal = 16;
 // Of snapshots that are read together. After a blackout every shard is asked for, and they must not all be in memory.
 constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{16} << 20U;
+// Later reads must scan the whole journal, so more of them share one scan.
+constexpr std::uint64_t most_bytes_in_scan = std::uint64_t{256} << 20U;
+// It serves the reads that follow a start. After 30 s the kernel would write it back, in front of the journal.
+constexpr std::chrono::seconds life_of_sorted_copy{20};
 constexpr std::uint32_t first_format_with_high_water = 3;
 
 os::File open_folder(const Folder& folder) {
@@ -66,6 +70,8 @@ public:
         // After the first high-water mark, which the format promises. Before any entry, which an earlier version would
         // take for damage if it did not refuse the folder.
         folder_.claim();
+        keeper_.post(os::give_way);
+        reader_.post(os::give_way);
         survey();
         begin_segment();
     }
@@ -200,6 +206,10 @@ private:
         if (batches_in_flight_ == 0 && surveyed_) dispatch_reads();
         advance_copy();
         retire_segments();
+        if (has_sorted_copy_ && surveyed_ && batches_in_flight_ == 0 && steady_now() >= sorted_until_) {
+            has_sorted_copy_ = false;
+            reader_.post([this] { finder_.forget_sorted(); });
+        }
     }
 
     // Until it ends, nobody knows which shards need the inherited segments, and they all stay.
@@ -242,7 +252,8 @@ private:
         if (reads_.empty()) return;
         const auto batch = std::make_shared<ReadBatch>();
         std::map<Serial, Extent> extents;
-        for (std::uint64_t bytes = 0; !reads_.empty() && bytes < most_bytes_in_batch; reads_.pop_front()) {
+        const std::uint64_t most_bytes = has_sorted_copy_ ? most_bytes_in_batch : most_bytes_in_scan;
+        for (std::uint64_t bytes = 0; !reads_.empty() && bytes < most_bytes; reads_.pop_front()) {
             const Read& read = batch->reads.emplace_back(std::move(reads_.front()));
             bytes += tips_.of(read.shard).outline.bytes;
             batch->selection.shards[read.shard].first_write = read.first_write;
@@ -385,6 +396,8 @@ private:
     Retention retention_;
     std::map<Serial, Lease> segments_;
     bool surveyed_ = false;
+    bool has_sorted_copy_ = true;  // Of the inherited segments.
+    Instant sorted_until_ = steady_now() + life_of_sorted_copy;
     ByShard<WriteNumber> first_write_;  // Since the shard was last dropped.
     SnapshotTips tips_;
     DueSnapshots due_{std::random_device{}()};

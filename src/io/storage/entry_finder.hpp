@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "base/os/priority.hpp"
 #include "base/os/worker.hpp"
 #include "io/storage/snapshot_files.hpp"
 #include "io/storage/sorted_segment.hpp"
@@ -16,7 +17,9 @@ namespace tandem::storage {
 // Every call but the constructor blocks.
 class EntryFinder {
 public:
-    explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {}
+    explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {
+        for (os::Worker& scanner : scanners_) scanner.post(os::give_way);
+    }
 
     // The first call.
     Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotOutline>& snapshots);
@@ -24,6 +27,10 @@ public:
     ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
     // No read will name that segment again.
     void forget(Serial segment) { inherited_.erase(segment); }
+    // Further reads scan the segments themselves.
+    void forget_sorted() {
+        for (auto& [serial, segment] : inherited_) segment.sorted.reset();
+    }
 
 private:
     struct Inherited {

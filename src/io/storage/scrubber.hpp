@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/os/priority.hpp"
 #include "base/os/worker.hpp"
 #include "io/storage/disk_store.hpp"
 #include "io/storage/scan.hpp"
@@ -17,7 +18,7 @@ class Scrubber {
 public:
     using Answer = std::function<void(bool is_sound)>;
 
-    Scrubber(Folder folder, ScrubbingPace pace) : folder_(std::move(folder)), pace_(pace) {}
+    Scrubber(Folder folder, ScrubbingPace pace) : folder_(std::move(folder)), pace_(pace) { worker_.post(os::give_way); }
     Scrubber(const Scrubber&) = delete;
     Scrubber& operator=(const Scrubber&) = delete;
     ~Scrubber();

@@ -52,6 +52,9 @@ public:
         return bytes_.view().substr(end_of(after), end_of(through) - end_of(after));
     }
 
+    // With room to spare, so that no later append has to move them all.
+    void reserve(std::size_t bytes) { bytes_.reserve(2 * bytes); }
+
     void append(const Entry& entry, ByteView bytes, WriteNumber write) {
         TANDEM_CHECK(entry.position.index == last() + 1);
         bytes_.append(bytes);

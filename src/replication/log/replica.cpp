@@ -25,27 +25,43 @@ Replica::Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_fi
 }
 
 // Only the snapshot is known to be committed. The entries after it wait for a primary to say which of them stand.
-void Replica::open(const Holdings& holdings) {
+void Replica::open(Holdings holdings) {
     opening_ticket_ = 0;
     reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
     has_lost_entries_ = holdings.may_lack_entries;
     if (state_ != State::opening) return;
-    const Chain chain = longest_chain({&holdings, 1});
-    log_.start_after(chain.start);
-    load(chain.start, chain.snapshot.empty() ? nullptr : holdings.bin);
-    for (const ByteView bytes : chain.entries) remember(wire::Reader(bytes).get<Entry>(), bytes, 0);
+    stored_ = std::make_unique<Stored>(std::move(holdings));
+    stored_->chain = longest_chain({&stored_->holdings, 1});
+    log_.start_after(stored_->chain.start);
+    log_.reserve(stored_->holdings.entries.size());
+    lane_.has_loading = true;
+    if (stored_->holdings.entries.size() <= lane_.tuning.load_bytes) open_piece();
+}
+
+bool Replica::open_piece() {
+    if (state_ != State::opening || !stored_) return false;
+    auto& [holdings, chain, next] = *stored_;
+    for (std::size_t bytes = 0; next < chain.entries.size() && bytes < lane_.tuning.load_bytes; ++next) {
+        remember(wire::Reader(chain.entries[next]).get<Entry>(), chain.entries[next], 0);
+        bytes += chain.entries[next].size();
+    }
+    if (next < chain.entries.size()) return true;
     log_.note_synced(0);
+    load(chain.start, chain.snapshot.empty() ? nullptr : holdings.bin);
+    stored_.reset();
+    lane_.has_election = true;
+    return true;
 }
 
 std::optional<Position> Replica::reach() const {
-    if (opening_ticket_ != 0) return std::nullopt;
+    if (opening_ticket_ != 0 || state_ == State::opening) return std::nullopt;
     return std::max(reach_on_disk_, log_.last_position());
 }
 
 peer::Readiness Replica::readiness() const {
     if (state_ == State::opening) return peer::Readiness::opening;
     if (state_ != State::live || installing_) return peer::Readiness::unready;
-    const bool lags = lag() > lane_.tuning.lag_that_slows || fed_ < log_.base().index;
+    const bool lags = lag() > lane_.tuning.lag_that_slows || supplied() < log_.base().index;
     return lags ? peer::Readiness::behind : peer::Readiness::ready;
 }
 
@@ -53,6 +69,7 @@ void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
     if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
     lane_.figures.journal_bytes += bytes.size();
+    logged_since_piece_ += bytes.size();
     lane_.peers.on_work(lane_.now);
     remember(entry, bytes, write);
     if (ahead_) feed();
@@ -136,8 +153,8 @@ void Replica::trim() {
     if (state_ == State::reading) return;
     const Tuning& tuning = lane_.tuning;
     const LogIndex for_members = std::max(kept_after_, log_.first_within(tuning.kept_bytes));
-    const LogIndex for_node = std::max(state_ == State::live ? fed_ : LogIndex{},
-                                       log_.first_within(tuning.kept_bytes + tuning.tail_that_stops));
+    const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
+    const LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
     const LogIndex through = std::min({for_members, for_node, log_.committed(), log_.durable()});
     if (through > log_.base().index) log_.forget_through(through);
 }
@@ -154,7 +171,9 @@ void Replica::load(Position position, const BinPtr& snapshot) {
     state_ = State::live;
     trusts_own_snapshot_ = true;
     load_generation_ = ++lane_.last_generation;
-    loaded_at_ = fed_ = executed_ = position.index;
+    loaded_at_ = due_ = fed_ = executed_ = position.index;
+    is_replaying_ = true;
+    logged_since_piece_ = 0;
     awaited_.clear();
     Shelved shelved;
     if (snapshot && !snapshot->view().empty()) {
@@ -165,26 +184,51 @@ void Replica::load(Position position, const BinPtr& snapshot) {
 }
 
 void Replica::feed() {
-    if (state_ != State::live || (!ahead_ && lag() > lane_.tuning.lag_that_stops)) return;
-    if (fed_ < log_.base().index) {
+    if (state_ != State::live) return;
+    const bool is_stopped = !ahead_ && lag() > lane_.tuning.lag_that_stops;
+    if (supplied() < log_.base().index && !(is_stopped && is_node_busy())) {
         TANDEM_RARE("a late node is loaded again");
         return reload();
     }
-    for (const LogIndex limit = ahead_ ? log_.last() : std::min(log_.committed(), replayable_); fed_ < limit;
-         fed_ = fed_ + 1) {
-        lane_.order(node_, to_node::Execute{log_.between(fed_, fed_ + 1)});
-    }
-    if (executed_ >= fed_ || (!awaited_.empty() && awaited_.back().through == fed_)) return;
+    if (is_stopped) return;
+    due_ = std::max(due_, ahead_ ? log_.last() : std::min(log_.committed(), replayable_));
+    // A primary's node gets all at once, since the orders that follow must find it at the log's end.
+    is_replaying_ =
+        is_replaying_ && !ahead_ && (stored_ || log_.between(fed_, log_.last()).size() > lane_.tuning.load_bytes);
+    if (!is_replaying_) give_due();
+    lane_.has_loading |= awaits_piece();
+    if (executed_ >= due_ || (!awaited_.empty() && awaited_.back().through == due_)) return;
     if (awaited_.empty() || lane_.now - awaited_.back().since > lane_.tuning.lag_that_slows / 8) {
-        awaited_.push_back({fed_, lane_.now});
+        awaited_.push_back({due_, lane_.now});
     }
-    awaited_.back().through = fed_;
+    awaited_.back().through = due_;
+}
+
+void Replica::give_due(std::size_t most_bytes) {
+    for (std::size_t bytes = 0; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
+        const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
+        lane_.order(node_, to_node::Execute{entry});
+        bytes += entry.size();
+        if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();
+    }
+}
+
+bool Replica::awaits_piece() const {
+    return fed_ < due_ && state_ == State::live && !is_node_busy() && supplied() >= log_.base().index;
+}
+
+// A piece makes up for what was logged since the last, so that a replay always gains.
+void Replica::replay_piece() {
+    TANDEM_RARE("a replay goes in pieces");
+    last_piece_at_ = lane_.now;
+    give_due(lane_.tuning.load_bytes + std::exchange(logged_since_piece_, 0));
 }
 
 void Replica::forget_node() {
     ran_before_ = std::max(ran_before_, std::min(executed_, log_.committed()));
     load_generation_ = ++lane_.last_generation;
-    fed_ = executed_ = {};
+    due_ = fed_ = executed_ = {};
+    stored_.reset();
     awaited_.clear();
     fault_.reset();
     difference_.reset();
@@ -215,15 +259,19 @@ bool Replica::retry_what_ran_before() {
     return true;
 }
 
-void Replica::on_read(std::uint64_t ticket, const Holdings& holdings) {
-    if (ticket == opening_ticket_) return open(holdings);
+void Replica::on_read(std::uint64_t ticket, Holdings holdings) {
+    if (ticket == opening_ticket_) return open(std::move(holdings));
     if (state_ != State::reading || ticket != read_ticket_) return;
-    const bool snapshot_reaches_log = holdings.snapshot_position.index >= log_.base().index;
-    const auto chain = chain_to({&holdings, 1}, snapshot_reaches_log ? holdings.snapshot_position : log_.base());
+    auto stored = std::make_unique<Stored>(std::move(holdings));
+    Holdings& held = stored->holdings;
+    const bool snapshot_reaches_log = held.snapshot_position.index >= log_.base().index;
+    auto chain = chain_to({&held, 1}, snapshot_reaches_log ? held.snapshot_position : log_.base());
     if (!chain || chain->end.index > log_.committed()) return mark_damaged("its snapshot or journal is damaged");
-    load(chain->start, chain->snapshot.empty() ? nullptr : holdings.bin);
-    for (const ByteView entry : chain->entries) lane_.order(node_, to_node::Execute{entry});
-    fed_ = chain->end.index;
+    const BinPtr snapshot = std::move(held.bin);
+    load(chain->start, chain->snapshot.empty() ? nullptr : snapshot);
+    due_ = chain->end.index;
+    stored->chain = std::move(*chain);
+    if (fed_ < due_) stored_ = std::move(stored);
     feed();
     trim();
 }
@@ -240,6 +288,7 @@ void Replica::mark_damaged(std::string_view why) {
 
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
+    lane_.has_loading |= is_replaying_;
     const Duration took = lag();
     while (!awaited_.empty() && awaited_.front().through <= executed_) awaited_.pop_front();
     if (ahead_ || !awaited_.empty()) return;
@@ -318,6 +367,7 @@ void Replica::order_snapshot() {
     feed();
     if (state_ != State::live || std::exchange(snapshot_requested_, true)) return;
     is_copy_ordered_ = copy_wanted_.has_value();
+    if (is_copy_ordered_ && supplied() >= log_.base().index) give_due();  // An earlier state is of no use to a joiner.
     const bool to_save = snapshot_to_save_ && copy_wanted_.value_or(Position{}) == Position{};
     const Position extends = copy_wanted_.value_or(lane_.store.snapshot_to_extend(shard_));
     lane_.order(node_,

@@ -2,7 +2,9 @@
 // The node's state is only ever a cache of snapshot and log, so every doubt about it has one cure: load it again.
 #pragma once
 
+#include <limits>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -56,8 +58,9 @@ public:
     [[nodiscard]] LogIndex agreed_at() const { return agreed_at_; }
     // The last committed entry that parks a process, as far as this copy has seen.
     [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }
-    // About how long ago the node was given the oldest entry that it has not run.
+    // About how long ago the oldest entry that the node has not run fell due.
     [[nodiscard]] Duration lag() const { return awaited_.empty() ? Duration{} : lane_.now - awaited_.front().since; }
+    [[nodiscard]] bool is_node_busy() const { return executed_ < fed_; }
 
     // What an entry logged now would show.
     [[nodiscard]] WallTime time() const { return clock_.read(lane_.wall, lane_.now); }
@@ -84,12 +87,20 @@ public:
     void reload();
     // Gives up the state, and goes on logging.
     void mark_damaged(std::string_view why);
-    void on_read(std::uint64_t ticket, const Holdings& holdings);
+    void on_read(std::uint64_t ticket, Holdings holdings);
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);
     void on(const from_node::Differs& differs);
     void on(const from_node::Snapshot& snapshot);
     void on(const from_node::SnapshotDue& /*due*/) { lane_.store.note_snapshot_due(shard_); }
+
+    // Loading goes in pieces, which `pace_loading` shares out. This copies one from the disk's entries into the log,
+    // and is false if there is none to copy.
+    bool open_piece();
+    // Whether the node has run what it was given of a replay, and more is due.
+    [[nodiscard]] bool awaits_piece() const;
+    void replay_piece();
+    [[nodiscard]] Instant last_piece_at() const { return last_piece_at_; }
 
     // Snapshots. One that came from another box is saved and loaded.
     void install(const ShardSnapshot& snapshot);
@@ -105,7 +116,7 @@ public:
     bool retry_what_ran_before();
 
 private:
-    // Entries that the node was given at about the same time.
+    // Entries that fell due at about the same time.
     struct Awaited {
         LogIndex through{};
         Instant since;
@@ -117,15 +128,25 @@ private:
         Generation given_to = 0;  // The load that has it already.
     };
 
+    // Entries that were read from the disk. The chain points into the holdings.
+    struct Stored {
+        Holdings holdings;
+        Chain chain;
+        std::size_t next = 0;
+    };
+
     // False if it is too late, and the node must be loaded again.
     bool give_to_node(PendingPark& pending);
-    void open(const Holdings& holdings);
+    void open(Holdings holdings);
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
     void forget_node();
     void trim();
     void load(Position position, const BinPtr& snapshot);
     void feed();
+    void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
+    // The node needs nothing from the log up to here.
+    [[nodiscard]] LogIndex supplied() const { return stored_ ? stored_->chain.end.index : fed_; }
     void save(const ShardSnapshot& snapshot);
     [[nodiscard]] bool is_taken_committed() const { return taken_ && taken_->position.index <= log_.committed(); }
     [[nodiscard]] bool is_taken_own_increment() const {
@@ -149,10 +170,15 @@ private:
     WriteNumber last_write_ = 0;
     LogIndex loaded_at_{};
     LogIndex replayable_{};
+    LogIndex due_{};  // The node may run this far. Only in a replay has it been given less.
     LogIndex fed_{};
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
     std::map<Step, unsigned> retries_;
+    std::unique_ptr<Stored> stored_;  // What has yet to go into the log when opening, or else to the node.
+    bool is_replaying_ = false;       // From a load until the node is near the log's end.
+    std::size_t logged_since_piece_ = 0;
+    Instant last_piece_at_;
     Fifo<Awaited> awaited_;
     Instant replay_at_;
     Duration replay_interval_ = lane_.tuning.replay_interval;

@@ -1,0 +1,14 @@
+// Shares a lane's time, and its box's processors, among the copies that are being loaded. After a restart that is all
+// of them, and at full tilt they would stall the lane and starve every node that has clients waiting.
+#pragma once
+
+#include <span>
+
+#include "replication/membership.hpp"
+
+namespace tandem {
+
+// One turn's worth.
+void pace_loading(LaneContext& lane, std::span<Membership* const> memberships);
+
+}  // namespace tandem
