@@ -58,6 +58,9 @@ With a probation of 0.5 s, and more than half of the links late, the lossy box s
 Two other measures of overload failed. The rise of the stall limit delayed real deaths just after a start of 45 boxes, on one seed.
 The median box's stall, with no memory, let sound boxes go in all 48 runs.
 
+A box that lost 5% of its packets was on some seeds always taken for silent, and so had no trial and came back five times in 20 s. A second silence now brings the trial of its links too. That alone
+did not cure it, as half of its links were seldom late at once, so two late links now fail the trial.
+
 **Wrong guess:** that the sound boxes went for their stalls, and needed a longer limit where a verdict costs a copy. In the two runs that we traced, every one of them was `silent`.
 
 **Not cured:** with no spare, a lane that is busy for 1.8 s is still replaced. Reports do not tell a busy lane from a stuck one, and a stuck one must be hidden within a second.

@@ -166,7 +166,8 @@ private:
 
     bool fails_trial(Instant now) {
         if (is_down_for(BoxFault::stuck_disk)) return maps_.write_time(now) > config_.tuning.stall / 2;
-        if (!must_probe()) return false;
+        // A box that loses packets is as often taken for silent.
+        if (!must_probe() && !(is_down_for(BoxFault::silent) && own_entry()->strikes > 1)) return false;
         std::size_t heard = 0;
         std::size_t late = 0;
         for (const BoxId box : neighbours()) {
@@ -174,7 +175,7 @@ private:
             ++heard;
             if (detector_.is_late(box, now)) ++late;
         }
-        return late > 0 && 2 * late >= heard;
+        return late > (heard > 2 ? 1U : 0U);  // One may be the fault of its other end.
     }
 
     bool reaches_all(Instant now) {

@@ -50,7 +50,7 @@ struct Report {
     bool in_touch = false;
     // False while it is new and has read too few clocks, or was taken down as unreachable and still misses a box.
     bool ready = false;
-    bool fails_trial = false;  // It was set aside, and its disk is still slow, or half of its links are still late.
+    bool fails_trial = false;  // It was taken down, and its disk is still slow, or several of its links are still late.
     std::vector<BoxId> accused;
     std::vector<Stall> stalls;
     Duration disk_stall{};

@@ -65,7 +65,7 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
         witness.well_since = far_ahead;
     }
     // Only for so long, since every disk or link of the cluster may be as bad.
-    if (report.fails_trial && now - witness.set_aside < tuning_.forgiveness) witness.well_since = far_ahead;
+    if (report.fails_trial && now - witness.taken_down < tuning_.forgiveness) witness.well_since = far_ahead;
     const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
@@ -82,7 +82,10 @@ void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
         const bool known = before != nullptr && box < before->boxes.size();
         if (known && before->boxes[box].serves() && map.boxes[box].is_set_aside()) witness_of(box).set_aside = now;
         // Its probation begins now, even if this box had seen nothing wrong with it.
-        if (known && before->boxes[box].serves() && !map.boxes[box].serves()) witness_of(box).well_since = far_ahead;
+        if (known && before->boxes[box].serves() && !map.boxes[box].serves()) {
+            witness_of(box).taken_down = now;
+            witness_of(box).well_since = far_ahead;
+        }
         // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
     }

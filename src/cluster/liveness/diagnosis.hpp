@@ -50,6 +50,7 @@ private:
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
         Instant lane_stalled = long_ago;
+        Instant taken_down = long_ago;
         Instant set_aside = long_ago;
         Instant excused = long_ago;  // When a stall of it was last put down to a copy.
         Instant returned = long_ago;
