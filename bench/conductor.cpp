@@ -6,6 +6,7 @@
 
 #include "bench/figure_format.hpp"
 #include "bench/striker.hpp"
+#include "bench/sync_probe.hpp"
 #include "client/rest/client.hpp"
 
 namespace tandem::bench {
@@ -39,6 +40,8 @@ public:
         results_.journals_trimmed = are_journals_trimmed();
         results_.from = stage_.start_measuring();
         results_.to = Timeline(results_.from).align(results_.from + options_.length);
+        std::optional<SyncProbe> disk;
+        if (testbed_ != nullptr) disk.emplace(testbed_->cluster().folder().path());
         if (testbed_ != nullptr && options_.fault != Fault::none) {
             Striker striker(options_, *testbed_, stage_, watch_, http_);
             for (std::uint32_t turn = 0; turn < options_.kills; ++turn) {
@@ -49,6 +52,7 @@ public:
         }
         for (std::uint32_t turn = 0; turn < drills_.count(); ++turn) run_drill(turn);
         stage_.finish(results_);
+        if (disk) results_.slowest_sync = disk->slowest();
         drills_.audit();
         results_.failovers = watch_.failovers();
         return std::move(results_);

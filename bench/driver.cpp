@@ -205,11 +205,12 @@ void Driver::acknowledge(const Outcome& outcome, Instant due) {
     ++saved_;
 }
 
-void Driver::note_record(Instant due, bool is_bystander) {
+void Driver::note_record(Instant due, Role of_faulty_box) {
     const Duration wait = steady_now() - due;
     Slot& slot = recent_.at(due);
     slot.waits.add(wait);
-    if (is_bystander) slot.bystanders.add(wait);
+    if (of_faulty_box == Role::none) slot.bystanders.add(wait);
+    if (of_faulty_box == Role::backup) slot.longest_past_backup = std::max(slot.longest_past_backup, wait);
     longest_ = std::max(longest_, wait);
     ++records_;
 }

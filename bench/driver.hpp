@@ -18,10 +18,10 @@ namespace tandem::bench {
 struct Footprint {
     Instant at;
     std::vector<bool> boxes;
-    std::vector<bool> shards;
+    std::vector<Role> shards;
     Layout layout;
 
-    [[nodiscard]] bool touches(std::string_view process) const { return shards[layout.shard_of(process)]; }
+    [[nodiscard]] Role role_for(std::string_view process) const { return shards[layout.shard_of(process)]; }
 };
 
 // How the conductor and the generators talk to each other.
@@ -90,7 +90,7 @@ public:
         ++sent_;
         --budget_;
     }
-    void note_record(Instant due, bool is_bystander);
+    void note_record(Instant due, Role of_faulty_box);
     void note_timers(std::uint64_t fired) { measured_.timers_fired += fired; }
     [[nodiscard]] const Footprint* footprint() const { return signals_.footprint; }
 

@@ -39,7 +39,9 @@ Aftermath aftermath_of(const Episode& episode, const std::vector<Failover>& fail
     aftermath.caught_up = end_of_backlog(episode, timeline, rejoin) - episode.began;
     aftermath.during = timeline.between(episode.felt_from(), rejoin);
     aftermath.rejoin = timeline.between(rejoin, episode.settled);
-    aftermath.bystanders = timeline.between(episode.began, repaired).bystanders;
+    const Slot in_repair = timeline.between(episode.began, repaired);
+    aftermath.bystanders = in_repair.bystanders;
+    aftermath.longest_past_backup = in_repair.longest_past_backup;
     return aftermath;
 }
 
@@ -60,6 +62,8 @@ boost::json::object figures_of(const Episode& episode, const Aftermath& aftermat
                                 {"repair_ms", milliseconds(aftermath.repair)},
                                 {"longest_ack_ms", milliseconds(aftermath.during.longest_acknowledgement)},
                                 {"bystander_p99_ms", quantile(aftermath.bystanders, 0.99)},
+                                {"bystander_longest_ms", quantile(aftermath.bystanders, 1)},
+                                {"past_backup_longest_ms", milliseconds(aftermath.longest_past_backup)},
                                 {"rejoin_longest_wait_ms", milliseconds(aftermath.rejoin.longest_wait())},
                                 {"settled_s", rounded(in_seconds(episode.settled - episode.began))}};
     if (episode.usage) {

@@ -36,6 +36,7 @@ struct Aftermath {
     Slot during;
     Slot rejoin;
     Histogram bystanders;
+    Duration longest_past_backup{};
 };
 
 Aftermath aftermath_of(const Episode& episode, const std::vector<Failover>& failovers, const Timeline& timeline);

@@ -80,11 +80,13 @@ private:
 
     void note_record(const Cause& cause, Instant reader_since) {
         const Footprint* const fault = driver_.footprint();
-        const bool is_bystander = fault != nullptr && !fault->boxes[cause.gateway] && reader_since < fault->at &&
-                                  !fault->touches(accounts_.name(cause.meter)) &&
-                                  !fault->touches(accounts_.name(accounts_.feeder_of(cause.meter))) &&
-                                  !fault->touches(accounts_.name(accounts_.substation_of(cause.meter)));
-        driver_.note_record(driver_.instant(cause.due), is_bystander);
+        Role role = Role::more;
+        if (fault != nullptr && !fault->boxes[cause.gateway] && reader_since < fault->at) {
+            role = std::max({fault->role_for(accounts_.name(cause.meter)),
+                             fault->role_for(accounts_.name(accounts_.feeder_of(cause.meter))),
+                             fault->role_for(accounts_.name(accounts_.substation_of(cause.meter)))});
+        }
+        driver_.note_record(driver_.instant(cause.due), role);
     }
 
     void send_load(Instant start) {

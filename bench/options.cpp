@@ -23,8 +23,8 @@ const std::vector<std::string>& load_names() {
 }
 
 const std::vector<std::string>& fault_names() {
-    static const std::vector<std::string> names{"none", "kill",    "kill-two", "pause", "rejoin",
-                                                "cut",  "one-way", "loss",     "disk",  "blackout"};
+    static const std::vector<std::string> names{"none",    "kill", "kill-two", "pause",    "rejoin", "cut",
+                                                "one-way", "loss", "disk",     "blackout", "node"};
     return names;
 }
 

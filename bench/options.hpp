@@ -11,7 +11,7 @@
 namespace tandem::bench {
 
 enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces, consumer };
-enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout };
+enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout, node };
 
 constexpr std::uint32_t most_threads = 256;
 

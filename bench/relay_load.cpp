@@ -105,7 +105,7 @@ private:
                               sink.sent.count);
         }
         --awaited_;
-        driver_.note_record(driver_.instant(progress->due), false);
+        driver_.note_record(driver_.instant(progress->due), Role::more);
     }
 
     void audit(std::size_t place, Driver::Audited done) {

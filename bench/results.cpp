@@ -101,6 +101,8 @@ void add_usage(const Options& options, const Results& results, double messages_p
     figures["generator_cores"] = rounded(cores.generator);
     figures["generator_mib"] = course_of(&Usage::generator_bytes, results.usage);
     figures["machine_cores"] = rounded(cores.machine);
+    figures["stolen_cores"] = rounded(cores.stolen);
+    figures["slowest_sync_ms"] = milliseconds(results.slowest_sync);
     figures["cores"] = nullptr;
     if (!options.cluster.empty()) return;
     figures["cores"] = rounded(cores.cluster());

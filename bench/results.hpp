@@ -19,6 +19,7 @@ struct Results {
     std::vector<Failover> failovers;
     std::vector<Usage> usage;  // Each second from `from` to `to`.
     bool journals_trimmed = false;
+    std::optional<Duration> slowest_sync;
 };
 
 boost::json::object figures_of(const Options& options, const Results& results);

@@ -19,7 +19,10 @@ Footprint footprint_of(const std::vector<BoxId>& victims, std::size_t boxes, con
     for (const BoxId box : victims) footprint.boxes[box] = true;
     footprint.layout = placement.layout;
     for (const Placement::Holders& holders : placement.shards) {
-        footprint.shards.push_back(std::ranges::find_first_of(holders, victims) != holders.end());
+        const auto first = std::ranges::find_first_of(holders, victims);
+        footprint.shards.push_back(first == holders.end()     ? Role::none
+                                   : first == holders.begin() ? Role::more
+                                                              : Role::backup);
     }
     return footprint;
 }

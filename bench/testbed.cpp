@@ -1,9 +1,13 @@
 #include "bench/testbed.hpp"
 
+#include <algorithm>
+#include <csignal>
 #include <cstdlib>
 #include <thread>
 
+#include "base/os/cpu_clock.hpp"
 #include "base/os/error.hpp"
+#include "bench/usage.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -12,6 +16,13 @@ constexpr BoxId box_with_loop_disk = 0;
 
 bool is_in_network(Fault fault) {
     return fault == Fault::cut || fault == Fault::one_way || fault == Fault::loss;
+}
+
+// It leads the box's busiest shard.
+void kill_busiest_node(std::vector<pid_t> programs) {
+    std::erase_if(programs, [](pid_t each) { return !is_node(each); });
+    if (programs.empty()) throw std::runtime_error("the box has no node to kill");
+    os::checked(::kill(std::ranges::max(programs, {}, os::cpu_time_of_process), SIGKILL), "cannot kill a node");
 }
 
 }  // namespace
@@ -79,6 +90,7 @@ std::optional<BoxId> Testbed::prepared_victim() const {
 void Testbed::harm(BoxId box) {
     if (network_) return network_->impair(box, fault_);
     if (disk_) return disk_->freeze();
+    if (fault_ == Fault::node) return kill_busiest_node(cluster_.pids(box));
     cluster_.freeze(box);
 }
 

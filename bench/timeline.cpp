@@ -65,6 +65,7 @@ void Slot::merge(const Slot& other) {
     messages += other.messages;
     waits.merge(other.waits);
     bystanders.merge(other.bystanders);
+    longest_past_backup = std::max(longest_past_backup, other.longest_past_backup);
     longest_acknowledgement = std::max(longest_acknowledgement, other.longest_acknowledgement);
 }
 

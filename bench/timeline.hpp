@@ -29,11 +29,15 @@ private:
     Duration longest_{};
 };
 
+// The most that a faulty box is to a shard, or to a path.
+enum class Role : std::uint8_t { none, backup, more };
+
 struct Slot {
     std::uint64_t inputs = 0;
     std::uint64_t messages = 0;          // That those inputs cause.
     Histogram waits;                     // From the time due until a reader had the record.
     Histogram bystanders;                // Those of `waits` whose path a faulty box did not touch.
+    Duration longest_past_backup{};      // Of those on whose path it was only a backup.
     Duration longest_acknowledgement{};  // A reply comes with it.
 
     void merge(const Slot& other);

@@ -18,8 +18,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array parts{&Processors::hosts, &Processors::gateways,  &Processors::nodes,
-                           &Processors::etcd,  &Processors::generator, &Processors::machine};
+constexpr std::array parts{&Processors::hosts,     &Processors::gateways, &Processors::nodes, &Processors::etcd,
+                           &Processors::generator, &Processors::machine,  &Processors::stolen};
 
 // Places in a process's `stat` file, as in proc(5) but counted from the field after the name.
 constexpr std::size_t group_place = 2;
@@ -120,7 +120,9 @@ Usage UsageMeter::sample(const LocalCluster* cluster) {
     usage_.at = steady_now();
     usage_.seconds.generator = seconds_in(words_in_first_line("/proc/self/stat"), {user_time_place, system_time_place});
     usage_.generator_bytes = memory_of("/proc/self");
-    usage_.seconds.machine = seconds_in(words_in_first_line("/proc/stat"), {1, 2, 3, 6, 7});
+    const std::vector<std::string> ticks = words_in_first_line("/proc/stat");
+    usage_.seconds.machine = seconds_in(ticks, {1, 2, 3, 6, 7});
+    usage_.seconds.stolen = seconds_in(ticks, {8});
     if (cluster == nullptr) return usage_;
 
     std::vector<pid_t> groups;
@@ -136,6 +138,10 @@ Usage UsageMeter::sample(const LocalCluster* cluster) {
         usage_.disk_bytes = disk_used(cluster->folder().path());
     }
     return usage_;
+}
+
+bool is_node(pid_t program) {
+    return is_named(fmt::format("/proc/{}", program), "tandem-node");
 }
 
 std::string describe_hardware() {

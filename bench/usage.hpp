@@ -15,6 +15,7 @@ struct Processors {
     double etcd = 0;
     double generator = 0;
     double machine = 0;  // Everything, strangers and the kernel's own threads included.
+    double stolen = 0;   // What the virtual machine's host gave to others.
 
     [[nodiscard]] double cluster() const { return hosts + nodes + etcd; }
 };
@@ -57,6 +58,8 @@ private:
     Usage usage_;
     Instant next_disk_sample_;
 };
+
+bool is_node(pid_t program);
 
 // Such as "32 cores of AMD EPYC 7B13, 126 GiB".
 std::string describe_hardware();
