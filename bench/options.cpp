@@ -171,13 +171,17 @@ void choose_size(const CLI::App& app, Options& options) {
 }
 
 void choose_threads(Options& options) {
-    constexpr double inputs_for_one_thread = 250'000;
+    constexpr double inputs_for_one_thread = 100'000;            // The one that has the busiest meter gets twice that.
+    constexpr std::uint32_t tls_consoles_for_one_thread = 1000;  // A dead box's all shake hands at once.
     constexpr std::uint32_t threads_for_closed_loop = 6;
     const double for_inputs =
         std::ceil(options.rate / options.parts / messages_per_input(options) / inputs_for_one_thread);
     const std::uint32_t for_processes = std::min(1 + options.processes / options.parts / 100'000, 4U);
     if (options.threads == 0 && is_closed_loop(options)) options.threads = threads_for_closed_loop;
-    if (options.threads == 0) options.threads = std::max(static_cast<std::uint32_t>(for_inputs), for_processes);
+    const std::uint32_t for_consoles =
+        is_in_network(options.fault) ? options.consoles / tls_consoles_for_one_thread : 0;
+    if (options.threads == 0)
+        options.threads = std::max({static_cast<std::uint32_t>(for_inputs), for_processes, for_consoles});
     const Range substations = share_of(substations_of(options), options.part, options.parts);
     options.threads = options.load == Load::fan_out ? 1 : std::min(options.threads, substations.count);
 }

@@ -13,6 +13,10 @@ namespace tandem::bench {
 enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces, consumer };
 enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout, node };
 
+inline bool is_in_network(Fault fault) {
+    return fault == Fault::cut || fault == Fault::one_way || fault == Fault::loss;
+}
+
 constexpr std::uint32_t most_threads = 256;
 
 struct Options {

@@ -14,10 +14,6 @@ namespace {
 
 constexpr BoxId box_with_loop_disk = 0;
 
-bool is_in_network(Fault fault) {
-    return fault == Fault::cut || fault == Fault::one_way || fault == Fault::loss;
-}
-
 // It leads the box's busiest shard.
 void kill_busiest_node(std::vector<pid_t> programs) {
     std::erase_if(programs, [](pid_t each) { return !is_node(each); });

@@ -8,7 +8,7 @@ returns that cost up to 1.9 s, and memory that rose from 27 to 44 GiB. A restart
 | Step | Before | Now |
 |---|---|---|
 | The log is copied into memory | All of a shard's in one turn, which took 0.1 to 0.75 s | 512 KiB in a turn, for the whole lane |
-| The nodes replay | All 40 at once, each given its whole log, whose memory it then kept | 512 KiB at a time, on half of the lane's cores, in turns |
+| The nodes replay | All 40 at once, each given its whole log, whose memory it then kept | 512 KiB at a time, on two of the lane's cores at full size, in turns |
 | The old journal is sorted | Compressed a second time, and kept until the kernel wrote it back | Stored as it is, and deleted after 20 s |
 | The store's threads | Had the lane's raised priority | Have the nodes' priority |
 

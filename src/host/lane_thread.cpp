@@ -23,10 +23,10 @@ NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
     return static_cast<NodeId>((config.nodes + config.lanes - 1 - lane) / config.lanes);
 }
 
-// Half of its cores, so that the rest are free for the nodes that have caught up.
+// A quarter of its cores, so that the rest are free for the nodes that have caught up, and for its neighbours.
 std::size_t replays_of_lane(const BoxConfig& config) {
     const std::size_t cores = config.cpus.empty() ? std::thread::hardware_concurrency() : config.cpus.size();
-    return std::max<std::size_t>(1, cores / config.lanes / 2);
+    return std::max<std::size_t>(1, cores / config.lanes / 4);
 }
 
 }  // namespace
@@ -208,10 +208,11 @@ void LaneThread::adopt_maps() {
     if (maps.empty()) return;
     const MapPtr& map = maps.back();
     if (!nodes_.started()) {
-        nodes_.start({"/proc/self/exe",
-                      {"node", "--shards", std::to_string(map->first_shard_count()), "--modules", control_.module_folder(),
-                       "--spill", folder_, "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
-                      {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
+        nodes_.start(
+            {"/proc/self/exe",
+             {"node", "--shards", std::to_string(map->first_shard_count()), "--modules", control_.module_folder(),
+              "--spill", folder_, "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
+             {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
     }
     lane_.on_map(map);
     gateway_.set_map(map);

@@ -29,7 +29,7 @@ std::string share_of_cores(std::size_t box, std::size_t boxes) {
     for (int core = 0; core < CPU_SETSIZE; ++core) {
         if (CPU_ISSET(core, &allowed)) cores.push_back(core);
     }
-    std::vector<int> share(std::min(cores.size(), cores.size() / boxes + 3));
+    std::vector<int> share(std::min(cores.size(), cores.size() / boxes + 7));
     for (std::size_t i = 0; i < share.size(); ++i) share[i] = cores[(box * cores.size() / boxes + i) % cores.size()];
     return fmt::format("{}", fmt::join(share, ","));
 }
