@@ -15,6 +15,7 @@ void OldDisks::check(LaneContext& lane, BoxId box, DiskAge age) {
     std::erase_if(noticed_, [&](const auto& noticed) { return lane.now - noticed.second > at_once; });
     if (!noticed_.insert_or_assign(box, lane.now).second || noticed_.size() <= survivable) return;
     std::vector<std::string_view> names;
+    names.reserve(noticed_.size());
     for (const auto& [old, when] : noticed_) names.emplace_back(lane.map->boxes[old].name);
     lane.alert(fmt::format(
         "the disks of {} have gone back in time. Unless each had caught up before the next returned, acknowledged "
