@@ -35,7 +35,8 @@ def read(stream: tandem.Stream[tandem.Record] | tandem.Consumer, count: int) -> 
             count -= len(stream.read())
 
 
-def wait_through_a_silent_death(client: tandem.Client, folder: Path) -> float:
+def wait_through_a_silent_death(folder: Path) -> float:
+    client = tandem.Client(folder / "cluster.json")  # One that has seen a box thaw would take its link for a slow one.
     status = client.status()
     group = int((folder / f"{status['answered_by']}.pid").read_text())
     os.killpg(group, signal.SIGSTOP)
@@ -63,7 +64,7 @@ def main(folder: Path) -> None:
     report_rate("consume", 200_000, lambda: read(consumer, 200_000))
     client.send_many((f"tally/idle{key}", "Add", ONE) for key in range(90_000))
     report_rate("scan", 100_000, lambda: list(client.scan()))
-    report_wait("send as its box freezes", [wait_through_a_silent_death(client, folder) for _ in range(7)])
+    report_wait("send as its box freezes", [wait_through_a_silent_death(folder) for _ in range(7)])
 
 
 if __name__ == "__main__":

@@ -46,6 +46,10 @@ TEST(Python, WorksOverHttps) {
     run_python("test_client.Https", TALLY);
 }
 
+TEST(Python, TheManualsProgramRuns) {
+    run_python("test_client.Manual", GRID);
+}
+
 TEST(Python, ScansAddUpOrSayThatTheyBrokeOff) {
     run_python("test_scan", BANK);
 }

@@ -7,6 +7,7 @@ import os
 import pickle
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -14,7 +15,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import tandem
-from rig import FIRST_PORT, PATIENCE, Cluster, ClusterTest, eventually, in_background, new_folder, take
+from rig import FIRST_PORT, PATIENCE, SOURCES, Cluster, ClusterTest, eventually, in_background, new_folder, take
 
 ONE = {"amount": 1}
 
@@ -248,3 +249,11 @@ class Https(ClusterTest):
         with self.assertRaisesRegex(tandem.TandemError, "certificate verify failed|silent"):
             untrusting.send("tally/a", "Add", ONE)
         self.assertEqual(self.state("tally/a")["total"], 5000)
+
+
+class Manual(ClusterTest):
+    def test_its_program_runs_on_the_grid(self) -> None:
+        program = (SOURCES / "docs/python.md").read_text().split("```python\n")[1].split("```")[0]
+        printed = subprocess.check_output([sys.executable, "-c", program, self.cluster.file], text=True,
+                                          timeout=PATIENCE)
+        self.assertRegex(printed, r"^30000 Wh\n\d+ kW\nmeter/17 30000\n$")
