@@ -45,8 +45,9 @@ struct Close {
     std::uint32_t times = 0;
     bool waits_for_delivery = true;
     std::optional<tandem::Time> as_of;
+    std::uint32_t longest_pause_ms = 50;
 };
-TANDEM_FIELDS(Close, times, waits_for_delivery, as_of)
+TANDEM_FIELDS(Close, times, waits_for_delivery, as_of, longest_pause_ms)
 
 struct News {
     std::uint64_t number = 0;
@@ -106,8 +107,8 @@ struct House {
             ++closings;
         }
         if (close.times == 0) return;
-        const milliseconds delay(ctx.random() % 50);
-        const Close next{close.times - 1, close.waits_for_delivery, ctx.now() + delay};
+        const milliseconds delay(ctx.random() % close.longest_pause_ms);
+        const Close next{close.times - 1, close.waits_for_delivery, ctx.now() + delay, close.longest_pause_ms};
         ctx.cancel(ctx.after_delivered(ctx.now(), Close{~0U, true, ctx.now()}));
         close.waits_for_delivery ? ctx.after_delivered(ctx.now() + delay, next) : ctx.after(delay, next);
     }

@@ -157,9 +157,9 @@ TEST_P(Town, APlainTimerDoesOvertakeSuchMail) {
 
 TEST_P(Town, ADeadlineWaitsForLettersThatStillWaitWithTheirAuthor) {
     constexpr std::uint32_t burst = 300'000;
-    tell(0, town::Chat{houses, 1, burst});
+    tell(0, town::Chat{6, 1, burst});  // Most are for its own group, of which a Tick takes few.
     await_answers();
-    tell_all(town::Close{1});
+    tell_all(town::Close{.times = 1, .longest_pause_ms = 1});
     cluster.run_for(20s);
     EXPECT_EQ(total(&House::notes), burst);
     EXPECT_EQ(total(&House::closings), houses);
