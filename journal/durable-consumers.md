@@ -37,6 +37,19 @@ Holding processes one by one would not stop clients that start new ones for ever
 
 `GET /v1/outputs?prefix=` is a consumer with a lease, which its reader's own polls acknowledge, and which is dropped where another would push back.
 
+## Measured
+
+`tandem bench --load consumer --boxes 3 --nodes 2 --processes 30000 --no-pin` at `5126c0f`, one run for each rate, on 32 cores that other builds and tests were using. A wait runs from when a meter's timer was due until the reader had its record.
+
+| Records offered a second | For | Reader | Taken a second | Median wait | 99th percentile |
+|---|---|---|---|---|---|
+| 200,000 | 5 s | HTTP | 199,350 | 15 ms | 31 ms |
+| 200,000 | 5 s | C++ client | 199,363 | 15 ms | 27 ms |
+| 1,000,000 | 3 s | HTTP | 993,675 | 28 ms | 98 ms |
+| 1,000,000 | 3 s | C++ client | 993,588 | 25 ms | 96 ms |
+
+The reader kept up at both rates. The time counts until the last record has arrived, which is why the rate taken is a little below the one offered.
+
 ## Known weaknesses
 
 - Copies of a shard stamp alike only if their processes emit alike. If one process is not deterministic in how many records it emits, the stamps of its neighbours' records in that entry differ between copies.

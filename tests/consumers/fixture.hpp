@@ -13,7 +13,7 @@
 namespace tandem::support {
 
 inline Client client_of(const TestCluster& cluster, ClientOptions options = {}) {
-    const ClusterFile file = cluster.cluster_file();
+    const ClusterFile& file = cluster.cluster_file();
     return Client({file.endpoints, file.token, file.ca}, options);
 }
 

@@ -21,8 +21,8 @@ struct BlockSite {
 
 class Block {
 public:
-    // `records` are one or more KeptRecords.
-    Block(BlockSite site, ByteView records);
+    // `kept` is one or more KeptRecords.
+    Block(BlockSite site, ByteView kept);
 
     [[nodiscard]] Buffer read() const;
 
