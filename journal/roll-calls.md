@@ -15,9 +15,9 @@ Such a letter rides the ordinary channel, so it inherits exactly-once delivery a
 | Put the message into each process's mail, and let Ticks work it off | Reasoned. It is paced and keeps the order. But an input that meets waiting mail is kept too, and its client gets no reply, so every broadcast would disturb clients |
 | Run all the handlers in the letter's entry | Built first. 300,000 processes had it after 54 to 90 ms, but the p99 meanwhile rose from 42 to 107 ms with 40 shards, and from 45 to 164 ms with 250 |
 | Have the sender let its letters out slowly | Reasoned. The order comes free, but the sender's later messages wait, and it cannot tell a large broadcast from a small one |
-| **Keep a list of the receivers, and work it off in Ticks** | Built. They had it after 530 ms. With 250 shards the p99 meanwhile rose from 31 to 41 ms |
+| **Keep a list of the receivers, and work it off in Ticks** | Built. They had it after 530 to 560 ms. In the quietest of five runs, with 250 shards, the p99 meanwhile rose from 31 to 41 ms |
 
-Those runs had five boxes at 200,000 messages a second, on a 32-core machine that other work shared.
+Those runs had five boxes at 200,000 messages a second, on a 32-core machine that other work shared. In the four noisier runs the p99 meanwhile was 0.5 to 5.4 times the steady one, which says little.
 
 A receiver's turn is the low byte of its group's hash, and 256 turns take half a second of logged time. So the entry in which a process gets the message depends on no other process, and a later broadcast cannot overtake an
 earlier one, even after a split. Only the primary knows that a list is short, and says so in the Tick's agenda. Another letter from the same sender brings its receiver's turn forward, which costs every letter one test of a pointer.
