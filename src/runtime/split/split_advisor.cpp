@@ -30,7 +30,8 @@ struct Weights {
     [[nodiscard]] std::pair<Point, std::uint64_t> cut_off(std::uint64_t wanted) const {
         std::uint64_t above = 0;
         for (const auto& [point, weight] : of_groups) {
-            if ((above += weight) >= wanted) return {point, above};
+            above += weight;
+            if (above >= wanted) return {point, above};
         }
         return {};
     }
