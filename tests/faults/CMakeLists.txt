@@ -10,10 +10,11 @@ add_custom_target(faults DEPENDS tandem walk walk_again walk_client false_clock 
 
 find_package(Python3 3.11 REQUIRED)
 add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
+add_test(NAME faults.guild_rules COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/guild_rules_test.py)
 
 # The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
-                 bad_boots three_boxes lagging_member live_copies throws)
+                 bad_boots three_boxes lagging_member live_copies throws guild_faults)
     add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
     set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS 4 COST 60)

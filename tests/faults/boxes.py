@@ -18,6 +18,9 @@ class Shape(NamedTuple):
     spares: int = 1
     zones: int = 0  # Box N is in zone N modulo this.
     journal_mb: int = 4  # Small, so that snapshots and trimming happen throughout a short run.
+    shards: int = 0  # The default number.
+    guild: bool = False  # Whether the clients of guild.py run too.
+    backups: bool = False  # Whether the guild's run is backed up throughout, and restored afterwards.
 
 
 def kind_of(process: Path) -> str:
@@ -139,8 +142,9 @@ class Box:
 def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int) -> list[Box]:
     places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(shape.boxes)]
     zones = [f"--zone=b{box}=zone{box % shape.zones}" for box in range(shape.boxes) if shape.zones]
+    shards = [f"--shards={shape.shards}"] if shape.shards else []
     subprocess.run([build / "bin/tandem", "init", "--dir", folder, "--nodes", "2", "--lanes", str(lanes), *places,
-                    *zones, "--spares", str(shape.spares), "--module", build / "tests/faults/walk.so"],
+                    *zones, *shards, "--spares", str(shape.spares), "--module", build / "tests/faults/walk.so"],
                    check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())

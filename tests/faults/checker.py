@@ -4,6 +4,7 @@ from itertools import islice, zip_longest
 from statistics import median
 from typing import Callable, Iterator, NamedTuple
 
+from guild_rules import GUILD_RULES, Breaches
 from history import IDLE_DELAY_US, History, input_id, is_saved, next_digest
 from record import STALLING, Seen
 
@@ -13,8 +14,6 @@ CUT_OFF_GRACE = 2.0  # A second to notice, and one for records that are already 
 KEPT_RECORDS = 1000
 KEPT_US = 300_000_000
 EXAMPLES = 5
-
-Breaches = Iterator[str]
 
 
 class Wait(NamedTuple):
@@ -161,6 +160,8 @@ def waits(history: History) -> Iterator[Wait]:
     that to every other reader's."""
     for read in history.reads:
         yield Wait(history.wait(read.began - read.earlier_tries, read.at), read.at, f"a read of {read.name}")
+    for query in history.queries:
+        yield Wait(history.wait(query.began, query.at), query.at, f"the deferred reply to query {query.serial}")
     for (reader, name), sights in history.sights.items():
         for number, at in [] if reader.startswith(STALLING) else sights:
             if (began := max(sights[0][1], history.outputs[name][number].at)) < at:
@@ -204,10 +205,11 @@ def run_is_complete(history: History) -> Breaches:
 
 RULES: list[Callable[[History], Breaches]] = [
     run_is_complete, one_history, streams_in_order, inputs_exactly_once, saved_inputs_survive, answers_are_true,
-    nothing_stale, messages_exactly_once, timers_and_clock, draws_are_fresh, minority_is_silent, pauses_are_short]
+    nothing_stale, messages_exactly_once, timers_and_clock, draws_are_fresh, minority_is_silent, pauses_are_short,
+    *GUILD_RULES]
 
 
-def judge(history: History) -> dict[str, list[str]]:
+def judge(history: History, rules: list[Callable[[History], Breaches]] = RULES) -> dict[str, list[str]]:
     """The first few breaches of each rule that was broken."""
-    found = {rule.__name__: list(islice(rule(history), EXAMPLES)) for rule in RULES}
+    found = {rule.__name__: list(islice(rule(history), EXAMPLES)) for rule in rules}
     return {rule: breaches for rule, breaches in found.items() if breaches}

@@ -4,7 +4,8 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import Iterable
 
-from record import Answered, Audited, Cut, Event, Excuse, Gap, Hidden, Note, Read, Reused, Seen, Sent, Step, Trouble
+from record import (Act, Answered, Audited, BackedUp, Consumed, Cut, Erased, Event, Excuse, Gap, Hidden, Note,
+                    Published, Queried, Read, Reopened, Restored, Reused, Scanned, Seen, Sent, Step, Trouble)
 
 IDLE_DELAY_US = 250_000
 InputId = tuple[str, str, int]  # Walker, producer, number.
@@ -38,6 +39,15 @@ class History:
         self.reads: list[Read] = []
         self.gaps: list[Gap] = []
         self.audits: list[Audited] = []
+        self.consumed: dict[tuple[str, str], list[Consumed]] = {}  # By consumer and reader.
+        self.acts: dict[str, list[Act]] = {}  # Each guild process's output, as first consumed.
+        self.reopenings: list[Reopened] = []
+        self.queries: list[Queried] = []
+        self.editions: list[Published] = []
+        self.scans: list[Scanned] = []
+        self.backups: list[BackedUp] = []
+        self.erasures: list[Erased] = []
+        self.is_restored = False
         self.excuses: list[Excuse] = []
         self.hidden: list[Hidden] = []
         self.cuts: list[Cut] = []
@@ -93,6 +103,24 @@ class History:
                 self.gaps.append(event)
             case Audited():
                 self.audits.append(event)
+            case Consumed():
+                self.consumed.setdefault((event.consumer, event.reader), []).append(event)
+                if isinstance(event.body, Act) and event.number == len(self.acts.get(event.name, [])) + 1:
+                    self.acts.setdefault(event.name, []).append(event.body)
+            case Reopened():
+                self.reopenings.append(event)
+            case Queried():
+                self.queries.append(event)
+            case Published():
+                self.editions.append(event)
+            case Scanned():
+                self.scans.append(event)
+            case BackedUp():
+                self.backups.append(event)
+            case Erased():
+                self.erasures.append(event)
+            case Restored():
+                self.is_restored = True
             case Excuse():
                 self.excuses.append(event)
             case Hidden():

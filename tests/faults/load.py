@@ -8,12 +8,12 @@ import time
 import traceback
 from functools import partial
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Sequence
 
 from gateways import Access, Gateways
 from producers import Producer
 from readers import Reader, read_state
-from record import STALLING, Recorder, Trouble
+from record import STALLING, Recorder, Seen, Trouble
 
 WALKERS = [f"walker/{key}" for key in range(32)]
 BUSY_WALKERS = WALKERS[:3]
@@ -62,23 +62,27 @@ class Load:
         for walker in WALKERS + BUSY_WALKERS:
             self.follow(walker)
         for _ in range(5):
-            self._repeat(0.05, self._singles())
-            self._repeat(0.1, self._reads())
+            self.repeat(0.05, self._singles())
+            self.repeat(0.1, self._reads())
         for _ in range(2):
-            self._repeat(0.12, self._batches())
+            self.repeat(0.12, self._batches())
         self.run_beside(self._run_cpp_client)
 
     def gateways(self) -> Gateways:
         return Gateways(self.access, next(self._serials))
 
-    def producer(self) -> Producer:
+    def producer(self, name: str = "") -> Producer:
         serial = next(self._serials)
         chance = random.Random(self._chance.getrandbits(64))
-        return Producer(f"p{serial}", Gateways(self.access, serial), self.recorder, chance)
+        return Producer(name or f"p{serial}", Gateways(self.access, serial), self.recorder, chance)
 
-    def follow(self, walker: str, may_stall: bool = False) -> Reader:
+    def follow(self, walker: str, may_stall: bool = False, known: Sequence[Seen] = ()) -> Reader:
+        """It goes on after the `known` records, which are written down as if it had read them."""
         name = f"{STALLING if may_stall else 'r'}{len(self._readers)}"
         reader = Reader(name, walker, self.gateways(), self.recorder)
+        for seen in known:
+            self.recorder.add(seen._replace(reader=name))
+        reader.position = len(known)
         self._readers.append(reader)
         self._followers.append(spawn(self.recorder, lambda: reader.follow(self._done)))
         return reader
@@ -87,7 +91,7 @@ class Load:
         """A walker in that group's shard, with inputs and a reader, so that the record shows how that shard waits."""
         walker = f"walker/{{{group}}}"
         self.follow(walker)
-        self._repeat(0.05, partial(self.producer().send, walker))
+        self.repeat(0.05, partial(self.producer().send, walker))
 
     def add_crowd(self, walker: str) -> None:
         """More readers, in a process of their own: in this one they would keep the other clients from running."""
@@ -161,7 +165,7 @@ class Load:
             read_state(gateways, self.recorder, self._pick())
         return read
 
-    def _repeat(self, period: float, action: Callable[[], object]) -> None:
+    def repeat(self, period: float, action: Callable[[], object]) -> None:
         def loop() -> None:
             while not self._enough.wait(period / self._pace):
                 action()

@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Any, Iterator, NamedTuple, get_args
 
 STALLING = "stalling"  # Begins the name of a reader that stops reading on purpose.
+LIVE = "live"  # The consumer that is read and acknowledged throughout.
+ARCHIVE = "archive"  # The one that keeps everything until the end.
 
 
 class Sent(NamedTuple):
@@ -96,6 +98,81 @@ class Audited(NamedTuple):
     flaws: int
 
 
+class Act(NamedTuple):
+    """An output record's body; see guild.hpp."""
+    kind: str
+    peer: str
+    serial: int
+    value: int
+    now: int
+    edition: int
+    senders_edition: int
+
+
+class Consumed(NamedTuple):
+    """A record from a consumer's stream. Of a walker's step, only the digest is kept."""
+    at: float
+    consumer: str
+    reader: str
+    id: str
+    name: str
+    number: int
+    body: Act | int
+
+
+class Reopened(NamedTuple):
+    """The first id of a stream that was opened with no position, just after an acknowledgement."""
+    at: float
+    acknowledged: str
+    first: str
+
+
+class Queried(NamedTuple):
+    """A desk's deferred reply, as [serial, value]. `began` is the start of the first try."""
+    at: float
+    began: float
+    serial: int
+    reply: list[int] | None
+
+
+class Published(NamedTuple):
+    """One try to set the table. It has a version if it was confirmed."""
+    at: float
+    edition: int
+    version: int | None
+
+
+class Scanned(NamedTuple):
+    """A whole cut of the walkers, from a scan or a restored backup."""
+    at: float
+    began: float
+    source: str
+    total: int
+    states: list[tuple[str, int, int]]  # Walker, number, digest.
+    mail: list[tuple[str, str, int]]  # From, to, the sender's step.
+
+
+class BackedUp(NamedTuple):
+    """A copy of the backups' folder. After a try that failed, `began` is that of the last one that succeeded."""
+    at: float
+    began: float
+    folder: str
+    succeeded: bool
+
+
+class Restored(NamedTuple):
+    """Marks the record of a cluster that went on from a backup."""
+    at: float
+
+
+class Erased(NamedTuple):
+    """Where a process's secret was found."""
+    at: float
+    name: str
+    found_before: list[str]
+    found_after: list[str]
+
+
 class Excuse(NamedTuple):
     """A time with more than two boxes affected, in which no limit on pauses is promised."""
     began: float
@@ -126,7 +203,8 @@ class Trouble(NamedTuple):
     text: str
 
 
-Event = Sent | Answered | Reused | Read | Seen | Gap | Audited | Excuse | Hidden | Cut | Note | Trouble
+Event = (Sent | Answered | Reused | Read | Seen | Gap | Audited | Consumed | Reopened | Queried | Published | Scanned
+         | BackedUp | Restored | Erased | Excuse | Hidden | Cut | Note | Trouble)
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 
@@ -149,4 +227,6 @@ def load(folder: Path) -> Iterator[Event]:
                 kind, *fields = json.loads(line)
                 if kind == "Seen":
                     fields[-1] = Step(*fields[-1])
+                if kind == "Consumed" and isinstance(fields[-1], list):
+                    fields[-1] = Act(*fields[-1])
                 yield KINDS[kind](*fields)

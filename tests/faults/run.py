@@ -2,7 +2,6 @@
 """Injects real faults into a real cluster under load, and judges what its clients saw. Exits 0 if all promises held."""
 import argparse
 import random
-import re
 import shutil
 import sys
 import tempfile
@@ -12,13 +11,15 @@ from pathlib import Path
 
 import faults
 import record
-from boxes import Box, Shape, found_cluster
+from boxes import Shape, found_cluster
 from checker import RULES, judge, waits
 from gateways import Access
+from guild import Guild
 from history import History
 from load import Load
-from network import enter_sandbox
+from network import Network, enter_sandbox
 from record import Note, Trouble
+from restores import SHAPE, restore_backups
 from scenarios import SCENARIOS, SHAPES, Scenario
 from stage import Failure, Stage
 from usage import Usage, describe, is_flat
@@ -26,7 +27,6 @@ from workloads import heavy_load
 
 LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
 LOG_LINES = 200
-ALARMS = re.compile(r"Sanitizer|runtime error|invariant|diverge|terminate called", re.IGNORECASE)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,11 +41,17 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--heavy", action="store_true", help="add state, and handlers that compute, throw and exit")
     check = commands.add_parser("check", help="judge the record of an earlier run")
     check.add_argument("dir", type=Path)
-    for command in (play, soak, load):
+    restore = commands.add_parser("restore", help="restore the backups of an earlier `load --backups`, and judge all")
+    restore.add_argument("dir", type=Path)
+    for command in (play, soak, load, restore):
         command.add_argument("--build", type=Path, default=Path("build"), help="the build folder (default: build)")
+        command.add_argument("--seed", type=int, default=random.randrange(10**6))
+    for command in (play, soak, load):
+        command.add_argument("--guild", action="store_const", const=True,
+                             help="add broadcasts, deadlines, asks, a table, consumers and scans")
+        command.add_argument("--backups", action="store_const", const=True, help="add the guild, and constant backups")
         command.add_argument("--dir", type=Path, help="a new folder for the record and logs; by default a temporary "
                                                       "one, which is kept only after a failure")
-        command.add_argument("--seed", type=int, default=random.randrange(10**6))
         command.add_argument("--pace", type=float, default=1.0, help="1 is about 300 inputs a second")
     for command in (play, soak):
         command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N",
@@ -60,27 +66,33 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def search_logs(stage: Stage, boxes: list[Box]) -> None:
-    """A node that crashes or diverges is replaced, so clients may never notice."""
-    for box in boxes:
-        alarm = next(filter(ALARMS.search, box.log.read_text(errors="replace").splitlines()), None)
-        stage.expect(alarm is None, f"{box.log} says: {alarm}")
-
-
 def load_for(cluster_file: Path, options: argparse.Namespace, folder: Path) -> Load:
     return Load(Access(cluster_file), folder, options.build / "tests/faults/walk_client", options.seed, options.pace)
 
 
+def start_guild(stage: Stage, folder: Path, wanted: bool, backups: bool) -> Guild | None:
+    if not (wanted or backups):
+        return None
+    guild = Guild(stage)
+    guild.start()
+    if backups:
+        guild.keep_backing_up(folder)
+    return guild
+
+
 def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
-    chosen = {name: value for name in ("boxes", "spares") if (value := getattr(options, name)) is not None}
+    chosen = {name: value for name in ("boxes", "spares", "guild", "backups")
+              if (value := getattr(options, name)) is not None}
     shape = SHAPES.get(scenario, Shape())._replace(**chosen)
     boxes = found_cluster(options.build.resolve(), folder / "cluster", shape, options.lanes)
     load = load_for(folder / "cluster/cluster.json", options, folder)
     stage = Stage(options.build, boxes, load, options.seed)
     usage = Usage(boxes, folder / "usage.csv")
     began = time.monotonic()
+    guild = None
     try:
         stage.open()
+        guild = start_guild(stage, folder, shape.guild, shape.backups)
         load.start()
         time.sleep(2)
         scenario(stage)
@@ -88,29 +100,38 @@ def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
     except Failure as failure:
         load.recorder.add(Trouble(time.monotonic(), str(failure)))
     load.finish()
+    if guild:
+        guild.finish()
     thirds = usage.thirds(began)
     stage.note(f"over each third of the run the boxes used {describe(thirds) or 'an unknown amount'}")
     stage.note(f"the driver itself was held up for at most {usage.longest_delay():.2f} s")
     stage.expect(time.monotonic() - began < LONG_RUN or is_flat(thirds), "memory or disk use kept growing")
-    for box in stage.started():
-        box.kill()
-    search_logs(stage, boxes)
+    stage.close()
+    if shape.backups:
+        restore_backups(options.build, folder, options.seed)
 
 
 def only_load(options: argparse.Namespace, folder: Path) -> None:
     load = load_for(options.cluster, options, folder)
     load.recorder.add(Note(time.monotonic(), f"the Unix time is {time.time():.3f}"))
+    stage = Stage(options.build, [], load, options.seed)
+    guild = start_guild(stage, folder, options.guild, options.backups)
     load.start()
     if options.heavy:
-        load.run_beside(partial(heavy_load, Stage(options.build, [], load, options.seed), options.seconds))
+        load.run_beside(partial(heavy_load, stage, options.seconds))
     time.sleep(options.seconds)
     load.finish()
+    if guild:
+        guild.finish()
 
 
 def report(folder: Path) -> bool:
     history = History(record.load(folder))
     print(f"{len(history.saved_at)} inputs acknowledged, {sum(map(len, history.outputs.values()))} steps seen, "
           f"{len(history.reads)} reads, {len(history.gaps)} gaps, {len(history.excuses)} excused outages")
+    if history.consumed:
+        print(f"{sum(map(len, history.acts.values()))} acts of the guild, {len(history.queries)} queries, "
+              f"{len(history.editions)} tables, {len(history.scans)} cuts, {len(history.backups)} backups")
     if longest := max(waits(history), default=None):
         print(f"longest wait: {longest.seconds:.2f} s until {longest.ended:.3f}, for {longest.what}")
     verdict = judge(history)
@@ -132,6 +153,10 @@ def main() -> bool:
         return report(options.dir)
     if options.command != "load":
         enter_sandbox()
+    if options.command == "restore":
+        Network().connect(SHAPE.boxes)
+        restore_backups(options.build, options.dir.resolve(), options.seed)
+        return report(options.dir)
     folder = options.dir.resolve() if options.dir else Path(tempfile.mkdtemp(prefix="tandem-faults-"))
     folder.mkdir(parents=True, exist_ok=options.dir is None)
     print(f"seed {options.seed}, in {folder}", flush=True)

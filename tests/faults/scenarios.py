@@ -5,6 +5,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Callable, Iterator
 
+import changes
 import disks
 import faults
 import shapes
@@ -411,6 +412,9 @@ def rebuild(stage: Stage) -> None:
 SHAPES: dict[Scenario, Shape] = {
     shapes.three_boxes: Shape(boxes=3), shapes.four_boxes: Shape(boxes=4), shapes.no_spares: Shape(spares=0),
     shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES),
+    changes.guild_faults: Shape(guild=True), changes.growing: Shape(backups=True), changes.upgrading: Shape(guild=True),
+    changes.growing_zones: Shape(boxes=9, zones=shapes.ZONES, guild=True), changes.erasing: Shape(guild=True),
+    changes.interrupted_loading: Shape(guild=True),
     workloads.large_state: Shape(spares=0),
     workloads.long_computation: Shape(journal_mb=128)}  # Frequent snapshots would leave nothing to replay.
 

@@ -1,5 +1,6 @@
 """What a fault acts on: the boxes, their network and the load, and the ways to ask how the cluster is."""
 import random
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ from network import Network
 from record import Excuse, Note, Trouble
 
 HEALING_TIME = 120.0  # A box that has failed again and again is readmitted slowly.
+ALARMS = re.compile(r"Sanitizer|runtime error|invariant|diverge|terminate called", re.IGNORECASE)
 
 
 class Failure(Exception):
@@ -37,12 +39,23 @@ class Stage:
 
     def open(self) -> None:
         self.network.connect(len(self.boxes))
-        for box in self.boxes:
-            box.start()
-        self.settle()
+        self.start_boxes()
         for box in self.boxes:
             self.keep_backup(box)
         self.settle()
+
+    def start_boxes(self) -> None:
+        for box in self.boxes:
+            box.start()
+        self.settle()
+
+    def close(self) -> None:
+        """Searches the logs too: a node that crashes or diverges is replaced, so clients may never notice."""
+        for box in self.started():
+            box.kill()
+        for box in self.boxes:
+            alarm = next(filter(ALARMS.search, box.log.read_text(errors="replace").splitlines()), None)
+            self.expect(alarm is None, f"{box.log} says: {alarm}")
 
     def keep_backup(self, box: Box) -> None:
         with box.frozen():
@@ -101,7 +114,8 @@ class Stage:
         """As the last box gives it. NaN if it has no such series."""
         with closing(self.load.access.connection_to(self.boxes[-1].index)) as connection:
             connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {self.load.access.token}"})
-            samples = dict(line.rsplit(" ", 1) for line in connection.getresponse().read().decode().splitlines() if line)
+            lines = connection.getresponse().read().decode().splitlines()
+        samples = dict(line.rsplit(" ", 1) for line in lines if line)
         return float(samples.get(f"tandem_{series}", "nan"))
 
     def is_up(self, box: Box) -> bool:

@@ -8,6 +8,8 @@
 #include <stdexcept>
 #include <vector>
 
+#include "guild.hpp"
+
 using namespace std::chrono_literals;
 
 namespace walk {
@@ -333,4 +335,12 @@ TANDEM_MODULE(types) {
     types.process<Parent, Breed, Count>("parent");
     types.process<Sink, Drop, Hoard, Audit>("sink");
     types.process<Whirl, Spin, Bounce>("whirl");
+
+    using namespace guild;
+    types.table<Edition>("edition");
+    types.process<Member, Enrol, Motion, Aside>("member");
+    types.process<Chair, Open, Tick, Vote, Close, Adjourn>("chair");
+    types.process<Clerk, Errand, Waiting>("clerk");
+    types.process<Desk, Query, Result, Waiting>("desk");
+    types.process<Vault, Secret>("vault");
 }
