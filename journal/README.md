@@ -57,6 +57,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Splitting shards](splitting-shards.md)
 - [Upgrading box by box](rolling-upgrades.md)
 - [Backups and restores](backups.md)
+- [Erasing a process, and keeping the past for replays](erasing.md)
 - [A position names its history](eras.md)
 
 ## Running users' code

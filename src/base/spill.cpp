@@ -1,5 +1,6 @@
 #include "base/spill.hpp"
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "base/hash.hpp"
@@ -12,6 +13,7 @@ std::uint64_t Spill::write(ByteView page) {
     options_.file->write(offset, page);
     if (free_offsets_.empty()) return std::exchange(file_bytes_, file_bytes_ + page_bytes());
     free_offsets_.pop_back();
+    wiped_ = std::min(wiped_, free_offsets_.size());
     return offset;
 }
 
@@ -19,8 +21,19 @@ void Spill::release(std::uint64_t offset) {
     free_offsets_.push_back(offset);
     if (free_offsets_.size() * page_bytes() < file_bytes_) return;
     free_offsets_.clear();
-    file_bytes_ = 0;
+    file_bytes_ = wiped_ = 0;
     options_.file->clear();
+}
+
+void Spill::wipe_free_pages() {
+    std::sort(free_offsets_.begin() + static_cast<std::ptrdiff_t>(wiped_), free_offsets_.end());
+    while (wiped_ < free_offsets_.size()) {
+        const std::uint64_t start = free_offsets_[wiped_];
+        std::size_t length = 0;
+        for (; wiped_ < free_offsets_.size() && free_offsets_[wiped_] == start + length; ++wiped_)
+            length += page_bytes();
+        options_.file->wipe(start, length);
+    }
 }
 
 Spill::Page::Page(Spill& spill, ByteView bytes) : spill_(spill) {

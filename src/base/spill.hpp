@@ -18,6 +18,8 @@ public:
 
     virtual void write(std::uint64_t offset, ByteView bytes) = 0;  // At its end, or over earlier bytes.
     virtual void read(std::uint64_t offset, std::span<char> into) = 0;
+    // Afterwards that part reads as zeros.
+    virtual void wipe(std::uint64_t offset, std::size_t length) { write(offset, std::string(length, '\0')); }
     virtual void clear() noexcept = 0;  // Gives the disk's space back.
 };
 
@@ -48,6 +50,8 @@ public:
     ~Spill() = default;
 
     [[nodiscard]] std::size_t page_bytes() const { return options_.page_bytes; }
+    // Leaves nothing in the file of the pages that are gone.
+    void wipe_free_pages();
 
 private:
     std::uint64_t write(ByteView page);  // Returns its offset.
@@ -57,6 +61,7 @@ private:
     std::size_t bytes_in_memory_ = 0;
     std::uint64_t file_bytes_ = 0;
     std::vector<std::uint64_t> free_offsets_;
+    std::size_t wiped_ = 0;  // So many of the first of those.
 };
 
 class Spill::Page {

@@ -49,7 +49,9 @@ struct LaneFigures {
     std::uint64_t snapshots_saved = 0;
     std::uint64_t bytes_copied = 0;
     std::uint64_t divergences = 0;
-    Duration longest_commit{};  // This and the next cover the time since the last figures.
+    std::uint64_t erased_through = 0;  // Every erasure up to that number is complete here.
+    WallTime replay_since;             // Filled in by the host.
+    Duration longest_commit{};         // This and the next cover the time since the last figures.
     Duration longest_turn{};
     std::vector<std::string> alerts;  // The latest few divergences and damaged copies, in words.
 };

@@ -57,9 +57,23 @@ RestoreWords words_for(from_node::Census::Restore restore) {
     return {"unfinished", "A restore is under way, so nothing runs. If it has broken off, run `tandem restore` again."};
 }
 
+// Zero while a lane has yet to report.
+std::uint64_t erased_through(const BoxFigures& box) {
+    return box.lanes.empty() ? 0
+                             : std::ranges::min_element(box.lanes, {}, &LaneFigures::erased_through)->erased_through;
+}
+
+std::int64_t replay_since_ms(const BoxFigures& box) {
+    WallTime since;
+    for (const LaneFigures& lane : box.lanes) since = std::max(since, lane.replay_since);
+    return milliseconds(since.time_since_epoch());
+}
+
 json::object figures_json(const BoxFigures& box) {
     json::object figures{{"uptime_ms", milliseconds(box.uptime)},
                          {"map_version", box.map_version},
+                         {"erased_through", erased_through(box)},
+                         {"replay_since_ms", replay_since_ms(box)},
                          {"clock_error_ms", milliseconds(box.surroundings.clock_error)},
                          {"log_lines_dropped", box.surroundings.log_lines_dropped},
                          {"cpu_percent", box.machine.cpu_percent},
@@ -134,6 +148,7 @@ public:
                 {"can_lose", can_lose()},
                 {"can_lose_zone", is_current() && health_.can_lose_zone},
                 {"longest_wait_ms", milliseconds(longest_wait_)},
+                {"replay_since_ms", replay_since_ms_},
                 {"failovers", map_.failovers},
                 {"takeovers", map_.takeovers},
                 {"processes", total(&TypeCensus::processes)},
@@ -151,6 +166,7 @@ public:
 private:
     void add_box(BoxId box, const BoxFigures& figures) {
         longest_wait_ = std::max(longest_wait_, figures.oldest_request);
+        replay_since_ms_ = std::max(replay_since_ms_, replay_since_ms(figures));
         for (const auto& [shard, length] : figures.unanswered) {
             longest_wait_ = std::max(longest_wait_, length);
             if (length >= stopped_after && shard < map_.shards.size()) unanswered_.insert(shard);
@@ -360,6 +376,7 @@ private:
     Health health_;  // By what is heard.
     std::set<ShardId> unanswered_;
     Duration longest_wait_{};
+    std::int64_t replay_since_ms_ = 0;
     std::vector<BoxId> unheard_;
     std::vector<BoxId> doubted_;  // The map says that they serve, but they are silent, restarted or not ready.
     std::size_t seats_wanted_ = 0;

@@ -38,7 +38,12 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       control_(control),
       folder_(storage::lane_folder(data, id)),
       spill_({.file = os::spill_file_in(folder_)}),
-      store_({folder_, config.cluster_id, config.journal_bytes}, shelf_),
+      store_({folder_,
+              config.cluster_id,
+              config.journal_bytes,
+              {},
+              {std::chrono::hours(config.replay_hours), config.replay_bytes}},
+             shelf_),
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
@@ -246,6 +251,7 @@ void LaneThread::report() {
     if (now_ < figures_at_) return;
     figures_at_ = now_ + 1s;
     LaneFigures figures = lane_.take_figures();
+    figures.replay_since = store_.counters().replay_since;
     figures.longest_turn = std::exchange(longest_turn_, {});
     control_.report(id_, std::move(figures));
 }

@@ -160,10 +160,17 @@ struct ReadLog {
     ByteView process;
 };
 
+// For every shard. Answered by Erased, or by Done if the shard cannot have held anything of the process; by Busy during
+// a split. `once` is as in Kill.
+struct Erase {
+    ByteView name;
+    ProducerId once{};
+};
+
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
                          OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable>;
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -323,9 +330,14 @@ struct Log {
     std::vector<LogLine> lines;
 };
 
+struct Erased {
+    Position through;  // The shard's state after this entry has nothing of the process.
+    bool was_running = false;
+};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table>;
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -5,9 +5,11 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/check.hpp"
 #include "protocol/entry.hpp"
+#include "protocol/erasure.hpp"
 #include "protocol/shelf.hpp"
 
 namespace tandem {
@@ -59,6 +61,13 @@ public:
     [[nodiscard]] virtual DiskAge age() const { return {}; }
     // Remembers the age of that box's disk, through restarts. True, once, if it has fallen but the disk is not new.
     virtual bool witness(BoxId /*box*/, DiskAge /*age*/) { return false; }
+
+    // Leaves no byte of those entries, or of those shards' earlier snapshots, in any file. Each of the shards must have
+    // been given a whole snapshot at or beyond its position, or have been dropped. One at a time.
+    virtual void purge(const std::vector<Erasure>& /*erasures*/, ErasureNumber /*number*/) {}
+    [[nodiscard]] virtual bool is_purging() const { return false; }
+    // The number of the last purge that this disk has finished.
+    [[nodiscard]] virtual ErasureNumber purged() const { return 0; }
 };
 
 // Completions, delivered later on the lane's thread and never from inside a call to Store.

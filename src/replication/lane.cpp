@@ -43,6 +43,7 @@ void Lane::sweep() {
     sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
     if (!lane_.map) return;
     uploads_.sweep();
+    eraser_.sweep();
     lane_.peers.sweep(*lane_.map, lane_.now);
     lane_.relays.sweep();
     lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, [](const Membership* membership) {
@@ -124,6 +125,11 @@ void Lane::close_entries() {
         if (membership->primary) membership->primary->close_entry();
     }
     open_.clear();
+}
+
+Replica* Lane::replica_of(ShardId shard) {
+    Membership* membership = find(shard);
+    return membership == nullptr ? nullptr : &membership->replica;
 }
 
 Membership* Lane::touch(ShardId shard) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/context.hpp"
+#include "replication/repair/eraser.hpp"
 #include "replication/repair/old_disks.hpp"
 #include "replication/repair/transfer.hpp"
 
@@ -55,6 +56,7 @@ public:
 
 private:
     Membership* find(ShardId shard) { return shard < by_shard_.size() ? by_shard_[shard].get() : nullptr; }
+    Replica* replica_of(ShardId shard);
     Membership* touch(ShardId shard);
     [[nodiscard]] bool is_known(Endpoint peer) const;
     void place_shards(const Map* before);
@@ -78,6 +80,7 @@ private:
     LaneContext lane_;
     Uploads uploads_;
     OldDisks old_disks_;
+    Eraser eraser_{lane_, uploads_, [this](ShardId shard) { return replica_of(shard); }};
     std::vector<std::unique_ptr<Membership>> by_shard_;
     std::vector<Membership*> memberships_;
     std::vector<bool> may_have_files_;

@@ -172,6 +172,8 @@ private:
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
         if (!taken) return;
         taken->generation = slot.copy->generation();
+        if (taken->extends == Position{})
+            workspace_.spill.wipe_free_pages();  // An erasure ends with a base, or a drop.
         reports_.put(out, *taken);
         return_bin(slot, out);
     }
@@ -189,6 +191,7 @@ private:
     void drop(Slot& slot, Buffer& out) {
         stop_snapshots(slot, out);
         slot.copy.reset();
+        workspace_.spill.wipe_free_pages();
         slot.unsaved_work = {};
     }
 

@@ -1,5 +1,7 @@
 #include "base/os/spill_file.hpp"
 
+#include <fcntl.h>
+
 #include <optional>
 #include <tuple>
 
@@ -15,6 +17,11 @@ public:
     void write(std::uint64_t offset, ByteView bytes) override { file().write_at(offset, bytes); }
     // A short read fails the page's checksum.
     void read(std::uint64_t offset, std::span<char> into) override { std::ignore = file().read_at(offset, into); }
+    void wipe(std::uint64_t offset, std::size_t length) override {
+        constexpr int punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+        if (::fallocate(file().fd(), punch, static_cast<off_t>(offset), static_cast<off_t>(length)) == 0) return;
+        SpillFile::wipe(offset, length);
+    }
     void clear() noexcept override { file_.reset(); }
 
 private:

@@ -153,6 +153,18 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::Purge& purge) {
+    if (std::ranges::any_of(purge.erasures, [&](const Erasure& each) { return each.shard >= map.shards.size(); })) {
+        return "there is no such shard";
+    }
+    for (const Erasure& erasure : purge.erasures) {
+        auto known = std::ranges::find(map.erasures, erasure.shard, &Erasure::shard);
+        if (known == map.erasures.end()) known = map.erasures.insert(known, erasure);
+        *known = {erasure.shard, std::max(known->through, erasure.through), map.version};
+    }
+    return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> apply_change(Map& map, const change::Any& change) {

@@ -65,8 +65,13 @@ struct SplitShards {
 // Raises the cluster's protocol to its boxes' newest, if they all have the same.
 struct Upgrade {};
 
+// Has every box purge its files. The erasures' numbers are filled in.
+struct Purge {
+    std::vector<Erasure> erasures;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade>;
+                         SplitShards, Upgrade, Purge>;
 
 }  // namespace change
 

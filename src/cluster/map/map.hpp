@@ -10,6 +10,7 @@
 
 #include "base/version.hpp"
 #include "cluster/map/shard_plan.hpp"
+#include "protocol/erasure.hpp"
 
 namespace tandem {
 
@@ -96,6 +97,7 @@ struct Map {
     std::uint32_t shards_wanted = 0;      // By an operator, or for the cluster's growth.
     std::uint32_t nodes_planned_for = 0;  // How many there were when that was last considered.
     Protocol protocol = newest_protocol;
+    std::vector<Erasure> erasures;  // The latest of each shard that has had one.
 
     // Of those that own a range.
     [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards.size()) - standbys; }

@@ -67,16 +67,22 @@ CutId new_cut_id() {
 
 void post_cut(Exchange& exchange) {
     const std::uint64_t origin = exchange.services.map().origin;
-    take_cut(exchange.services.calls(), new_cut_id(), {}, [reply = exchange.reply, origin](const TakenCut& cut) {
-        if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
-        json::array modules;
-        for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
-        reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
-                                                {"splits", rest::splits_json(cut.layout)},
-                                                {"origin", origin},
-                                                {"units", json::value_from(cut.units)},
-                                                {"modules", std::move(modules)}}));
-    });
+    take_cut(exchange.services.calls(), new_cut_id(), {},
+             [&services = exchange.services, reply = exchange.reply, origin](const TakenCut& cut) {
+                 if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
+                 std::vector<ErasureNumber> erasures(cut.units.size());
+                 for (const Erasure& erasure : services.map().erasures) {
+                     if (erasure.shard < erasures.size()) erasures[erasure.shard] = erasure.number;
+                 }
+                 json::array modules;
+                 for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
+                 reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
+                                                         {"splits", rest::splits_json(cut.layout)},
+                                                         {"origin", origin},
+                                                         {"erasures", json::value_from(erasures)},
+                                                         {"units", json::value_from(cut.units)},
+                                                         {"modules", std::move(modules)}}));
+             });
 }
 
 void keep_cut(Exchange& exchange) {

@@ -47,6 +47,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/shards", get_shards, read, whole_cluster},
 
     {verb::delete_, "/v1/processes/*/*", kill_process, admin},
+    {verb::post, "/v1/processes/*/*/erase", erase_process, admin, whole_cluster},
     {verb::post, "/v1/processes/*/*/resume", resume_process, admin},
     {verb::post, "/v1/resume", resume_all, admin, some_processes, "prefix"},
     {verb::delete_, "/v1/producers/*", forget_producer, admin, whole_cluster},

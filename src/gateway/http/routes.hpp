@@ -47,6 +47,7 @@ void list_consumers(Exchange& exchange);
 void remove_consumer(Exchange& exchange);
 void list_processes(Exchange& exchange);
 void kill_process(Exchange& exchange);
+void erase_process(Exchange& exchange);
 void resume_process(Exchange& exchange);
 void resume_all(Exchange& exchange);
 void list_producers(Exchange& exchange);

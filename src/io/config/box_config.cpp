@@ -150,6 +150,11 @@ void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig
     if (top.has("journal_bytes")) {
         config.journal_bytes = top.number<std::uint64_t>("journal_bytes", 1, std::numeric_limits<std::int64_t>::max());
     }
+    constexpr std::uint32_t ten_years = 87'660;
+    if (top.has("replay_hours")) config.replay_hours = top.number<std::uint32_t>("replay_hours", 0, ten_years);
+    if (top.has("replay_bytes")) {
+        config.replay_bytes = top.number<std::uint64_t>("replay_bytes", 0, std::numeric_limits<std::int64_t>::max());
+    }
     if (!top.has("cpus")) return;
     for (const toml::node& cpu : top.list("cpus"))
         config.cpus.push_back(number_in<int>(cpu, "cpus", 0, CPU_SETSIZE - 1));
@@ -177,6 +182,10 @@ std::string file_setting(std::string_view key, const std::filesystem::path& file
 
 std::string optional_settings(const BoxConfig& config, const std::filesystem::path& folder) {
     std::string text = fmt::format("journal_bytes = {}\n", config.journal_bytes);
+    if (config.replay_hours != BoxConfig{}.replay_hours)
+        text += fmt::format("replay_hours = {}\n", config.replay_hours);
+    if (config.replay_bytes != BoxConfig{}.replay_bytes)
+        text += fmt::format("replay_bytes = {}\n", config.replay_bytes);
     if (!config.cpus.empty()) text += fmt::format("cpus = [{}]\n", fmt::join(config.cpus, ", "));
     if (!config.names.empty()) text += fmt::format("names = [\"{}\"]\n", fmt::join(config.names, "\", \""));
     if (!config.listen.empty()) text += fmt::format("listen = {}\n", in_quotes(config.listen));
@@ -232,8 +241,9 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
         refuse(format->source(), fmt::format("this version of Tandem reads only format = {}{}", config_format,
                                              format->is_string() ? ", without quotes" : ""));
     }
-    const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "cpus", "listen",
-                              "client_certificate", "client_key", "names", "cluster", "secrets", "etcd"});
+    const Section top(
+        table, {"format", "name", "nodes", "module", "journal_bytes", "replay_hours", "replay_bytes", "cpus", "listen",
+                "client_certificate", "client_key", "names", "cluster", "secrets", "etcd"});
     BoxConfig config;
     read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);

@@ -61,6 +61,9 @@ struct BoxConfig {
     Keys keys;
     // The journal of each lane is trimmed once it is larger than this and larger than that lane's snapshots.
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;
+    // Each lane keeps its old journal and snapshots for `tandem replay`, within both of these.
+    std::uint32_t replay_hours = 24;
+    std::uint64_t replay_bytes = std::uint64_t{1} << 30U;
     std::vector<int> cpus;  // If not empty, the box runs on these processors only.
     std::string listen;     // The IP address to bind, if not the one at which others reach this box.
     std::filesystem::path

@@ -8,6 +8,7 @@
 #include "io/storage/due_snapshots.hpp"
 #include "io/storage/entry_finder.hpp"
 #include "io/storage/journal.hpp"
+#include "io/storage/purge.hpp"
 #include "io/storage/retention.hpp"
 #include "io/storage/scrubber.hpp"
 #include "io/storage/snapshot_tips.hpp"
@@ -65,6 +66,7 @@ public:
     Parts(const StoreOptions& options, Shelf& shelf)
         : shelf_(shelf),
           folder_{options.folder, options.cluster_id},
+          past_(folder_, options.past),
           retention_(options.journal_bytes),
           scrubber_(folder_, options.scrubbing) {
         // After the first high-water mark, which the format promises. Before any entry, which an earlier version would
@@ -79,11 +81,13 @@ public:
     WriteNumber append(ShardId shard, Position position, ByteView entry) {
         journal_.append({shard, position}, entry);
         retention_.note_entry(shard, position);
+        purge_.note_stored(shard);
         return journal_.next_write();
     }
 
     void save_snapshot(ShardId shard, Position position, BinPtr state) {
         dispatch_read_of(shard);
+        purge_.note_stored(shard);
         tips_.replace(shard, position, state->view().size());
         save(&SnapshotFiles::begin_base, shard, position, std::move(state));
     }
@@ -115,10 +119,12 @@ public:
         retention_.drop(shard);
         tips_.drop(shard);
         high_water_.drop(shard);
+        purge_.save_stored_shards();
         keeper_.post([this, shard] { snapshots_.drop(shard); });
     }
 
     HighWater& high_water() { return high_water_; }
+    Purge& purge() { return purge_; }
 
     void flush() {
         if (failure_) return;
@@ -147,6 +153,7 @@ public:
 
     [[nodiscard]] StoreCounters counters() const {
         StoreCounters counters = counters_;
+        counters.replay_since = past_.since();
         for (const auto& [serial, lease] : segments_) counters.journal_bytes += lease->bytes;
         return counters;
     }
@@ -206,6 +213,7 @@ private:
         if (batches_in_flight_ == 0 && surveyed_) dispatch_reads();
         advance_copy();
         retire_segments();
+        purge_.advance(surveyed_ && !copy_, segments_.begin()->first);
         if (has_sorted_copy_ && surveyed_ && batches_in_flight_ == 0 && steady_now() >= sorted_until_) {
             has_sorted_copy_ = false;
             reader_.post([this] { finder_.forget_sorted(); });
@@ -232,7 +240,10 @@ private:
         for (const auto& [serial, segment] : survey) {
             segments_.at(serial)->bytes = segment.condition.end;
             if (segment.condition.end_of_damage != 0) note_damage(serial);
+            for (const auto& [shard, highest] : segment.highest) purge_.note_stored(shard);
         }
+        for (const SnapshotOutline& snapshot : snapshots) purge_.note_stored(snapshot.shard);
+        purge_.save_stored_shards();
         retention_.inherit(survey, snapshots);
         tips_.inherit(snapshots);
         high_water_.settle(survey);
@@ -292,6 +303,7 @@ private:
             segments_to_scrub_.pop_back();
             if (!retention_.shards_that_need(serial).empty()) return scrub_segment(serial);
         }
+        keeper_.post([this] { past_.trim(); });
         scrubber_.pause([this] {
             completions_.post([this](StoreListener&) {
                 snapshots_to_scrub_ = tips_.shards();
@@ -338,20 +350,33 @@ private:
         if (segment == journal_.segment()) journal_.leave_segment();
     }
 
+    [[nodiscard]] std::optional<Retention::Overdue> next_to_copy() const {
+        for (const auto& [serial, lease] : segments_) {
+            if (!purge_.awaits(serial) || serial >= journal_.oldest_open_segment()) break;
+            if (auto shards = retention_.shards_that_need(serial); !shards.empty())
+                return {{serial, std::move(shards)}};
+        }
+        return purge_.is_active() ? std::nullopt : retention_.overdue();
+    }
+
     void advance_copy() {
         if (copy_) {
             if (!copy_->write || *copy_->write > synced_) return;
             retention_.note_copied(copy_->from);
             copy_.reset();
-        } else if (auto overdue = retention_.overdue()) {
-            Selection selection;
-            for (const ShardId shard : overdue->shards) selection.shards[shard].first_write = first_write_[shard];
-            reader_.post([this, selection, lease = segments_.at(overdue->segment)] {
-                auto found = scan_segment(folder_, *lease, selection).found;
-                completions_.post([this, found = std::move(found)](StoreListener&) { append_copies(found); });
-            });
-            copy_ = {std::move(*overdue)};
         }
+        auto overdue = next_to_copy();
+        if (!overdue) return;
+        Selection selection;
+        for (const ShardId shard : overdue->shards) {
+            const Position unwanted = std::min(purge_.unwanted_through(shard), tips_.of(shard).outline.position);
+            selection.shards[shard] = {unwanted, first_write_[shard]};
+        }
+        reader_.post([this, selection, lease = segments_.at(overdue->segment)]() mutable {
+            auto found = scan_segment(folder_, *std::exchange(lease, nullptr), selection).found;
+            completions_.post([this, found = std::move(found)](StoreListener&) { append_copies(found); });
+        });
+        copy_ = {std::move(*overdue)};
     }
 
     void append_copies(const ByShard<Found>& copies) {
@@ -386,8 +411,9 @@ private:
     HighWater high_water_{folder_, expects_high_water(folder_, found_), completions_.passing_on_failure()};
 
     // The keeper's, then the reader's.
-    SegmentFiles segment_files_{folder_, found_.segments.empty() ? 0 : *found_.segments.rbegin(), high_water_};
-    SnapshotFiles snapshots_{folder_, found_};
+    PastFiles past_;
+    SegmentFiles segment_files_{folder_, found_.segments.empty() ? 0 : *found_.segments.rbegin(), high_water_, past_};
+    SnapshotFiles snapshots_{folder_, found_, past_};
     EntryFinder finder_{folder_};
 
     // The lane's.
@@ -408,6 +434,7 @@ private:
     std::set<Serial> damaged_segments_;
     std::vector<ShardId> snapshots_to_scrub_;  // In this round.
     std::vector<Serial> segments_to_scrub_;
+    Purge purge_{{folder_, journal_, completions_, keeper_, segment_files_, snapshots_, past_}};
     StoreCounters counters_;
     std::exception_ptr failure_;
 
@@ -459,6 +486,18 @@ DiskAge DiskStore::age() const {
 
 bool DiskStore::witness(BoxId box, DiskAge age) {
     return parts_->high_water().witness(box, age);
+}
+
+void DiskStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number) {
+    parts_->purge().ask_for(erasures, number);
+}
+
+bool DiskStore::is_purging() const {
+    return parts_->purge().is_active();
+}
+
+ErasureNumber DiskStore::purged() const {
+    return parts_->purge().finished();
 }
 
 void DiskStore::flush() {

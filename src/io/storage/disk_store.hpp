@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "io/storage/past_files.hpp"
 #include "protocol/store.hpp"
 
 namespace tandem::storage {
@@ -21,12 +22,14 @@ struct StoreOptions {
     std::uint64_t cluster_id = 0;
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;  // As in BoxConfig.
     ScrubbingPace scrubbing;
+    PastBounds past;
 };
 
 struct StoreCounters {
     std::uint64_t journal_bytes_written = 0;  // These two count up from the start of this run.
     std::uint64_t bytes_copied_forward = 0;
     std::uint64_t journal_bytes = 0;  // What is kept now.
+    WallTime replay_since;
 };
 
 // Where a lane's store lives within a box's data folder.
@@ -51,6 +54,9 @@ public:
     void drop(ShardId shard) override;
     [[nodiscard]] DiskAge age() const override;
     bool witness(BoxId box, DiskAge age) override;
+    void purge(const std::vector<Erasure>& erasures, ErasureNumber number) override;
+    [[nodiscard]] bool is_purging() const override;
+    [[nodiscard]] ErasureNumber purged() const override;
 
     // Starts the next write, unless one is in flight or nothing was appended. Call it at the end of every turn.
     void flush();

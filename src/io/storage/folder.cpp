@@ -38,11 +38,15 @@ std::optional<BlockHeader> read_identity(const fs::path& folder) {
 }  // namespace
 
 fs::path Folder::segment(Serial serial) const {
-    return path / fmt::format("journal-{:010}", serial);
+    return path / fmt::format("{}journal-{:010}", prefix, serial);
 }
 
 fs::path Folder::snapshot(ShardId shard, Serial serial) const {
-    return path / fmt::format("snapshot-{}-{}", shard, serial);
+    return path / fmt::format("{}snapshot-{}-{}", prefix, shard, serial);
+}
+
+fs::path Folder::draft(std::size_t number) const {
+    return path / fmt::format("{}draft-{}", prefix.empty() ? "snapshot-" : prefix, number);
 }
 
 fs::path Folder::high_water(std::uint64_t turn) const {

@@ -17,12 +17,20 @@ using Serial = std::uint64_t;
 
 struct Listing {
     std::set<Serial> segments;
-    std::map<ShardId, std::set<Serial>> snapshots;  // A shard's highest counts. The others are spare files.
+    std::map<ShardId, std::set<Serial>> snapshots;  // A shard's highest counts. The others have been replaced.
 };
 
 struct Folder {
     std::filesystem::path path;
     std::uint64_t cluster = 0;
+    std::string_view prefix;  // Of the names of segments and snapshots.
+
+    // The same folder, in which those are the ones that are kept only for replays.
+    [[nodiscard]] Folder past() const { return {path, cluster, "past-"}; }
+    [[nodiscard]] std::filesystem::path past_horizon() const { return path / "past-horizon"; }
+    [[nodiscard]] std::filesystem::path purge_note() const { return path / "purged"; }
+    // A file that is being written, and is never read under that name.
+    [[nodiscard]] std::filesystem::path draft(std::size_t number) const;
 
     [[nodiscard]] std::filesystem::path segment(Serial serial) const;
     [[nodiscard]] std::filesystem::path snapshot(ShardId shard, Serial serial) const;

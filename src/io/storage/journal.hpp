@@ -36,6 +36,12 @@ public:
     void supply(OpenSegment next) { next_ = std::move(next); }
     // Makes the next write the last of its segment.
     void leave_segment() { segment_.capacity = 0; }
+    // The same, and that write happens even if it is empty. Does nothing while no other segment is ready.
+    void move_on() {
+        if (!next_) return;
+        leave_segment();
+        write_promised_ = true;
+    }
 
     // Starts the next write if it can, and returns its size or 0. `segment` changes only here.
     std::size_t flush();

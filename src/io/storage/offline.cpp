@@ -87,4 +87,28 @@ void for_each_logged_entry(const fs::path& data, const std::function<void(const 
     }
 }
 
+// A running host moves files only into the past, so that is read last.
+Past read_past(const fs::path& data, ShardId shard) {
+    const std::vector<Folder> lanes = lanes_of(data);
+    Past past{lanes[shard % lanes.size()], shard};
+    for (const Folder& folder : {past.lane, past.lane.past()}) {
+        scan_journal(folder, {.shards = {{shard, {}}}},
+                     [&](ByShard<Found> found) { past.entries += found[shard].entries; });
+        for (Listing listing = folder.list(); const Serial serial : listing.snapshots[shard]) {
+            for (const Position position : list_positions(folder, shard, serial)) past.snapshots[position] = serial;
+        }
+    }
+    return past;
+}
+
+Holdings Past::read_snapshot(Position position) const {
+    if (position == Position{}) return {};
+    HeapShelf shelf;
+    for (const Folder& folder : {lane, lane.past()}) {
+        auto holdings = load_snapshot(folder, shard, snapshots.at(position), shelf, position);
+        if (holdings && holdings->snapshot_position == position) return std::move(*holdings);
+    }
+    throw std::runtime_error(fmt::format("a snapshot in {} is damaged, or has just expired", lane.path.native()));
+}
+
 }  // namespace tandem::storage

@@ -3,7 +3,9 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 
+#include "io/storage/folder.hpp"
 #include "protocol/store.hpp"
 
 namespace tandem::storage {
@@ -14,5 +16,17 @@ Holdings read_holdings(const std::filesystem::path& data, ShardId shard);
 
 // All that the journals hold, also before the snapshots. They come in any order, perhaps with repeats.
 void for_each_logged_entry(const std::filesystem::path& data, const std::function<void(const Entry&)>& visit);
+
+// All that the box still has of a shard, with what it keeps only for replays.
+struct Past {
+    Folder lane;
+    ShardId shard = 0;
+    std::string entries;                   // As in Holdings.
+    std::map<Position, Serial> snapshots;  // Each base and each increment, and the file that has it.
+
+    // Empty for the shard's beginning. Throws if the file is damaged, or has gone meanwhile.
+    [[nodiscard]] Holdings read_snapshot(Position position) const;
+};
+Past read_past(const std::filesystem::path& data, ShardId shard);
 
 }  // namespace tandem::storage

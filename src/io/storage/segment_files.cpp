@@ -12,8 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t most_spares = 3;
-
 // Not filled with zeros: that would make the first lap's syncs cheaper, but write every byte of it twice.
 void allocate(const fs::path& path, std::uint64_t bytes) {
     // Where the file system cannot allocate, the C library does it by reading and writing.
@@ -30,15 +28,9 @@ void allocate(const fs::path& path, std::uint64_t bytes) {
 OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
     const fs::path path = folder_.segment(++highest_);
     std::uint64_t recycled = 0;
-    if (!spares_.empty()) {
-        const fs::path spare = folder_.segment(spares_.back());
-        spares_.pop_back();
-        if (const std::uint64_t size = size_if_any(spare); size == 0 || size > 2 * bytes) {
-            fs::remove(spare);
-        } else {
-            fs::rename(spare, path);
-            recycled = size;
-        }
+    if (const auto spare = past_.take_spare(PastFiles::Kind::segment, bytes)) {
+        recycled = size_if_any(*spare);
+        fs::rename(*spare, path);
     }
     allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
@@ -49,8 +41,8 @@ OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
 
 void SegmentFiles::retire(Serial serial, bool is_damaged) {
     high_water_.remove_segment(serial);
-    if (!is_damaged && spares_.size() < most_spares) {
-        spares_.push_back(serial);
+    if (!is_damaged) {
+        past_.keep_segment(serial);
     } else {
         fs::remove(folder_.segment(serial));
     }

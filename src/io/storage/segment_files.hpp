@@ -3,10 +3,10 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "base/os/file.hpp"
 #include "io/storage/high_water.hpp"
+#include "io/storage/past_files.hpp"
 
 namespace tandem::storage {
 
@@ -20,21 +20,23 @@ struct OpenSegment {
 // Every call blocks.
 class SegmentFiles {
 public:
-    SegmentFiles(Folder folder, Serial highest, HighWater& high_water)
+    SegmentFiles(Folder folder, Serial highest, HighWater& high_water, PastFiles& past)
         : folder_(std::move(folder)),
           highest_(std::max(highest, high_water.highest_inherited_segment())),
-          high_water_(high_water) {}
+          high_water_(high_water),
+          past_(past) {}
 
     // A segment of about that size, whose name is durable.
     OpenSegment prepare(std::uint64_t bytes);
     // The segment holds nothing that is needed any more. A damaged one is not used again.
     void retire(Serial serial, bool is_damaged);
+    [[nodiscard]] Serial highest() const { return highest_; }
 
 private:
     const Folder folder_;
     Serial highest_;
     HighWater& high_water_;
-    std::vector<Serial> spares_;
+    PastFiles& past_;
 };
 
 }  // namespace tandem::storage

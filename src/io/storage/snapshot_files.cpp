@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t most_spares = 4;
 // These bound how long the first of several saves waits for the others.
 constexpr std::size_t most_unfinished = 16;
 constexpr std::uint64_t most_unfinished_bytes = std::uint64_t{32} << 20U;
@@ -42,6 +41,11 @@ std::vector<Part> list_parts(const os::File& file, const Folder& folder, Snapsho
     }
 }
 
+std::vector<Part> list_parts(const Folder& folder, ShardId shard, Serial serial) {
+    const auto file = open_stored(folder.snapshot(shard, serial));
+    return file ? list_parts(*file, folder, {shard, serial}) : std::vector<Part>();
+}
+
 // False if the pieces turn out to be damaged.
 bool read_part(const os::File& file, const Part& part, const std::function<void(ByteView)>& on_piece) {
     const std::uint64_t start = part.before.end + page_bytes;
@@ -59,9 +63,11 @@ bool read_part(const os::File& file, const Part& part, const std::function<void(
 
 }  // namespace
 
-std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial, Shelf& shelf) {
+std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial, Shelf& shelf,
+                                      std::optional<Position> through) {
     const auto file = open_stored(folder.snapshot(shard, serial));
-    const auto parts = file ? list_parts(*file, folder, {shard, serial}) : std::vector<Part>();
+    auto parts = file ? list_parts(*file, folder, {shard, serial}) : std::vector<Part>();
+    while (through && !parts.empty() && parts.back().summary.position > *through) parts.pop_back();
     if (parts.empty()) return std::nullopt;
     std::uint64_t bytes = 0;
     for (const Part& part : parts) bytes += part.summary.bytes;
@@ -80,6 +86,24 @@ std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Seria
     return Holdings{.snapshot_position = *position, .snapshot = bin->view(), .bin = bin};
 }
 
+std::vector<Position> list_positions(const Folder& folder, ShardId shard, Serial serial) {
+    std::vector<Position> positions;
+    for (const Part& part : list_parts(folder, shard, serial)) positions.push_back(part.summary.position);
+    return positions;
+}
+
+SnapshotFile find_end(const Folder& folder, ShardId shard, Serial serial) {
+    const std::vector<Part> parts = list_parts(folder, shard, serial);
+    return parts.empty() ? SnapshotFile{shard, serial} : extended(parts.back().before, parts.back().summary);
+}
+
+void cut_off(const Folder& folder, const SnapshotFile& file) {
+    const fs::path path = folder.snapshot(file.shard, file.serial);
+    if (file.end == 0 || size_if_any(path) <= file.end) return;
+    fs::resize_file(path, file.end);
+    os::File(path, O_WRONLY).sync();
+}
+
 bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece) {
     const auto opened = open_stored(folder.snapshot(file.shard, file.serial));
     if (!opened) return false;
@@ -90,13 +114,14 @@ bool is_intact(const Folder& folder, const SnapshotFile& file, const std::functi
     return false;
 }
 
-SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing) : folder_(std::move(folder)) {
+SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing, PastFiles& past)
+    : folder_(std::move(folder)), past_(past) {
     for (const auto& [shard, serials] : listing.snapshots) {
         const Serial newest = *serials.rbegin();
         current_[shard] = {shard, newest};
         highest_ = std::max(highest_, newest);
         for (const Serial serial : serials) {
-            if (serial != newest) add_spare(shard, serial);
+            if (serial != newest) past_.keep_snapshot(shard, serial);
         }
     }
 }
@@ -131,7 +156,8 @@ SnapshotFile SnapshotFiles::file_of(ShardId shard) {
 }
 
 void SnapshotFiles::begin_base(ShardId shard, Position position, ByteView state, std::function<void()> on_saved) {
-    os::File file = direct({take_spare(page_bytes + state.size()), O_WRONLY | O_CREAT});
+    const auto spare = past_.take_spare(PastFiles::Kind::snapshot, page_bytes + state.size());
+    os::File file = direct({spare.value_or(folder_.draft(unfinished_.size())), O_WRONLY | O_CREAT});
     write_bytes({{shard, ++highest_}, {shard, position}, std::move(file), std::move(on_saved)}, state);
 }
 
@@ -195,7 +221,7 @@ void SnapshotFiles::finish_saves() {
 
     for (const Unfinished& save : saves) {
         const SnapshotFile old = std::exchange(current_[save.before.shard], extended(save.before, save.summary));
-        if (old.serial != 0 && old.serial != save.before.serial) add_spare(old.shard, old.serial);
+        if (old.serial != 0 && old.serial != save.before.serial) past_.keep_snapshot(old.shard, old.serial);
         save.on_saved();
     }
 }
@@ -203,31 +229,13 @@ void SnapshotFiles::finish_saves() {
 void SnapshotFiles::drop(ShardId shard) {
     finish_saves();
     const auto dropped = current_.extract(shard);
-    if (dropped.empty()) return;
-    // Its spares go too, or one of them would count as its snapshot after a restart.
-    std::erase_if(spares_, [&](const Spare& spare) { return spare.last_shard == shard && fs::remove(spare.path); });
-    fs::remove(folder_.snapshot(shard, dropped.mapped().serial));
+    if (!dropped.empty()) past_.keep_snapshot(shard, dropped.mapped().serial);
 }
 
-void SnapshotFiles::add_spare(ShardId shard, Serial serial) {
-    const fs::path path = folder_.snapshot(shard, serial);
-    spares_.push_back({path, shard, size_if_any(path)});
-    if (spares_.size() <= most_spares) return;
-    fs::remove(spares_.front().path);
-    spares_.erase(spares_.begin());
-}
-
-// The largest that would not waste much. It grows if it is too small.
-fs::path SnapshotFiles::take_spare(std::uint64_t bytes) {
-    auto best = spares_.end();
-    for (auto spare = spares_.begin(); spare != spares_.end(); ++spare) {
-        if (spare->bytes > 2 * whole_pages(bytes)) continue;
-        if (best == spares_.end() || spare->bytes > best->bytes) best = spare;
-    }
-    if (best == spares_.end()) return folder_.path / fmt::format("snapshot-draft-{}", unfinished_.size());
-    fs::path path = std::move(best->path);
-    spares_.erase(best);
-    return path;
+void SnapshotFiles::cut_off_all() {
+    finish_saves();
+    for (std::size_t number = 0; number < most_unfinished; ++number) fs::remove(folder_.draft(number));
+    for (const auto& [shard, file] : current_) cut_off(folder_, file);
 }
 
 }  // namespace tandem::storage

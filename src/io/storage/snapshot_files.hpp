@@ -1,6 +1,6 @@
 // One file for each shard's snapshot: a base, and then its increments, each behind a page that summarises it.
-// A base overwrites a spare file, syncs it, and only then gives it the shard's name with a higher serial, which makes
-// the old file a spare. An increment is synced before its summary is written. So every save is atomic.
+// A base overwrites a spare file, syncs it, and only then gives it the shard's name with a higher serial, which retires
+// the old file. An increment is synced before its summary is written. So every save is atomic.
 #pragma once
 
 #include <functional>
@@ -10,6 +10,7 @@
 
 #include "io/storage/folder.hpp"
 #include "io/storage/pages.hpp"
+#include "io/storage/past_files.hpp"
 #include "protocol/store.hpp"
 
 namespace tandem::storage {
@@ -42,14 +43,21 @@ struct SnapshotFile {
 };
 
 // Holdings without entries: the base, and its increments up to the first that is damaged. Empty if the base is.
-std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial, Shelf& shelf);
+// It leaves out those that lie beyond `through`.
+std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Serial serial, Shelf& shelf,
+                                      std::optional<Position> through = {});
+// These two read only the summaries. The first gives where the base stands, and then each increment.
+std::vector<Position> list_positions(const Folder& folder, ShardId shard, Serial serial);
+SnapshotFile find_end(const Folder& folder, ShardId shard, Serial serial);
+// Removes what an earlier use of the file has left beyond its end.
+void cut_off(const Folder& folder, const SnapshotFile& file);
 // Reads the file up to its `end`, and shows `on_piece` each piece.
 bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece);
 
 // Every call but the constructor blocks.
 class SnapshotFiles {
 public:
-    SnapshotFiles(Folder folder, const Listing& listing);
+    SnapshotFiles(Folder folder, const Listing& listing, PastFiles& past);
 
     // The first call. It reads only the summaries.
     std::vector<SnapshotOutline> survey();
@@ -64,14 +72,10 @@ public:
     // repair.
     void finish_saves();
     void drop(ShardId shard);
+    // Afterwards no file holds anything but its shard's snapshot, as long as no spare is taken.
+    void cut_off_all();
 
 private:
-    struct Spare {
-        std::filesystem::path path;
-        ShardId last_shard = 0;
-        std::uint64_t bytes = 0;
-    };
-
     struct Unfinished {
         SnapshotFile before;  // Its end is 0 for a base.
         SnapshotSummary summary;
@@ -81,13 +85,11 @@ private:
 
     void write_bytes(Unfinished save, ByteView bytes);
     void write_summary(const Unfinished& save);
-    void add_spare(ShardId shard, Serial serial);
-    std::filesystem::path take_spare(std::uint64_t bytes);
 
     const Folder folder_;
+    PastFiles& past_;
     Serial highest_ = 0;
     std::map<ShardId, SnapshotFile> current_;
-    std::vector<Spare> spares_;  // Oldest first.
     std::vector<Unfinished> unfinished_;
     std::uint64_t unfinished_bytes_ = 0;
     Pages piece_;

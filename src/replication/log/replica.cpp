@@ -68,6 +68,7 @@ peer::Readiness Replica::readiness() const {
 void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
     if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
+    note_stored(entry.position);
     lane_.figures.journal_bytes += bytes.size();
     logged_since_piece_ += bytes.size();
     lane_.peers.on_work(lane_.now);
@@ -149,10 +150,10 @@ void Replica::catch_up() {
 }
 
 // Beyond the bounds, a late member gets a snapshot, and a late node is loaded from the disk.
-void Replica::trim() {
+void Replica::trim(LogIndex unwanted_through) {
     if (state_ == State::reading) return;
     const Tuning& tuning = lane_.tuning;
-    const LogIndex for_members = std::max(kept_after_, log_.first_within(tuning.kept_bytes));
+    const LogIndex for_members = std::max({kept_after_, log_.first_within(tuning.kept_bytes), unwanted_through});
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
     const LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
     const LogIndex through = std::min({for_members, for_node, log_.committed(), log_.durable()});
@@ -329,6 +330,8 @@ void Replica::install(const ShardSnapshot& snapshot) {
     if (index > log_.committed()) commit_through(index);
     if (TANDEM_PLANTED("snapshot-clears-the-log")) log_.start_after(snapshot.position);
     installing_ = snapshot.position;
+    own_base_ = {};
+    note_stored(snapshot.position);
     save(snapshot);
     if (snapshot.position.index < log_.base().index || snapshot.extends != Position{}) {
         TANDEM_RARE("joiner catches up from its journal");
@@ -354,6 +357,23 @@ void Replica::on_snapshot_saved(Position position) {
     std::erase_if(retries_, [&](const auto& tried) { return tried.first.index <= position.index; });
 }
 
+// After a fork the log is shorter than `through`, but has a higher term.
+bool Replica::leave_behind(Position through) {
+    if (state_ != State::live) return false;
+    if (own_base_ >= through) {
+        const LogIndex unwanted = std::min(through.index, own_base_.index);
+        trim(unwanted);
+        return log_.base().index >= unwanted;
+    }
+    const LogIndex committed = log_.committed();
+    if (log_.position_at(committed) >= through && executed_ >= std::min(through.index, committed) &&
+        !snapshot_requested_) {
+        wants_base_ = true;
+        request_snapshot(true);
+    }
+    return false;
+}
+
 void Replica::request_snapshot(bool to_save, Position extends) {
     if (state_ != State::live) return;
     snapshot_to_save_ |= to_save;
@@ -369,7 +389,7 @@ void Replica::order_snapshot() {
     is_copy_ordered_ = copy_wanted_.has_value();
     if (is_copy_ordered_ && supplied() >= log_.base().index) give_due();  // An earlier state is of no use to a joiner.
     const bool to_save = snapshot_to_save_ && copy_wanted_.value_or(Position{}) == Position{};
-    const Position extends = copy_wanted_.value_or(lane_.store.snapshot_to_extend(shard_));
+    const Position extends = copy_wanted_.value_or(wants_base_ ? Position{} : lane_.store.snapshot_to_extend(shard_));
     lane_.order(node_,
                 to_node::TakeSnapshot{shard_, lane_.lend(node_, lane_.ports.shelf().take_bin()), to_save, extends});
 }
@@ -399,7 +419,11 @@ ShardSnapshot Replica::take_snapshot() {
     ShardSnapshot snapshot = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
     snapshot_requested_ = false;
     copy_wanted_.reset();  // Whoever cannot use this one asks again.
-    if (snapshot.extends == Position{} && std::exchange(snapshot_to_save_, false)) save(snapshot);
+    if (snapshot.extends == Position{} && std::exchange(snapshot_to_save_, false)) {
+        save(snapshot);
+        own_base_ = snapshot.position;
+        wants_base_ = false;
+    }
     order_snapshot();
     return snapshot;
 }

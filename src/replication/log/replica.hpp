@@ -111,6 +111,15 @@ public:
     [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !is_taken_own_increment(); }
     ShardSnapshot take_snapshot();
 
+    // Erasing. Call the first until it is true: then neither the latest snapshot nor the log in memory has anything
+    // from before the end of that entry.
+    bool leave_behind(Position through);
+    void on_purge() { oldest_stored_.reset(); }
+    // In this run, and since the last purge.
+    [[nodiscard]] bool has_stored_anything_through(Position position) const {
+        return oldest_stored_ && *oldest_stored_ <= position;
+    }
+
     // A handler that is not deterministic can fail on being replayed. Parking it then would take back sends that have
     // left, so this loads the shard again, a few times at most. False if the fault must stand.
     bool retry_what_ran_before();
@@ -141,7 +150,8 @@ private:
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
     void forget_node();
-    void trim();
+    void trim(LogIndex unwanted_through = {});
+    void note_stored(Position position) { oldest_stored_ = std::min(oldest_stored_.value_or(position), position); }
     void load(Position position, const BinPtr& snapshot);
     void feed();
     void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
@@ -191,6 +201,9 @@ private:
     Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
     bool has_lost_entries_ = false;
     Position last_saved_;
+    Position own_base_;  // Of the disk's snapshot, if this run's node took that.
+    bool wants_base_ = false;
+    std::optional<Position> oldest_stored_;
     LogIndex snapshot_needed_from_{};
     LogIndex kept_after_{};
     std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.

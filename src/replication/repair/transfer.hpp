@@ -64,6 +64,10 @@ public:
     void offer(ShardId shard, const ShardSnapshot& snapshot);
     void on_read(std::uint64_t ticket, const Holdings& holdings);
     void sweep();
+    // Whoever still wants it is given a newer one.
+    void drop(ShardId shard) {
+        std::erase_if(uploads_, [&](const auto& upload) { return upload.first.first == shard; });
+    }
     [[nodiscard]] bool empty() const { return uploads_.empty(); }
 
 private:

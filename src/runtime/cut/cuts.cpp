@@ -79,6 +79,10 @@ void Cuts::end_unsealed() {
     }
 }
 
+void Cuts::end_all() {
+    for (Cut& cut : cuts_) end(cut);
+}
+
 void Cuts::end(Cut& cut) const {
     cut.phase = Phase::ended;
     cut.expires = shard_.now + cut_lease;

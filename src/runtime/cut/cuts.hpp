@@ -41,6 +41,8 @@ public:
 
     // For a split. A sealed cut outlasts one, since it saves each process before that leaves.
     void end_unsealed();
+    // For an erasure, since an image may hold the process.
+    void end_all();
 
     static void serve(Turn& turn, Subscriber client, const request::OpenCut& open);
     static void serve(Turn& turn, Subscriber client, const request::AdvanceCut& advance);

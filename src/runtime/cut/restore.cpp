@@ -206,7 +206,7 @@ void begin_held_entry(ShardState& shard, const Entry& entry) {
 
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
     using namespace request;  // NOLINT(google-build-using-namespace)
-    if (is_any_of<Input, Kill, Resume, SetTable>(request)) {
+    if (is_any_of<Input, Erase, Kill, Resume, SetTable>(request)) {
         turn.answer(client, answer::Held{});
         return false;
     }

@@ -11,6 +11,7 @@
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/serve/erasing.hpp"
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/producer_listing.hpp"
 
@@ -88,14 +89,12 @@ public:
 
     void operator()(const request::Kill& kill) {
         command(kill.process, kill.once, "kill", [&](Process& process) -> schema::Problem {
-            end_process(turn_, process);
-            if (process.ties) {
-                drop_mail(*process.ties);
-                unpark(turn_, process);
-            }
+            kill_process(turn_, process);
             return std::nullopt;
         });
     }
+
+    void operator()(const request::Erase& erase) { serve_erase(turn_, client_, erase); }
 
     void operator()(const request::Resume& resume) {
         command(resume.process, resume.once, resume.skip ? "skip" : "resume", [&](Process& process) -> schema::Problem {
@@ -196,6 +195,7 @@ private:
         }
         const Keys::Use& use = *shard_.keys.find(name, key);
         if (use.had_other_input(digest)) return answer(answer::Reused{});
+        if (use.reply.empty()) return answer(answer::NotFound{});  // The process has been erased since.
         wire::for_each_frame<answer::Any>(use.reply, [&](const auto& outcome) { answer(outcome); });
     }
 

@@ -44,12 +44,23 @@ void Keys::count(const Use& use, std::int64_t times) {
 
 void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply) {
     const auto found = uses_.find(mix(process, low));
-    if (found == uses_.end()) return;
-    if (watcher_ != nullptr) watcher_->before_key_changes(found->second.number);
-    if (cut_watcher_ != nullptr) cut_watcher_->before_key_changes(found->second.number);
-    count(found->second, -1);
-    found->second.reply = reply;
-    count(found->second, 1);
+    if (found != uses_.end()) replace_reply(found->second, reply);
+}
+
+void Keys::drop_replies(std::string_view process) {
+    if (!has_any_of(process)) return;
+    const wire::Fixed64 hash{hash64(process)};
+    for (auto& [id, use] : uses_) {
+        if (use.process == hash && !use.reply.empty()) replace_reply(use, {});
+    }
+}
+
+void Keys::replace_reply(Use& use, ByteView reply) {
+    if (watcher_ != nullptr) watcher_->before_key_changes(use.number);
+    if (cut_watcher_ != nullptr) cut_watcher_->before_key_changes(use.number);
+    count(use, -1);
+    std::string(reply).swap(use.reply);
+    count(use, 1);
 }
 
 ByteView Keys::reply(std::string_view process, wire::Fixed64 low) const {

@@ -30,6 +30,11 @@ public:
     // For an input that waited as mail, where only the low half of its key is kept.
     void set_reply(std::string_view process, wire::Fixed64 low, ByteView reply);
     [[nodiscard]] ByteView reply(std::string_view process, wire::Fixed64 low) const;
+    [[nodiscard]] bool has_any_of(std::string_view process) const {
+        return bytes_by_process_.contains(wire::Fixed64{hash64(process)});
+    }
+    // The keys themselves stay used.
+    void drop_replies(std::string_view process);
     void expire(WallTime now);
     [[nodiscard]] bool empty() const { return oldest_first_.empty(); }
     // Why the process can be given no new key, if that is so.
@@ -72,6 +77,7 @@ private:
     };
 
     void insert(const Age& age, Use use);
+    void replace_reply(Use& use, ByteView reply);
     void count(const Use& use, std::int64_t times);
 
     boost::unordered_flat_map<KeyId, Use, ByLowHalf, ByLowHalf> uses_;

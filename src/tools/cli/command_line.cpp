@@ -257,6 +257,9 @@ private:
         add_process_name(remote(app_, "kill", "End a process and free its state",
                                 [this](Session& session) { cli::kill(session, name_); }),
                          name_);
+        add_process_name(remote(app_, "erase", "End a process, and remove its data from every box's memory and disk",
+                                [this](Session& session) { cli::erase(session, name_); }),
+                         name_);
         CLI::App& resume = remote(app_, "resume", "Let a parked process go on", [this](Session& session) {
             if (!all_ && name_.empty()) throw std::runtime_error("name a process, or give --all");
             all_ ? resume_all(session, name_, skip_) : cli::resume(session, name_, skip_);
@@ -384,6 +387,10 @@ private:
             .add_option("--data", replay_.data, "A box's data folder; by default those of the cluster that `up` made")
             ->type_name("PATH")
             ->allow_extra_args(false);
+        replay
+            .add_option("--at", replay_.at, "Stop at this time, such as 2027-01-15T08:00:00Z, or 10m for that long ago")
+            ->type_name("TIME");
+        replay.add_option("--since", replay_.since, "Show events from this time on")->type_name("TIME");
         replay.add_flag("--run-faults", replay_.run_faults, "Also run an event that crashed, for a debugger to catch");
         CLI::App& inputs = command(app_, "inputs", "List the inputs that a box's journal still holds",
                                    [this] { return cli::list_inputs(replay_.data, inputs_since_); });

@@ -1,7 +1,8 @@
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <boost/json.hpp>
 
+#include "tools/cli/moment.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/cli/watch_commands.hpp"
 
@@ -41,8 +42,7 @@ void history(Session& session, std::optional<double> hours) {
     Table table;
     table.add({"TIME", "KIND", "WHAT"});
     for (const auto& [at_ms, line] : lines) {
-        table.add(
-            {fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(at_ms / 1000))), line.first, line.second});
+        table.add({moment_text(at_ms), line.first, line.second});
     }
     table.print();
 }

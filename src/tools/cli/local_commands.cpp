@@ -15,6 +15,7 @@
 #include "client/rest/client.hpp"
 #include "control/map_journal.hpp"
 #include "io/config/founding_mark.hpp"
+#include "tools/cli/moment.hpp"
 #include "tools/cli/supervisor.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/replay/logged_inputs.hpp"
@@ -169,8 +170,13 @@ int replay(const ReplayArguments& arguments, const std::filesystem::path& cluste
             "replay reads a box's disk. Run it with --data PATH on a box that `tandem inspect` lists");
     }
     forget_environment();  // As a node does.
-    replay_from_disk(data,
-                     {.process = arguments.process, .json = json, .run_faults = arguments.run_faults, .say = say_line});
+    ReplayOptions options{
+        .process = arguments.process, .json = json, .run_faults = arguments.run_faults, .say = say_line};
+    const WallTime now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    if (arguments.at) options.at = parse_moment(*arguments.at, now);
+    if (arguments.since) options.since = parse_moment(*arguments.since, now);
+    if (options.at && options.since > options.at) throw std::runtime_error("--since must not be later than --at");
+    replay_from_disk(data, options);
     return EXIT_SUCCESS;
 }
 

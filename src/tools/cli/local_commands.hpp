@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "io/config/founding.hpp"
 
@@ -13,6 +14,8 @@ struct ReplayArguments {
     std::string process;
     std::vector<std::filesystem::path> data;  // By default the folders that `up` keeps beside the cluster file.
     bool run_faults = false;
+    std::optional<std::string> at;
+    std::optional<std::string> since;
 };
 int replay(const ReplayArguments& arguments, const std::filesystem::path& cluster_file, bool json);
 int list_inputs(const std::vector<std::filesystem::path>& data, const std::string& since);

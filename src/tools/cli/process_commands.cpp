@@ -19,11 +19,6 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t widest_payload = 2000;
 
-std::string fresh_key() {
-    constexpr std::size_t digits = 32;
-    return make_token().substr(0, digits);
-}
-
 // A process need not exist yet, but one of an unknown type never will. This also fails fast if no box runs.
 void require_type_of(Session& session, const std::string& process) {
     std::ignore = rest::process_path(process);
@@ -104,6 +99,11 @@ rest::Request resumption(std::string target, bool skip) {
 }
 
 }  // namespace
+
+std::string fresh_key() {
+    constexpr std::size_t digits = 32;
+    return make_token().substr(0, digits);
+}
 
 void send(Session& session, const SendOptions& options) {
     rest::Request request{"POST",

@@ -8,6 +8,9 @@
 
 namespace tandem::cli {
 
+// An idempotency key that makes a command's own retries harmless.
+std::string fresh_key();
+
 struct SendOptions {
     std::string process;
     std::string message;
@@ -32,6 +35,8 @@ void tail(Session& session, const TailOptions& options);
 void inspect(Session& session, const std::string& process);
 void logs(Session& session, const std::string& process, bool follow);
 void kill(Session& session, const std::string& process);
+// Returns once every running box has done it.
+void erase(Session& session, const std::string& process);
 void resume(Session& session, const std::string& process, bool skip);
 // Throws if any stays parked.
 void resume_all(Session& session, const std::string& prefix, bool skip);

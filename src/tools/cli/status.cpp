@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "tools/cli/moment.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/cli/watch_commands.hpp"
 
@@ -53,6 +54,9 @@ void print_summary(const json::value& status) {
     table.add({"Processes", processes_in_words(status)});
     table.add({"Module", code_in_words(status)});
     table.add({"etcd", etcd_in_words(field(status, "etcd"))});
+    if (const std::uint64_t since = count_at(status, "replay_since_ms"); since != 0) {
+        table.add({"Replay", "reaches back to " + moment_text(since + 999)});
+    }
     table.add({"Seen from", text_at(status, "answered_by")});
     table.print();
 }

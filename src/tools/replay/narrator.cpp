@@ -48,11 +48,18 @@ std::string time_text(WallTime time) {
 }
 
 void Narrator::begin() {
-    say_state("begin", shard_.position == Position{} ? "At the beginning" : "In the latest snapshot");
+    if (shard_.position == Position{}) return say_state("begin", "At the beginning");
+    const WallTime time = std::max(shard_.now, options_.since.value_or(WallTime{}));
+    say_state("begin", options_.at || options_.since ? "At " + time_text(time) : "In the latest snapshot");
 }
 
-void Narrator::end() {
-    say_state("end", fmt::format("After {} event{}", events_, events_ == 1 ? "" : "s"));
+void Narrator::end(bool log_goes_on) {
+    std::string lead_in = fmt::format("After {} event{}", events_, events_ == 1 ? "" : "s");
+    if (options_.at) {
+        lead_in +=
+            log_goes_on ? ", at " + time_text(*options_.at) : ", where this log ends at " + time_text(shard_.now);
+    }
+    say_state("end", lead_in);
 }
 
 void Narrator::before_event(const runtime::Process& process, const runtime::Event& event) {

@@ -19,7 +19,8 @@ public:
         : options_(options), shard_(shard), programs_(programs) {}
 
     void begin();
-    void end();
+    // Unless the log goes on, nothing shows that the disk has all that happened until the time asked for.
+    void end(bool log_goes_on);
 
     void before_event(const runtime::Process& process, const runtime::Event& event) override;
     void on_effect(const runtime::Process& process, Effect effect, std::string_view detail, ByteView message) override;

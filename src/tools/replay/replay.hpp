@@ -1,4 +1,4 @@
-// `tandem replay NAME`: runs a process's shard again from its latest snapshot, and tells what that process did at each
+// `tandem replay NAME`: runs a process's shard again from a snapshot, and tells what that process did at each
 // event. It only reads the disks, so it is safe beside a running cluster, and it runs the handlers in the calling
 // thread, so a debugger can step through them: `break tandem_replay_event if number == 7`.
 #pragma once
@@ -18,6 +18,9 @@ struct ReplayOptions {
     bool json = false;        // An object on each line, in place of text for people.
     bool run_faults = false;  // Run an event that parked its process, so that a debugger catches the crash.
     std::function<void(std::string_view line)> say;  // Lines hold users' text as it is.
+    // With neither of these it starts at the latest snapshot. Otherwise at `since`, or as early as it can.
+    std::optional<WallTime> since;
+    std::optional<WallTime> at;
 };
 
 // From whichever of these boxes' data folders has the shard furthest. Throws std::runtime_error, saying why, if none

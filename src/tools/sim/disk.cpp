@@ -74,6 +74,19 @@ void SimStore::drop(ShardId shard) {
     });
 }
 
+void SimStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number) {
+    is_purging_ = true;
+    operations_.emplace_back([this, erasures, number] {
+        for (const Erasure& erasure : erasures) {
+            const auto is_unwanted = [&](const Disk::StoredEntry& entry) { return entry.position <= erasure.through; };
+            const auto files = disk_.shards.find(erasure.shard);
+            if (files != disk_.shards.end()) std::erase_if(files->second.entries, is_unwanted);
+        }
+        disk_.purged[lane_] = number;
+        is_purging_ = false;
+    });
+}
+
 void SimStore::flush() {
     if (writing_.empty() && !open_.empty()) {
         writing_.swap(open_);

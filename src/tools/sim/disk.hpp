@@ -24,6 +24,7 @@ struct Disk {
     };
     Blob map;
     std::map<ShardId, Files> shards;
+    std::map<LaneId, ErasureNumber> purged;
 
     // Loses files and entries here and there, as flipped bits do once checksums have found them.
     void damage(Random& random);
@@ -32,8 +33,15 @@ struct Disk {
 class SimStore final : public Store {
 public:
     // Completions run on `thread`.
-    SimStore(World& world, const Options& options, Thread& thread, Disk& disk, Shelf& shelf, StoreListener& listener)
-        : world_(world), options_(options), thread_(thread), disk_(disk), shelf_(shelf), listener_(listener) {}
+    SimStore(World& world, const Options& options, Thread& thread, Disk& disk, LaneId lane, Shelf& shelf,
+             StoreListener& listener)
+        : world_(world),
+          options_(options),
+          thread_(thread),
+          disk_(disk),
+          lane_(lane),
+          shelf_(shelf),
+          listener_(listener) {}
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
@@ -41,6 +49,9 @@ public:
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
+    void purge(const std::vector<Erasure>& erasures, ErasureNumber number) override;
+    [[nodiscard]] bool is_purging() const override { return is_purging_; }
+    [[nodiscard]] ErasureNumber purged() const override { return disk_.purged[lane_]; }
 
     // At the end of each turn: starts the next journal write and file operation, if none is in flight.
     void flush();
@@ -69,6 +80,7 @@ private:
     const Options& options_;
     Thread& thread_;
     Disk& disk_;
+    LaneId lane_;
     Shelf& shelf_;
     StoreListener& listener_;
     Write open_;
@@ -83,6 +95,7 @@ private:
     bool write_posted_ = false;
     bool operation_posted_ = false;
     bool stuck_ = false;
+    bool is_purging_ = false;
 };
 
 }  // namespace tandem::sim

@@ -93,7 +93,7 @@ LaneThread::LaneThread(const Site& site, LaneId id, Thread& control, Agent& agen
       self_{site.box, id},
       control_(control),
       agent_(agent),
-      store_(site.world, site.options, *this, site.machine.disk, shelf_, lane_),
+      store_(site.world, site.options, *this, site.machine.disk, id, shelf_, lane_),
       lane_(self_, site.options.nodes_per_lane, *this, store_, site.options.lane_tuning),
       gateway_(site, *this),
       node_outboxes_(site.options.nodes_per_lane) {

@@ -30,7 +30,8 @@ struct Manifest {
     WallTime taken;
     std::vector<std::string> modules;  // The last was running.
     std::vector<Extents> shards;
-    std::vector<Range> ranges;  // Of each shard.
+    std::vector<Range> ranges;            // Of each shard.
+    std::vector<std::uint64_t> erasures;  // The number of each shard's latest.
 
     [[nodiscard]] std::uint64_t bytes() const;
 };

@@ -71,6 +71,7 @@ public:
           units_(json::value_to<std::vector<std::uint64_t>>(cut_.at("units"))),
           manifest_{count_at(cut_, "origin"), std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now()),
                     json::value_to<std::vector<std::string>>(cut_.at("modules")), std::vector<Extents>(units_.size())} {
+        manifest_.erasures = json::value_to<std::vector<std::uint64_t>>(cut_.at("erasures"));
         const Layout layout = rest::layout_from(units_.size(), cut_.at("splits"));
         for (ShardId shard = 0; shard < layout.size(); ++shard) manifest_.ranges.push_back(layout.range_of(shard));
     }
@@ -123,7 +124,10 @@ private:
 
     void store_shard(rest::Client& client, ShardId shard, Progress& progress) {
         const Extents none;
-        ShardWriter writer(archive_, earlier_ && shard < earlier_->shards.size() ? earlier_->shards[shard] : none);
+        // A pack that is used again keeps its dead items, which may be of a process that has since been erased.
+        const bool may_reuse =
+            earlier_ && shard < earlier_->shards.size() && earlier_->erasures.at(shard) == manifest_.erasures.at(shard);
+        ShardWriter writer(archive_, may_reuse ? earlier_->shards[shard] : none);
         Buffer partial_item;
         for (std::optional<CutCursor> at = CutCursor{}; at;) {
             const rest::Response response =

@@ -1,0 +1,63 @@
+#include "runtime/serve/erasing.hpp"
+
+#include "base/rare.hpp"
+#include "runtime/consume/consumers.hpp"
+#include "runtime/execute/delivery.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// A process may have lived in any ancestor of its shard, and a child is born with all its parent's keys.
+bool shares_ancestry(const Turn& turn, std::string_view process) {
+    const Layout& layout = turn.layout();
+    const auto own = static_cast<Point>(layout.range_of(turn.shard.id).from);
+    return first_shard_at(own, layout.first_count()) == first_shard_at(point_of(process), layout.first_count());
+}
+
+// Returns whether it was running.
+bool erase_record(Turn& turn, std::string_view name) {
+    Process* const process = turn.shard.processes.find(name);
+    if (process == nullptr) return false;
+    const bool was_running = process->is_alive();
+    if (was_running) kill_process(turn, *process);
+    process->producers.drop_replies();
+    if (process->ties) process->ties->log = {};
+    if (process->output) process->output->log = OutputLog(process->latest_record());
+    turn.shard.has_expiring = true;
+    turn.shard.processes.tidy(*process);
+    return was_running;
+}
+
+}  // namespace
+
+void kill_process(Turn& turn, Process& process) {
+    end_process(turn, process);
+    if (!process.ties) return;
+    drop_mail(*process.ties);
+    unpark(turn, process);
+}
+
+void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
+    ShardState& shard = turn.shard;
+    if (!is_process_name(erase.name)) return turn.answer(client, answer::Refused{explain_bad_name(nullptr, {})});
+    if (!shares_ancestry(turn, erase.name) && !shard.keys.has_any_of(erase.name)) {
+        return turn.answer(client, answer::Done{});
+    }
+    if (is_in_a_split(shard, turn.workspace)) {  // The seed may hold the process.
+        TANDEM_RARE("an erasure waits for a split");
+        return turn.answer(client, answer::Busy{});
+    }
+    const KeyId once{wire::Fixed64{hash64("erase", static_cast<std::uint64_t>(erase.once))}};
+    if (shard.keys.find(erase.name, once) == nullptr) {
+        if (shard.cuts) shard.cuts->end_all();
+        turn.workspace.held_state = {};
+        shard.keys.drop_replies(erase.name);
+        const bool was_running = erase_record(turn, erase.name);
+        keep_only_records_of(turn, [&](ByteView process) { return process != erase.name; });
+        shard.keys.add(erase.name, once, 0, was_running ? "was running" : "", shard.served());
+    }
+    turn.answer(client, answer::Erased{shard.position, !shard.keys.find(erase.name, once)->reply.empty()});
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,62 @@
+// `tandem erase`.
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <thread>
+
+#include "tools/cli/process_commands.hpp"
+#include "tools/cli/terminal.hpp"
+
+namespace tandem::cli {
+namespace {
+
+namespace json = boost::json;
+
+// The boxes that have not finished.
+struct Unfinished {
+    std::vector<std::string> running;
+    std::vector<std::string> away;
+};
+
+Unfinished unfinished_in(const json::value& status, std::uint64_t erasure) {
+    Unfinished boxes;
+    for (const json::value& box : list_at(status, "boxes")) {
+        const std::string state = text_at(box, "state");
+        if (state == "removed" || count_at(field(box, "figures"), "erased_through") >= erasure) continue;
+        // One that is only late with its answer is not away, until the cluster too has taken it for gone.
+        const bool is_away = field(box, "reachable") != true && (state == "down" || state == "drained");
+        (is_away ? boxes.away : boxes.running).push_back(text_at(box, "name"));
+    }
+    return boxes;
+}
+
+// Returns the boxes that are away.
+std::vector<std::string> await_boxes(Session& session, std::uint64_t erasure) {
+    using namespace std::chrono_literals;
+    for (const Instant deadline = steady_now() + session.timeout();; std::this_thread::sleep_for(100ms)) {
+        const Unfinished boxes = unfinished_in(session.status(), erasure);
+        if (boxes.running.empty()) return boxes.away;
+        if (steady_now() < deadline) continue;
+        throw std::runtime_error(
+            fmt::format("the process has ended, but these boxes are still erasing it: {}. They go on by themselves. To "
+                        "see them finish, run this again with a longer --timeout",
+                        fmt::join(boxes.running, ", ")));
+    }
+}
+
+}  // namespace
+
+void erase(Session& session, const std::string& process) {
+    const json::value begun =
+        session.change({"POST", rest::process_path(process) + "/erase", "", {{"Idempotency-Key", fresh_key()}}}).json();
+    const std::vector<std::string> away = await_boxes(session, count_at(begun, "erasure"));
+    const bool was_running = field(begun, "was_running") == true;
+    if (session.wants_json()) {
+        return say_json({{"status", "erased"}, {"was_running", was_running}, {"away", json::value_from(away)}});
+    }
+    say("Erased {}{}. No running box has its state, records, replies or inputs.", process,
+        was_running ? "" : ", which was not running");
+    if (!away.empty()) say("These boxes are away, and erase it when they return: {}.", fmt::join(away, ", "));
+}
+
+}  // namespace tandem::cli

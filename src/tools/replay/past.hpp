@@ -1,0 +1,21 @@
+// Finds, in what one disk still has of a shard, the log that leads up to a given time.
+#pragma once
+
+#include "io/storage/offline.hpp"
+#include "replication/repair/chain.hpp"
+
+namespace tandem {
+
+// An unbroken part of the shard's log that begins at a snapshot. It points into the Past that it was found in.
+struct Stretch {
+    Chain chain;                  // Its snapshot has yet to be read.
+    WallTime begins;              // Its snapshot is no later than this.
+    bool reaches_target = false;  // It shows that nothing else happened until then.
+
+    [[nodiscard]] bool is_better_than(const Stretch& other) const;
+};
+
+// The one that has `until`, from its latest snapshot before `since` or else its earliest. Failing that, the nearest.
+std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until);
+
+}  // namespace tandem

@@ -1,0 +1,87 @@
+#include "erasing/fixture.hpp"
+#include "storage/search.hpp"
+
+namespace tandem::support {
+namespace {
+
+using storage::files_that_hold;
+using testing::AllOf;
+using testing::IsEmpty;
+using testing::Not;
+
+const std::string secret = "Erika-Mustermann-of-Heidestrasse-17";
+// It repeats itself, so that entries with it are compressed.
+const std::string story = fmt::format("{}", fmt::join(std::vector<std::string>(100, secret), " "));
+
+struct Erase : Customers {
+    rest::Response send_with_key() {
+        return cluster.client().call(
+            {"POST", "/v1/processes/customer/17/inputs/Remember", body_with(story), {{"Idempotency-Key", "first"}}});
+    }
+    std::size_t boxes_that_hold(const std::string& text) {
+        return std::ranges::count_if(cluster.boxes(),
+                                     [&](BoxId box) { return !files_that_hold(cluster.data(box), text).empty(); });
+    }
+};
+
+TEST_F(Erase, LeavesNothingOnAnyRunningBoxAndTheOneThatWasAwayFollows) {
+    cluster.client().ask({"PUT", "/v1/consumers/historian", R"({"prefix":"customer/"})"});
+    ASSERT_THAT(send_with_key().body, testing::HasSubstr(secret));
+    for (int other = 0; other < 20; ++other) tell(fmt::format("customer/other-{}", other), "stays");
+    flood(8);
+    tell("customer/17", story);
+    cluster.send("customer/17", "Reminder", body_with(story));  // It parks, and keeps that as mail.
+    ASSERT_GE(boxes_that_hold(secret), 4);
+
+    const BoxId away = cluster.boxes_of("customer/17").front();
+    cluster.kill_silently(away);
+    EXPECT_THAT(cluster.tandem({"erase", "customer/17"}),
+                AllOf(prints("Erased customer/17."), prints("when they return: " + cluster.name(away))));
+    for (const BoxId box : cluster.boxes()) {
+        EXPECT_EQ(files_that_hold(cluster.data(box), secret).empty(), box != away) << box;
+    }
+    EXPECT_THAT(cluster.tandem({"inspect", "customer/17"}), fails_with("not running"));
+    EXPECT_THAT(cluster.tandem({"tail", "customer/17", "--no-follow"}).out, Not(testing::HasSubstr(secret)));
+    EXPECT_THAT(cluster.tandem({"replay", "customer/other-3", "--at", "0s"}), prints("stays"));
+
+    cluster.start(away);
+    EXPECT_TRUE(eventually([&] { return files_that_hold(cluster.data(away), secret).empty(); }));
+    cluster.wait_healthy();
+    EXPECT_THAT(cluster.tandem({"replay", "customer/17", "--since", "1h"}).out, Not(testing::HasSubstr(secret)));
+
+    cluster.stop_all();
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_EQ(boxes_that_hold(secret), 0);
+    for (int other = 0; other < 20; ++other) {
+        EXPECT_EQ(cluster.state(fmt::format("customer/other-{}", other)).at("text"), "stays");
+    }
+    EXPECT_THAT(send_with_key().body, AllOf(testing::HasSubstr("duplicate"), Not(testing::HasSubstr(secret))));
+    tell("customer/17", "somebody new");
+    EXPECT_EQ(cluster.state("customer/17").at("told"), 1);
+    EXPECT_EQ(cluster.inspect("customer/17").at("records"), 3);
+}
+
+TEST_F(Erase, ReachesOneThatHasExitedInShardsThatHaveSplitSinceAndInTheNextBackup) {
+    ASSERT_TRUE(send_with_key().ok());
+    cluster.send("customer/17", "Leave", "{}");
+    ASSERT_THAT(cluster.tandem({"split", "--to", "16"}), prints());
+    for (int other = 0; other < 200; ++other) tell(fmt::format("customer/other-{}", other), std::string(5000, 's'));
+    const TempFolder backup;
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+    ASSERT_THAT(files_that_hold(backup.path(), secret), Not(IsEmpty()));
+
+    EXPECT_THAT(cluster.tandem({"erase", "customer/17"}), prints("which was not running"));
+    EXPECT_EQ(boxes_that_hold(secret), 0);
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+    EXPECT_THAT(files_that_hold(backup.path(), secret), IsEmpty());
+
+    TestCluster restored({.module = CUSTOMERS, .boxes = 3});
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
+    EXPECT_EQ(restored.state("customer/other-7").at("told"), 1);
+    EXPECT_THAT(restored.tandem({"--timeout", "2", "erase", "customer/other-7"}), fails_with("tandem release"));
+    EXPECT_THAT(cluster.tandem({"erase", "no-slash"}), fails_with(""));
+}
+
+}  // namespace
+}  // namespace tandem::support

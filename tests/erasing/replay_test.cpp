@@ -1,0 +1,60 @@
+// `tandem replay --at`, which reads the very files that an erasure must reach.
+#include <fmt/chrono.h>
+
+#include <thread>
+
+#include "erasing/fixture.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+struct ReplayAt : Customers {
+    // Well apart from what came before and what follows, since a box's clock is not quite the cluster's.
+    static std::string moment() {
+        std::this_thread::sleep_for(200ms);
+        const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+        std::this_thread::sleep_for(200ms);
+        return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
+                           now.time_since_epoch().count() % 1000);
+    }
+};
+
+TEST_F(ReplayAt, ReachesBackPastOtherProcessesInputsAKillAndSplits) {
+    const auto since_ms = [&] { return cluster.status().at("replay_since_ms").to_number<std::int64_t>(); };
+    ASSERT_TRUE(eventually([&] { return since_ms() != 0; }));
+    const std::int64_t began = cluster.status().at("now_ms").to_number<std::int64_t>();
+    const std::vector<std::string> names{"customer/1", "customer/2", "customer/3", "customer/4"};
+    for (const std::string& name : names) tell(name, "first");
+    const std::string after_first = moment();
+    flood(20);
+    for (const std::string& name : names) tell(name, "second");
+    const std::string after_second = moment();
+    ASSERT_THAT(cluster.tandem({"split", "--to", "12"}), prints());
+    cluster.kill_silently(cluster.boxes_of("customer/1").front());
+    for (const std::string& name : names) tell(name, "third");
+    flood(40);
+
+    ASSERT_THAT(cluster.tandem({"replay", "customer/1"}).out, Not(HasSubstr("first")));
+    for (const std::string& name : names) {
+        const Outcome early = cluster.tandem({"replay", name, "--at", after_first});
+        EXPECT_THAT(early, AllOf(prints("#1 "), prints(R"(is {"text":"first","told":1})")));
+        EXPECT_THAT(early.out, Not(HasSubstr("second")));
+        EXPECT_THAT(cluster.tandem({"replay", name, "--since", after_first, "--at", after_second}),
+                    AllOf(prints(R"(text: "first" -> "second")"), prints("After 1 event,")));
+        EXPECT_THAT(cluster.tandem({"replay", name, "--at", "0s"}), prints(R"(is {"text":"third","told":3})"));
+    }
+    EXPECT_LE(since_ms(), began);
+    EXPECT_THAT(cluster.tandem({"status"}).out, HasSubstr("reaches back to"));
+    EXPECT_THAT(cluster.tandem({"replay", "customer/1", "--at", "2d"}), fails_with("reaches back only to"));
+    for (const char* time : {"yesterday", "2027-02-30T08:00Z", "2027-01-15T08:00:00"}) {
+        EXPECT_THAT(cluster.tandem({"replay", "customer/1", "--at", time}), fails_with("is no time"));
+    }
+}
+
+}  // namespace
+}  // namespace tandem::support

@@ -1,0 +1,124 @@
+// Erasures under the random faults, and under a checked load that must not notice them.
+#include <ranges>
+
+#include "gateway/dispatch/erase.hpp"
+#include "simulation/cell.hpp"
+#include "simulation/nemesis.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+constexpr std::size_t customers = 6;
+
+std::string name_of_customer(std::size_t customer) {
+    return cell_name(1000 + customer);
+}
+std::string secret_of(std::size_t customer) {
+    return fmt::format("the secret of customer {}", customer);
+}
+
+bool holds(const Disk& disk, const std::string& secret) {
+    const auto has_it = [&](ByteView bytes) { return bytes.find(secret) != ByteView::npos; };
+    Buffer scratch;
+    const auto is_in_entry = [&](const Disk::StoredEntry& stored) {
+        return has_it(unpack_events(wire::decode<Entry>(stored.bytes).value().events, scratch).value());
+    };
+    return std::ranges::any_of(std::views::values(disk.shards), [&](const Disk::Files& files) {
+        return (files.snapshot && has_it(*files.snapshot)) || std::ranges::any_of(files.entries, is_in_entry);
+    });
+}
+
+// Erases one customer after another, through any box, and holds each box to its word.
+class Operator {
+public:
+    explicit Operator(Cluster& cluster) : cluster_(cluster), world_(cluster.world()) {}
+
+    void act() {
+        if (is_done()) return;
+        world_.after(300ms, [this] { act(); });
+        check_boxes();
+        const auto box = static_cast<BoxId>(world_.random().below(cluster_.box_count()));
+        Host* const host = cluster_.host(box);
+        if (numbers_.size() == customers || host == nullptr || !host->may_serve() || world_.now() < try_at_) return;
+        try_at_ = world_.now() + 2s;
+        GatewayThread& thread = host->lane(0).gateway();
+        thread.post_soon([this, host, &thread, customer = numbers_.size()] {
+            if (!thread.dispatcher().map()) return;
+            gateway::erase_from_state(thread.dispatcher().calls(), {name_of_customer(customer), ProducerId{customer}},
+                                      [=, this](const auto& erased) { purge(*host, customer, erased); });
+        });
+    }
+
+    [[nodiscard]] bool is_done() const { return is_done_; }
+
+private:
+    void purge(Host& host, std::size_t customer, const gateway::ErasedFromState& erased) {
+        if (erased.outcome != gateway::ErasedFromState::Outcome::done) return;
+        const auto on_result = [this, &host, customer](const std::optional<std::string>& refusal) {
+            if (refusal || customer != numbers_.size()) return;
+            numbers_.push_back(std::ranges::max(host.agent().newest()->erasures, {}, &Erasure::number).number);
+        };
+        host.post_soon([&host, erased, on_result] { host.request(erased.purge, on_result); });
+    }
+
+    void check_boxes() {
+        is_done_ = numbers_.size() == customers;
+        for (BoxId box = 0; box < cluster_.box_count(); ++box) {
+            if (cluster_.map().boxes.size() <= box || cluster_.map().boxes[box].state == BoxState::removed) continue;
+            Host* const host = cluster_.host(box);
+            ErasureNumber through = host == nullptr ? 0 : UINT64_MAX;
+            for (LaneId lane = 0; lane < cluster_.options().lanes && host != nullptr; ++lane) {
+                through = std::min(through, host->lane(lane).figures().erased_through);
+            }
+            for (std::size_t customer = 0; customer < numbers_.size(); ++customer) {
+                is_done_ &= through >= numbers_[customer];
+                if (through < numbers_[customer] || !holds(cluster_.machine(box).disk, secret_of(customer))) continue;
+                world_.fail("box {} says that it has erased customer {}, and has not", box, customer);
+            }
+        }
+    }
+
+    Cluster& cluster_;
+    World& world_;
+    std::vector<ErasureNumber> numbers_;  // Of each customer so far.
+    Instant try_at_;
+    bool is_done_ = false;
+};
+
+struct Erasing : testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Erasing, EndsOnEveryDiskWhateverFails) {
+    const std::uint64_t seed = GetParam();
+    Options options = with_spares(seed % 4 == 0 ? 0 : 1, with_boxes(5 + seed % 2, seed));
+    options.shards = 1 + seed % 3;
+    options.lanes = seed % 5 == 0 ? 2 : 1;
+    options.entries_per_snapshot = seed % 2 == 0 ? 10 : 1000;
+    options.snapshots.most_increments_percent = 1000;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    Client& client = cluster.add_client("customers");
+    for (std::size_t customer = 0; customer < customers; ++customer) {
+        client.send(name_of_customer(customer), encode_message(Start{"customers", 1, {}, secret_of(customer)}));
+    }
+    story.workload.start();
+    ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+    cluster.run_for(2s);
+    ASSERT_TRUE(holds(cluster.machine(*cluster.primary_of(name_of_customer(0))).disk, secret_of(0)));
+    if (seed % 3 == 0) {
+        ASSERT_EQ(cluster.change(change::SplitShards{6}), std::nullopt);
+    }
+
+    Operator eraser(cluster);
+    eraser.act();
+    Nemesis nemesis(cluster, story.workload);
+    for (int round = 0; round < 3; ++round) nemesis.play_round();
+    nemesis.await_repair();
+    EXPECT_TRUE(cluster.run_until([&] { return eraser.is_done(); }));
+    story.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, Erasing, testing::Range<std::uint64_t>(1, 41));
+
+}  // namespace
+}  // namespace tandem::sim
