@@ -35,3 +35,8 @@ has changed is written afresh.
 
 **What failed.** A lane at first reported every number below its pending erasure's as done. The simulator showed that false: a second erasure in
 a shard replaces the first one's line in the map before that is finished.
+
+## Measured
+
+Five boxes with default settings on one busy 32-core machine, once. After 288 MB of other processes' inputs, a plain replay showed none of a process's events,
+and `--at` showed its first in 1.1 s. With about 400 MB in each data folder, `tandem erase` returned in 2.0 s. Neither was measured at full size or under load.
