@@ -294,7 +294,8 @@ void Control::Plane::take_lane_reports(Instant now) {
 void Control::Plane::notice_newest_map() {
     const MapPtr& map = agent_.newest();
     if (map == noticed_) return;
-    if (!noticed_) require_agreement(config_, *map);
+    // The first map may be this box's own, from before an upgrade that it missed.
+    if (!noticed_ || noticed_->protocol != map->protocol) require_agreement(config_, *map);
     if (noticed_) expulsions_.on_map(*noticed_, *map);
     for (const BoxId box : box_ids(map->boxes.size())) {
         if (!noticed_ || box >= noticed_->boxes.size()) listener_.set_address(box, etcd::address_of(map->boxes[box]));
