@@ -38,11 +38,16 @@ TEST(Founding, RefusesShapesThatCannotCommit) {
 }
 
 TEST(Founding, ServesPlainHttpOnLoopbackOnly) {
-    const NewCluster cluster = found_cluster(
-        {.boxes = {{"a", "127.0.0.2", 10}, {"b", "10.0.0.1", 10}, {"c", "fd00::1", 10}, {"d", "127.example", 10}}});
-    EXPECT_THAT(cluster.cluster_file.endpoints, ElementsAre("http://127.0.0.2:10", "https://10.0.0.1:10",
-                                                            "https://[fd00::1]:10", "https://127.example:10"));
-    for (const BoxConfig& config : cluster.configs) EXPECT_NO_THROW(check_keys(config.keys, config.boxes[config.self]));
+    const auto endpoints_of = [](std::vector<BoxAddress> boxes) {
+        const NewCluster cluster = found_cluster({.boxes = std::move(boxes)});
+        for (const BoxConfig& config : cluster.configs)
+            EXPECT_NO_THROW(check_keys(config.keys, config.boxes[config.self]));
+        return cluster.cluster_file.endpoints;
+    };
+    EXPECT_THAT(endpoints_of({{"a", "127.0.0.2", 10}, {"b", "10.0.0.1", 10}, {"d", "127.example", 10}}),
+                ElementsAre("http://127.0.0.2:10", "https://10.0.0.1:10", "https://127.example:10"));
+    EXPECT_THAT(endpoints_of({{"a", "::1", 10}, {"c", "fd00::1", 10}, {"d", "127.example", 10}}),
+                ElementsAre("http://[::1]:10", "https://[fd00::1]:10", "https://127.example:10"));
 }
 
 class Folder : public testing::Test {
