@@ -114,10 +114,12 @@ public:
         cluster_.kill_silently(victim);
         EXPECT_THAT(upgrade.get(), prints(fmt::format("protocol {}", newest_protocol)));
         if (rolls_to_a_new_protocol()) {
-            EXPECT_THAT(Program({PREVIOUS_PROGRAM, "host", "--config", cluster_.folder().config(cluster_.name(victim)),
-                                 "--data", cluster_.data(victim), "--allow-volatile-data"})
-                            .finish(),
-                        fails_with("No box can go back"));
+            Program old({PREVIOUS_PROGRAM, "host", "--config", cluster_.folder().config(cluster_.name(victim)),
+                         "--data", cluster_.data(victim), "--allow-volatile-data"});
+            const Outcome refused = old.finish();
+            EXPECT_EQ(refused.status, 1);
+            // It says so at once if its own disk has the upgrade, and otherwise in its log.
+            EXPECT_THAT(refused.out + refused.err, testing::HasSubstr("No box can go back"));
         }
         start(victim, tandem_program());
         split_to(number("/shards/total") + 5);
