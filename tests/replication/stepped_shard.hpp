@@ -176,6 +176,10 @@ public:
         open_epoch(plan(), members, {});
         publish();
     }
+    void add_unplaced_shard() {
+        map_.shards.emplace_back();
+        publish();
+    }
     void publish() {
         ++map_.version;
         for (BoxId id = 0; id < box_count; ++id) {

@@ -8,6 +8,11 @@
 #include "replication/log/verdict.hpp"
 
 namespace tandem {
+namespace {
+
+using Deferred = std::variant<peer::Message, peer::ChannelProbe, peer::Request>;
+
+}  // namespace
 
 Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica) {
     replica_.execute_ahead(true);
@@ -92,7 +97,7 @@ void Primary::defer(Endpoint from, const Frame& frame) {
         return;
     }
     wire::put(deferred_, from);
-    wire::put_frame<std::variant<peer::Message, peer::Request>>(deferred_, frame);
+    wire::put_frame<Deferred>(deferred_, frame);
 }
 
 void Primary::on(const from_node::Leading& leading) {
@@ -111,8 +116,7 @@ void Primary::on(const from_node::Leading& leading) {
     const Buffer deferred = std::exchange(deferred_, Buffer{});
     for (wire::Reader reader(deferred.view()); !reader.done();) {
         const auto from = reader.get<Endpoint>();
-        wire::read_frame<std::variant<peer::Message, peer::Request>>(reader,
-                                                                     [&](const auto& frame) { on(from, frame); });
+        wire::read_frame<Deferred>(reader, [&](const auto& frame) { on(from, frame); });
     }
 }
 
@@ -169,7 +173,7 @@ void Primary::add_to(Petition& petition) const {
 
 void Primary::on(Endpoint from, const peer::Message& message) {
     Service* serving = service();
-    if (serving == nullptr || !deferred_.empty() || serving->window.letters() >= lane_.tuning.window_letters) {
+    if (serving == nullptr || !deferred_.empty() || !serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
         return defer(from, message);
     }
     take(*serving, message);
@@ -206,8 +210,14 @@ void Primary::confirm_highest(Service& service, ShardId sender) {
 void Primary::on(Endpoint from, const peer::ChannelProbe& probe) {
     Service* serving = service();
     if (serving == nullptr) return;
-    confirm_highest(*serving, probe.from);
-    if (serving->highest_taken[probe.from] < probe.last_sent)
+    // If it overtook the messages that wait, they would all be sent again, and lengthen the queue that they are in.
+    if (!deferred_.empty()) return defer(from, probe);
+    answer(*serving, from, probe);
+}
+
+void Primary::answer(Service& service, Endpoint from, const peer::ChannelProbe& probe) {
+    confirm_highest(service, probe.from);
+    if (service.highest_taken[probe.from] < probe.last_sent)
         lane_.send(from, peer::Resend{probe.from, probe.to, probe.stamp});
 }
 
@@ -236,13 +246,14 @@ void Primary::on(const from_node::Executed& executed) {
     Service* serving = service();
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
-    serving->window.on_executed(executed.index);
-    while (!deferred_.empty() && serving->window.letters() < lane_.tuning.window_letters) {
+    serving->window.on_executed(executed.index, lane_.now);
+    while (!deferred_.empty() && serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
         TANDEM_RARE("a message waited for the node");
         wire::Reader reader(deferred_.view());
-        reader.get<Endpoint>();
-        wire::read_frame<std::variant<peer::Message>>(reader,
-                                                      [&](const peer::Message& message) { take(*serving, message); });
+        const auto from = reader.get<Endpoint>();
+        wire::read_frame<std::variant<peer::Message, peer::ChannelProbe>>(
+            reader, wire::Overloaded{[&](const peer::Message& message) { take(*serving, message); },
+                                     [&](const peer::ChannelProbe& probe) { answer(*serving, from, probe); }});
         deferred_.consume(deferred_.size() - reader.rest().size());
         if (deferred_.empty()) deferred_ = Buffer();
     }

@@ -76,6 +76,7 @@ private:
     template <class Frame>
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
+    void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
     void follow_protocol();
     void follow_splits();
@@ -99,8 +100,8 @@ private:
     bool has_served_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;
-    // Messages and requests that came before the service began, and messages that wait for the window. Each is behind
-    // its sender.
+    // Messages and requests that came before the service began, and messages and probes that wait for the window. Each
+    // is behind its sender.
     Buffer deferred_;
     WallTime wake_at_ = WallTime::max();
     std::string agenda_;
