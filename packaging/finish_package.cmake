@@ -2,6 +2,7 @@
 set(root ${CPACK_TEMPORARY_DIRECTORY}/usr)
 
 # CPack's own option would strip the modules too.
-execute_process(COMMAND strip --remove-section=.comment ${root}/bin/tandem ${root}/lib/tandem/tandem-check-module
+execute_process(COMMAND strip --remove-section=.comment ${root}/bin/tandem ${root}/bin/tandem-bench
+                        ${root}/lib/tandem/tandem-check-module
                 COMMAND_ERROR_IS_FATAL ANY)
 execute_process(COMMAND gzip -9 --no-name ${root}/share/doc/tandem/changelog COMMAND_ERROR_IS_FATAL ANY)
