@@ -35,9 +35,10 @@ protected:
                 .wait(),
             0);
         const std::uint64_t cluster_id = storage::cluster_of(scratch_.path() / "b0.data/lane-0").value();
+        const std::uint32_t unsplit = GetParam() == 2 ? shards : shards - 1;
         cluster_ = std::make_unique<LocalCluster>(LocalCluster::Options{
             .folder = scratch_.path(),
-            .spec = {.boxes = loopback_boxes(boxes, ports_.first()), .nodes = 1, .shards = shards, .lanes = 1},
+            .spec = {.boxes = loopback_boxes(boxes, ports_.first()), .nodes = 1, .shards = unsplit, .lanes = 1},
             .program = tandem_program(),
             .adjust = [cluster_id](BoxConfig& config) { config.cluster_id = cluster_id; }});
         for (const BoxId box : cluster().boxes()) move_to_new_ports(box);
@@ -67,6 +68,23 @@ protected:
         EXPECT_EQ(repeat.at("status"), "duplicate");
         EXPECT_EQ(repeat.at("reply").at("total"), total);
         EXPECT_EQ(post(name, inputs + 1, 1).at("reply").at("total"), total + 1);
+    }
+
+    void expect_open_desk(const std::string& name) {
+        EXPECT_EQ(inspect(name).at("timers"), 3);
+        EXPECT_THAT(serialize(client().get(rest::process_path(name) + "/log")), HasSubstr("opened with 200"));
+        client().ask(
+            {"POST", rest::process_path(name + "-expert") + "/inputs/Answer", "{}", {{"Idempotency-Key", name}}});
+        EXPECT_TRUE(eventually([&] { return inspect(name).at("state").at("interest") == 10; }));
+        EXPECT_EQ(inspect(name).at("state").at("notices"), 1);
+    }
+
+    void expect_what_format_3_added() {
+        EXPECT_EQ(client().get("/v1/shards").at("splits").as_array().size(), 1U);
+        EXPECT_EQ(client().get("/v1/tables/rates").at("value").at("percent"), 5);
+        EXPECT_EQ(client().get("/v1/consumers/auditor").at("records"), inputs);
+        EXPECT_EQ(client().call({.target = rest::process_path("desk/erased")}).status, 404);
+        for (const char* name : {"desk/early", "desk/late"}) expect_open_desk(name);
     }
 
     // Until then primaries move, and a repeat that meets a move is answered `saved`.
@@ -115,6 +133,7 @@ TEST_P(SavedFolders, HoldSnapshotsAndEntriesAfterThem) {
 TEST_P(SavedFolders, OpenWhole) {
     cluster().start_all();
     ASSERT_TRUE(eventually([&] { return cluster().is_healthy() && is_every_primary_at_home(); }));
+    if (GetParam() >= 3) expect_what_format_3_added();
     for (const char* name : {"ledger/a", "ledger/b", "ledger/c", "ledger/d"}) expect_whole(name);
     EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
 
