@@ -20,3 +20,9 @@ A host's program is recorded in the same swap of the map as its incarnation, and
 If the upgrade comes first, the coordinator does not admit that box, and its host stops with the reason. It can still read the map, because new fields go at the end.
 
 A primary logs the protocol, since its backups may get the map at other times than it does.
+
+## The first change to go through it
+
+In protocol 6 every shard logged the whole list of splits in each round, so a round's bytes grew with the square of the number of shards. In protocol 7 it logs only the new ones,
+in an event that the older program cannot read. Two of every seven simulated seeds are founded on protocol 6, and most of them are asked to upgrade among their faults.
+All simulated boxes run the same code, so replay refuses the event in a log that has not reached protocol 7. `tests/upgrade` splits shards with the real older program among their members, and again after the upgrade.

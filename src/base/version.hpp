@@ -11,7 +11,8 @@ namespace tandem {
 using Protocol = std::uint32_t;
 
 constexpr Protocol first_rolling_protocol = 6;  // Earlier programs ran only beside their own kind.
-constexpr Protocol newest_protocol = 6;
+constexpr Protocol protocol_of_new_splits = 7;  // A shard logs only the splits that are new to it.
+constexpr Protocol newest_protocol = 7;
 
 // A program runs its newest protocol and the one before.
 constexpr bool can_run(Protocol newest_of_program, Protocol of_cluster) {

@@ -117,13 +117,19 @@ struct Split {
     bool is_orphan = false;  // An operator has accepted a loss in this shard, so it waits for its parent no longer.
 };
 
+// A Split that leaves out the first `known`, which the shard has already. From `protocol_of_new_splits` on.
+struct NewSplits {
+    std::uint32_t known = 0;
+    Splits splits;
+};
+
 // The cluster's, as its primary knew it. What follows is replayed by the highest so far.
 struct UseProtocol {
     Protocol protocol = 0;
 };
 
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split, UseProtocol>;
+                         Divergence, Split, UseProtocol, NewSplits>;
 
 }  // namespace event
 

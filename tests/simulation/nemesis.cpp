@@ -17,6 +17,7 @@ void Nemesis::play_round() {
     if (cluster_.map().boxes.size() < cluster_.box_count()) return world_.fail("a confirmed box is not in the map");
     favourite_ = cluster_.shard_of(cell_name(0));
     if (affected_.empty() && !beyond_promise_since_ && random_.chance(0.15)) change_boxes();
+    if (cluster_.map().protocol < newest_protocol && for_upgrades_.chance(0.5)) upgrade();
     if (for_splits_.chance(0.3)) split_shards();
     if (const BoxId box = pick_victim(); random_.chance(0.7)) old_disks_[box] = cluster_.machine(box).disk;
     if (random_.chance(0.2)) workload_.poison();
@@ -389,6 +390,16 @@ void Nemesis::stop_map_store() {
     world_.trace("the map store is down");
     cluster_.map_store().set_down(true);
     undo_after(length, [this] { cluster_.map_store().set_down(false); });
+}
+
+// Nobody waits for the answer, so the new protocol reaches the map and the logs among the round's faults and splits.
+void Nemesis::upgrade() {
+    undo_after(for_upgrades_.between({}, for_upgrades_.one_of<Duration>({1ms, 50ms, 600ms})), [this] {
+        Host* const host = cluster_.host(static_cast<BoxId>(for_upgrades_.below(cluster_.box_count())));
+        if (host == nullptr || host->frozen()) return;
+        world_.trace("an operator asks for an upgrade");
+        host->request(change::Upgrade{}, [](const std::optional<std::string>& /*refusal*/) {});
+    });
 }
 
 // A round of splits takes about as long as the faults that follow are spread.

@@ -63,6 +63,7 @@ private:
     void stop_map_store();
     void change_boxes();
     void split_shards();
+    void upgrade();
     // Contests for the lead of the favourite shard.
     void harry_members();
     void corner_laggard();
@@ -74,6 +75,7 @@ private:
     World& world_;
     Random& random_;
     Random for_splits_{cluster_.options().seed};
+    Random for_upgrades_{cluster_.options().seed + 1};
     std::set<BoxId> affected_;  // Since the cluster was last healthy.
     std::set<BoxId> ever_affected_;
     std::set<BoxId> spoilt_;  // Boxes whose disks have ever lost something synced.

@@ -1,5 +1,6 @@
 // Boxes that restart with another program. Every simulated box runs this code, and only says that it is another.
 #include "base/box_ids.hpp"
+#include "base/rare.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -41,6 +42,32 @@ TEST(Upgrade, WaitsForEveryBoxAndThenAdmitsNoOlderOne) {
     }
     restart_with(story, 3, next);
     EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest() && cluster.map().boxes[3].serves(); }));
+}
+
+TEST(Upgrade, SwitchesOnNewEventsOnlyOnceItIsMadeAndTheyOutlastABlackout) {
+    const auto new_events = [] { return rare_paths_taken()["a shard is told only of the new splits"]; };
+    Options options = with_boxes(5);
+    options.protocol = protocol_of_new_splits - 1;
+    Story story(options, busy);
+    Cluster& cluster = story.cluster;
+    const auto split_to = [&](std::uint32_t shards) {
+        ASSERT_EQ(cluster.change(change::SplitShards{shards}), std::nullopt);
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().shard_count() == shards && cluster.at_rest(); }));
+    };
+    story.promise_no_pause();
+    story.workload.start();
+    const std::uint64_t before = new_events();
+    split_to(25);
+    EXPECT_EQ(new_events(), before);
+
+    ASSERT_EQ(cluster.change(change::Upgrade{}), std::nullopt);
+    split_to(30);
+    EXPECT_GT(new_events(), before);
+    for (const BoxId box : box_ids(5)) cluster.power_off(box);
+    cluster.end_faults();
+    story.settle();
+    split_to(35);
+    EXPECT_THAT(cluster.alerts(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -154,7 +154,11 @@ void Primary::follow_splits() {
     const bool is_orphan = !ownership.is_whole() && lane_.plan_of(replica_.shard()).birth == Birth::orphaned;
     if (!is_orphan && (!ownership.is_whole() || ownership.splits >= map.splits.size())) return;
     seal();
-    log(event::Split{map.splits, is_orphan});
+    if (protocol_ >= protocol_of_new_splits && !is_orphan) {
+        log(event::NewSplits{ownership.splits, {map.splits.begin() + ownership.splits, map.splits.end()}});
+    } else {
+        log(event::Split{map.splits, is_orphan});
+    }
     seal();
     serving->split_at = replica_.log().last();
     if (is_orphan) return;  // Its node will report what it owns.

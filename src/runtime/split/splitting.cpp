@@ -79,6 +79,17 @@ void on_split(Turn& turn, const event::Split& split) {
     begin_to_own(turn);
 }
 
+void on_new_splits(Turn& turn, const event::NewSplits& news) {
+    TANDEM_RARE("a shard is told only of the new splits");
+    Splits splits = turn.layout().splits();
+    // A copy with an older program could not have read it, so none may take it.
+    if (turn.shard.protocol < protocol_of_new_splits || splits.size() < news.known)
+        throw std::runtime_error("a NewSplits is out of place");
+    splits.resize(news.known);
+    splits.insert(splits.end(), news.splits.begin(), news.splits.end());
+    on_split(turn, {std::move(splits)});
+}
+
 // Copies of a process that is not deterministic save different bytes, so each primary sends the whole seed afresh,
 // under higher numbers than the one before.
 void append_seed(const ShardState& shard, Buffer& outputs) {
