@@ -23,8 +23,7 @@ std::string second_cluster(const ClusterView& view) {
     return fmt::format(
         "Named as gone, but only cut off: {}. They ran as a second cluster from {:%F %T} UTC, and the inputs that they "
         "acknowledged from then on are lost. Stop them, list those inputs with `tandem inputs --since {:%FT%T}Z --data "
-        "PATH` on each, "
-        "and have them sent again.",
+        "PATH` on each, and have them sent again.",
         fmt::join(names, ", "), fmt::gmtime(seconds(since.time_since_epoch())),
         fmt::gmtime(seconds((since - longest_unnoticed_cut).time_since_epoch())));
 }

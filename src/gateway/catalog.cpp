@@ -62,7 +62,7 @@ const Schema* Catalog::schema_of(ByteView message) const {
 template <class Convert>
 void Catalog::convert_input(std::string_view process, Convert convert) {
     const std::string_view type_name = checked_type_of(process);
-    if (current_ == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE");
+    if (current_ == nullptr) throw Refusal(no_code_yet);
     const auto attempt = [&](const Schema& schema) -> Problem {
         converted_.clear();
         const Process* receiver = schema.find_process(type_name);

@@ -12,6 +12,8 @@
 
 namespace tandem::gateway {
 
+inline constexpr const char* no_code_yet = "the cluster has no code yet: run tandem deploy FILE";
+
 class Catalog {
 public:
     // Returns the description of the module with that name, if this box has it.

@@ -105,7 +105,7 @@ void check_filter(const Services& services, const Token& token, const ConsumerSp
         throw Refusal(fmt::format("prefix: expected at most {} bytes of UTF-8", longest_prefix));
     }
     const schema::Schema* const schema = services.catalog.current();
-    if (schema == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE");
+    if (schema == nullptr) throw Refusal(no_code_yet);
     const auto matches = [&](const schema::Process& type) {
         const std::string start = type.name + '/';
         return start.starts_with(spec.prefix) || spec.prefix.starts_with(start);

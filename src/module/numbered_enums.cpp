@@ -72,8 +72,7 @@ schema::Problem check_enums_of_0_4(ByteView file_content, const schema::Schema& 
                 return fmt::format(
                     "{}::{} would change its meaning, because one of the two modules was built with Tandem 0.4.0, "
                     "which knew enumerators only by number. Build that module's source again with this version, and "
-                    "deploy "
-                    "it first",
+                    "deploy it first",
                     described.name, enumerator.name);
             }
         }

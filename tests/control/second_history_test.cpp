@@ -212,7 +212,7 @@ TEST(NamedAsGone, AMajorityThatRanOnIsLeftByClientsAndIsNamedWhenTheTwoMeet) {
     command[2] = "2100-01-01T00:00:00Z";
     EXPECT_EQ(run_tandem(command).out, "");
     command[2] = "yesterday";
-    EXPECT_THAT(run_tandem(command), fails_with("expected a time"));
+    EXPECT_THAT(run_tandem(command), fails_with("is no time"));
 }
 
 }  // namespace

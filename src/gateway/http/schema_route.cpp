@@ -86,7 +86,7 @@ private:
 
 void get_schema(Exchange& exchange) {
     const schema::Schema* schema = exchange.services.catalog.current();
-    if (schema == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE", Status::not_found);
+    if (schema == nullptr) throw Refusal(no_code_yet, Status::not_found);
     if (exchange.target.flag("encoded").value_or(false)) {
         return exchange.reply.send({.body = schema->encoded(), .content_type = "application/octet-stream"});
     }

@@ -10,7 +10,7 @@ namespace {
 
 const schema::Table& table_in(const Exchange& exchange) {
     const schema::Schema* const schema = exchange.services.catalog.current();
-    if (schema == nullptr) throw Refusal("the cluster has no code yet: run tandem deploy FILE", Status::not_found);
+    if (schema == nullptr) throw Refusal(no_code_yet, Status::not_found);
     const std::string& name = exchange.target.segments().at(2);
     const schema::Table* const table = schema->find_table(name);
     if (table == nullptr) throw Refusal(schema::explain_unknown_table(*schema, name), Status::not_found);

@@ -25,8 +25,7 @@ void catch_up(Consumer& consumer, WallTime now) {
 }
 
 std::uint64_t share_of(const ConsumerSpec& spec, const Layout& layout, ShardId shard) {
-    constexpr double all_points = std::numeric_limits<Point>::max() + 1.0;
-    const double share = static_cast<double>(layout.range_of(shard).width()) / all_points;
+    const double share = static_cast<double>(layout.range_of(shard).width()) / static_cast<double>(all_points.width());
     return 1 + static_cast<std::uint64_t>(share * static_cast<double>(spec.quota_bytes));
 }
 

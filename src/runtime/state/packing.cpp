@@ -61,7 +61,7 @@ ShardId first_shard_in(Range range, const Layout& layout) {
     wire::for_each_frame<letter::Any>(letters, [&]<class Letter>(Letter letter) {
         if constexpr (letter::ForPoints<Letter>) {
             Range left = letter.points.range();
-            left.to = std::min(left.to, Layout().range_of(0).to);  // No shard would ever take a point beyond the last.
+            left.to = std::min(left.to, all_points.to);  // No shard would ever take a point beyond the last.
             for (; left.from < left.to; left.from = letter.points.range().to) {
                 const std::uint64_t end = std::min(left.to, layout.range_of(first_shard_in(left, layout)).to);
                 letter.points = letter::Points::of({left.from, end});

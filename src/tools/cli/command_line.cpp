@@ -394,7 +394,7 @@ private:
         replay.add_flag("--run-faults", replay_.run_faults, "Also run an event that crashed, for a debugger to catch");
         CLI::App& inputs = command(app_, "inputs", "List the inputs that a box's journal still holds",
                                    [this] { return cli::list_inputs(replay_.data, inputs_since_); });
-        inputs.add_option("--since", inputs_since_, "In UTC, such as 2027-01-15T08:00:00Z")
+        inputs.add_option("--since", inputs_since_, "Such as 2027-01-15T08:00:00Z, or 10m for that long ago")
             ->required()
             ->type_name("TIME");
         inputs.add_option("--data", replay_.data, "A box's data folder; may be repeated")

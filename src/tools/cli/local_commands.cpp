@@ -146,11 +146,7 @@ int new_project(const std::filesystem::path& folder, bool json) {
 }
 
 int list_inputs(const std::vector<std::filesystem::path>& data, const std::string& since) {
-    std::tm fields{};
-    const char* const rest = ::strptime(since.c_str(), "%Y-%m-%dT%H:%M:%SZ", &fields);
-    if (rest == nullptr || *rest != '\0')
-        throw std::runtime_error("--since: expected a time in UTC, such as 2027-01-15T08:00:00Z");
-    const WallTime from(std::chrono::seconds(::timegm(&fields)));
+    const WallTime from = parse_moment(since, std::chrono::floor<Duration>(std::chrono::system_clock::now()));
     if (const WallTime complete = list_logged_inputs(data, from, say_line); complete > from) {
         complain(fmt::format("the journals may lack inputs from before {}", time_text(complete)));
     }

@@ -1,16 +1,14 @@
-#include <fmt/chrono.h>
-
 #include <boost/json.hpp>
 #include <thread>
 
 #include "tools/cli/process_commands.hpp"
 #include "tools/cli/terminal.hpp"
+#include "tools/replay/narrator.hpp"
 
 namespace tandem::cli {
 
 void logs(Session& session, const std::string& process, bool follow) {
     constexpr unsigned not_running = 404;
-    constexpr std::uint64_t second_us = 1'000'000;
     // The time comes first, since the numbers start again once a log has expired.
     std::pair<std::uint64_t, std::uint64_t> shown;
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
@@ -28,8 +26,7 @@ void logs(Session& session, const std::string& process, bool follow) {
             if (session.wants_json()) {
                 say_line(boost::json::serialize(line));
             } else {
-                say("{:%FT%T}.{:06}Z  {}", fmt::gmtime(static_cast<std::time_t>(time_us / second_us)),
-                    time_us % second_us, text_at(line, "text"));
+                say("{}  {}", time_text(WallTime(Duration(time_us))), text_at(line, "text"));
             }
         }
         if (!follow) return;
