@@ -2,6 +2,7 @@
 #include <random>
 
 #include "fixture.hpp"
+#include "module/schema/schema.hpp"
 #include "protocol/client_frames.hpp"
 #include "tally.hpp"
 
@@ -106,6 +107,21 @@ TEST_F(Binary, TurnsAwayAClientThatHasSeenALaterRecovery) {
     client.say(from_client::History{0}, from_client::History{1});
     EXPECT_EQ(client.next<to_client::History>().history, 0);
     EXPECT_EQ(client.next<to_client::Goodbye>().fault, Fault::busy);
+}
+
+TEST_F(Binary, DescribesANewModuleToAClientOf040InTheFormatThatItReads) {
+    const std::string seven = encode_message(Add{7});
+    const from_client::Input input{1, "tally/a", 1, seven};
+    Speaker old(connect(), admin_token());
+    old.say(input);
+    const schema::Schema described(old.next<to_client::Describe>().schema);
+    EXPECT_TRUE(described.is_of_0_4());
+    EXPECT_EQ(described.find_message(fingerprint_of<Total>)->name, "Total");
+    EXPECT_NE(described.find_process("tally"), nullptr);
+
+    Speaker current(connect(), admin_token());
+    current.say(from_client::History{0}, input);
+    EXPECT_FALSE(schema::Schema(current.next<to_client::Describe>().schema).is_of_0_4());
 }
 
 TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "gateway/binary/binary_consumers.hpp"
+#include "gateway/binary/old_clients.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
@@ -255,6 +256,7 @@ private:
     }
 
     void on_frame(const from_client::History& history) {
+        is_of_0_4_ = false;
         services_.require_history(history.seen);
         send(to_client::History{services_.history()});
     }
@@ -423,7 +425,7 @@ private:
 
     void send_schema(const Schema& schema) {
         sent_schemas_.push_back(&schema);
-        send(to_client::Describe{schema.encoded()});
+        send(to_client::Describe{is_of_0_4_ ? description_for_0_4(schema) : schema.encoded()});
     }
 
     bool note_if_full() override {
@@ -453,6 +455,7 @@ private:
     std::deque<Schema> clients_schemas_;
     boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
     std::size_t described_bytes_ = 0;
+    bool is_of_0_4_ = true;  // Every later client sends History right after Hello.
     std::vector<const Schema*> sent_schemas_;
     std::map<CallId, Subscription> subscriptions_;
     BinaryConsumers consumers_{services_, *this};
