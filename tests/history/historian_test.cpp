@@ -36,7 +36,7 @@ protected:
     void exchange() {
         if (!boxes[0].is_running) return;
         boxes[0].historian.chart_throughput(now);
-        for (BoxId id = 0; id < boxes.size(); ++id) {
+        for (const BoxId id : {0, 1, 2}) {
             if (!boxes[id].is_running) continue;
             const errand::TellHistory told = boxes[id].historian.tell(100);
             if (id != 0 && boxes[id].waits.refusing_since) continue;
@@ -105,6 +105,17 @@ TEST_F(HistorianTest, AFailoverThatEveryBoxSeesIsOneIncidentWithItsShortWait) {
     ASSERT_EQ(incidents(2).size(), 1);
     EXPECT_EQ(incidents(2)[0].longest_wait, 80ms);
     EXPECT_THAT(incidents(2)[0].boxes, testing::ElementsAre("b9"));
+}
+
+TEST_F(HistorianTest, AShortWaitSomeSecondsAfterAFailoverIsNoIncidentOfItsOwn) {
+    run_for(5s);
+    boxes[1].historian.on_milestones({{.at = now.wall, .kind = "failover", .box = "b9", .map_version = 7}}, now);
+    run_for(2500ms);
+    boxes[1].waits.longest_ended = {now.steady - 1ms, now.steady};
+    run_for(3s);
+
+    ASSERT_EQ(incidents(1).size(), 1);
+    EXPECT_THAT(incidents(1)[0].boxes, testing::ElementsAre("b9"));
 }
 
 TEST_F(HistorianTest, ItKeepsADayOfChartsAndSendsOnlyNews) {

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "control/history/incidents.hpp"
 
 namespace tandem {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration long_wait = 500ms;     // An incident by itself. A shorter one is kept only near a failover.
 constexpr Duration near_failover = 3s;    // A box is taken out well after its shards have been taken over.
 constexpr Duration longest_silence = 2s;  // A box whose gateways say nothing for longer was frozen.
 constexpr Duration rate_lifetime = 2500ms;

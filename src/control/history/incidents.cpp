@@ -118,6 +118,9 @@ std::vector<Incident> incidents_in(const ClusterHistory& history) {
             if (std::ranges::count(whole.boxes, box) == 0) whole.boxes.push_back(box);
         }
     }
+    std::erase_if(incidents, [](const Incident& each) {
+        return each.boxes.empty() && each.outage == 0s && each.longest_wait < long_wait;
+    });
     return incidents;
 }
 

@@ -5,6 +5,9 @@
 
 namespace tandem {
 
+// An incident by itself. A shorter wait is kept, and counts, only near a failover.
+inline constexpr Duration long_wait = std::chrono::milliseconds(500);
+
 struct Incident {
     WallTime from;
     WallTime to;
