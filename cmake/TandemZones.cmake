@@ -7,6 +7,7 @@ function(tandem_link_zones name)
         set(source ${CMAKE_BINARY_DIR}/tandem_zones.cpp)
         tandem_write_zones(${source})
         add_library(tandem_zones STATIC EXCLUDE_FROM_ALL ${source})
+        target_compile_options(tandem_zones PRIVATE -fno-sanitize=all) # As the modules that link it.
     endif()
     target_link_libraries(${name} PRIVATE tandem_zones)
 endfunction()

@@ -6,3 +6,6 @@ add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
 add_dependencies(tandem tandem-bench)
 install(TARGETS tandem)
+
+# Under sanitizers, GCC 12 wrongly finds an uninitialized member inside <regex>.
+set_source_files_properties(moment.cpp PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
