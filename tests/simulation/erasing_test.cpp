@@ -86,6 +86,18 @@ private:
     bool is_done_ = false;
 };
 
+void start_with_customers(Story& story) {
+    Cluster& cluster = story.cluster;
+    Client& client = cluster.add_client("customers");
+    for (std::size_t customer = 0; customer < customers; ++customer) {
+        client.send(name_of_customer(customer), encode_message(Start{"customers", 1, {}, secret_of(customer)}));
+    }
+    story.workload.start();
+    ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+    cluster.run_for(2s);
+    ASSERT_TRUE(holds(cluster.machine(*cluster.primary_of(name_of_customer(0))).disk, secret_of(0)));
+}
+
 struct Erasing : testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Erasing, EndsOnEveryDiskWhateverFails) {
@@ -97,18 +109,12 @@ TEST_P(Erasing, EndsOnEveryDiskWhateverFails) {
     options.snapshots.most_increments_percent = 1000;
     Story story(options);
     Cluster& cluster = story.cluster;
-    Client& client = cluster.add_client("customers");
-    for (std::size_t customer = 0; customer < customers; ++customer) {
-        client.send(name_of_customer(customer), encode_message(Start{"customers", 1, {}, secret_of(customer)}));
-    }
-    story.workload.start();
-    ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
-    cluster.run_for(2s);
-    ASSERT_TRUE(holds(cluster.machine(*cluster.primary_of(name_of_customer(0))).disk, secret_of(0)));
+    ASSERT_NO_FATAL_FAILURE(start_with_customers(story));
     if (seed % 3 == 0) {
         ASSERT_EQ(cluster.change(change::SplitShards{6}), std::nullopt);
     }
 
+    const ExpectRarePath rare_path("a lane purges its files");
     Operator eraser(cluster);
     eraser.act();
     Nemesis nemesis(cluster, story.workload);
@@ -119,6 +125,24 @@ TEST_P(Erasing, EndsOnEveryDiskWhateverFails) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, Erasing, testing::Range<std::uint64_t>(1, 41));
+
+TEST(Erasures, ReachAProcessThatASplitIsMoving) {
+    const ExpectRarePath rare_path("an erasure waits for a split");
+    for (Duration delay = 0ms; delay < 20ms; delay += 2ms) {
+        Options options = with_boxes(5);
+        options.shards = 1;
+        Story story(options);
+        Cluster& cluster = story.cluster;
+        ASSERT_NO_FATAL_FAILURE(start_with_customers(story));
+        ASSERT_EQ(cluster.change(change::SplitShards{8}), std::nullopt);
+        ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().splits.empty(); }));
+        cluster.run_for(delay);
+        Operator eraser(cluster);
+        eraser.act();
+        EXPECT_TRUE(cluster.run_until([&] { return eraser.is_done(); }));
+        story.finish();
+    }
+}
 
 }  // namespace
 }  // namespace tandem::sim
