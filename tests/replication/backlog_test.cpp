@@ -55,8 +55,8 @@ TEST(Backlog, AProbeDoesNotHaveMessagesSentAgainThatOnlyWait) {
     std::vector<Instant> resends;
     for (const auto& [from, packet] : shard.boxes[sender].inbox) {
         wire::for_each_frame<peer::Any>(
-            packet, wire::Overloaded{[&](const peer::Resend& resend) { resends.push_back(resend.stamp); },
-                                     [](const auto&) {}});
+            packet,
+            wire::Overloaded{[&](const peer::Resend& resend) { resends.push_back(resend.stamp); }, [](const auto&) {}});
     }
     EXPECT_EQ(resends, std::vector{Instant{2s}});
 }

@@ -18,7 +18,9 @@ class Scrubber {
 public:
     using Answer = std::function<void(bool is_sound)>;
 
-    Scrubber(Folder folder, ScrubbingPace pace) : folder_(std::move(folder)), pace_(pace) { worker_.post(os::give_way); }
+    Scrubber(Folder folder, ScrubbingPace pace) : folder_(std::move(folder)), pace_(pace) {
+        worker_.post(os::give_way);
+    }
     Scrubber(const Scrubber&) = delete;
     Scrubber& operator=(const Scrubber&) = delete;
     ~Scrubber();
