@@ -18,7 +18,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Probe before resending, and hold frames from the future](probes-not-timeouts.md)
 - [After a blackout, wait for every disk](recovery-from-disks.md)
 - [Copying state without holding up the lane](copying-state.md)
+- [Loading a restarted box in pieces](loading-in-pieces.md)
 - [Placement: a few rings, and a home for each shard](placement.md)
+- [Splitting shards](splitting-shards.md)
+- [Upgrading box by box](rolling-upgrades.md)
 
 ## Finding faults
 
@@ -52,10 +55,6 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Noticing disks from different moments](old-disks.md)
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
-- [Broadcasts and deadlines are letters for a range](roll-calls.md)
-- [Shared tables](shared-tables.md)
-- [Splitting shards](splitting-shards.md)
-- [Upgrading box by box](rolling-upgrades.md)
 - [Backups and restores](backups.md)
 - [Erasing a process, and keeping the past for replays](erasing.md)
 - [A position names its history](eras.md)
@@ -66,6 +65,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Sealing a module's memory](sealed-modules.md)
 - [A node runs a checked copy of its module, and asks for one that it lacks](module-files.md)
 - [An ask is a timer, and a deferred reply is fetched](asks-and-deferred-replies.md)
+- [Broadcasts and deadlines are letters for a range](roll-calls.md)
+- [Shared tables](shared-tables.md)
 - [Field encoding](field-encoding.md)
 - [One byte an event finds a copy that differs](digests.md)
 - [What a process does, and in which entry, depends on no other handler](isolation.md)
