@@ -98,7 +98,7 @@ TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
     EXPECT_EQ(client.next<to_client::Failed>().fault, Fault::not_found);
     client.next<to_client::Describe>();
     client.next<to_client::Heartbeat>();
-    client.say(from_client::Subscribe{10, "tally/a", 100});
+    client.say(from_client::History{0}, from_client::Subscribe{10, "tally/a", 100});
     EXPECT_EQ(client.next<to_client::Reset>().after, 1);
 }
 
@@ -122,6 +122,14 @@ TEST_F(Binary, DescribesANewModuleToAClientOf040InTheFormatThatItReads) {
     Speaker current(connect(), admin_token());
     current.say(from_client::History{0}, input);
     EXPECT_FALSE(schema::Schema(current.next<to_client::Describe>().schema).is_of_0_4());
+}
+
+TEST_F(Binary, EndsTheReaderOfAClientOf040InPlaceOfAReset) {
+    Speaker old(connect(), admin_token());
+    old.say(from_client::Subscribe{10, "tally/a", 100});
+    const auto failed = old.next<to_client::Failed>();
+    EXPECT_EQ(failed.id, 10);
+    EXPECT_EQ(failed.detail, "the cluster has gone back in time: follow from record 0");
 }
 
 TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {

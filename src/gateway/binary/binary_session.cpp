@@ -143,7 +143,12 @@ private:
         void on_missed(RecordNumber first, RecordNumber last) override {
             session_.send(to_client::Missed{id_, first, last});
         }
-        void on_reset(RecordNumber after) override { session_.send(to_client::Reset{id_, after}); }
+        void on_reset(RecordNumber after) override {
+            if (!session_.is_of_0_4_) return session_.send(to_client::Reset{id_, after});
+            // It would take that frame for damage, and change boxes for ever.
+            session_.refuse(id_,
+                            Refusal(fmt::format("the cluster has gone back in time: follow from record {}", after)));
+        }
         void on_era(Era era) override {
             if (knows_eras_) session_.send(to_client::NewEra{id_, era});
         }
