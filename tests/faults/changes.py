@@ -1,10 +1,9 @@
 """Stories in which an operator changes the cluster while it fails. The guild's clients run in each."""
-import json
 import signal
+import subprocess
 import time
 import uuid
 from functools import partial
-from pathlib import Path
 
 import disks
 import faults
@@ -24,6 +23,7 @@ def beside(stage: Stage, fault: faults.Fault, *words: str) -> None:
     def command() -> None:
         stage.note(" ".join(words))
         stage.until(f"{words[0]} to succeed", lambda: stage.tandem(*words).returncode == 0)
+        stage.note(f"{words[0]} has succeeded")
     lead = stage.chance.choice(LEADS)
     together(partial(faults.after, -lead, command), partial(faults.after, lead, partial(fault, stage)))
     stage.settle()
@@ -102,14 +102,9 @@ def interrupted_loading(stage: Stage) -> None:
 
 def traces_of(stage: Stage, vault: str, secret: str, boxes: list[Box]) -> list[str]:
     """The files of those boxes that hold it, and whichever of them lets the vault be read."""
-    def holds(path: Path) -> bool:
-        try:
-            return secret.encode() in path.read_bytes()
-        except FileNotFoundError:
-            return False
+    files = subprocess.run(["grep", "-rlsF", secret, *(box.data for box in boxes)], capture_output=True, text=True)
     answers = {box.name: stage.ask_box(box, f"/v1/processes/{vault}") for box in boxes}
-    return ([str(path) for box in boxes for path in disks.files_of(box.data) if holds(path)]
-            + [f"an answer of {name}" for name, answer in answers.items() if secret in json.dumps(answer)])
+    return files.stdout.splitlines() + [f"an answer of {name}" for name in answers if secret in str(answers[name])]
 
 
 def erasing(stage: Stage) -> None:
@@ -132,6 +127,7 @@ def erasing(stage: Stage) -> None:
         time.sleep(2)
         before = traces_of(stage, vault, secret, stage.boxes)
         beside(stage, fault, "erase", vault)
+        stage.note(f"{vault} is erased, and every box is back")
         # The command names the boxes that were away, and does not wait for them.
         deadline = time.monotonic() + 30
         while (after := traces_of(stage, vault, secret, stage.boxes)) and time.monotonic() < deadline:
