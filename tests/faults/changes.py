@@ -4,6 +4,7 @@ import subprocess
 import time
 import uuid
 from functools import partial
+from typing import Callable
 
 import disks
 import faults
@@ -48,6 +49,20 @@ def growing(stage: Stage) -> None:
         beside(stage, fault, "split", "--to", str(total))
         stage.expect(stage.ask("/v1/status")["shards"]["total"] >= total, "the split had no effect")
     stage.until("the sink's account", lambda: not heavy.is_alive())
+
+
+def interrupted_splits(stage: Stage) -> None:
+    """Ten times, two boxes are cut off or die within a fifth of a second of a split's start."""
+    def split(total: int) -> None:
+        stage.note(f"split --to {total}")
+        stage.until("the split", lambda: stage.tandem("split", "--to", str(total)).returncode == 0)
+
+    harms: list[Callable[..., None]] = [partial(faults.isolate, seconds=faults.LONG_ENOUGH), faults.kill_for_long]
+    for harm in harms * 5:
+        stage.await_spares()
+        fault = partial(harm, stage, *stage.chance.sample(stage.boxes, 2))
+        together(partial(split, stage.ask("/v1/status")["shards"]["total"] + 6),
+                 partial(faults.after, stage.chance.uniform(0.02, 0.2), fault))
 
 
 def growing_zones(stage: Stage) -> None:

@@ -1,5 +1,5 @@
 """The rules for what guild.py records. Each yields a sentence for every breach, as those of checker.py do."""
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import pairwise, zip_longest
 from typing import Callable, Iterator
@@ -49,9 +49,13 @@ def consumers_miss_nothing(history: History) -> Breaches:
 
 
 def cuts_are_consistent(history: History) -> Breaches:
-    sends = [(seen.name, seen.step.sent_to, seen.number) for seen in history.steps() if seen.step.sent_to]
-    arrivals = {(seen.step.origin, seen.name, seen.step.cause): seen.number
-                for seen in history.steps() if seen.step.kind == "message"}
+    sends: dict[tuple[str, str], list[int]] = defaultdict(list)  # The sender's steps, by sender and receiver.
+    arrivals: dict[tuple[str, str], list[int]] = defaultdict(list)  # The receiver's, in the same order.
+    for step in history.steps():
+        if step.step.sent_to:
+            sends[step.name, step.step.sent_to].append(step.number)
+        if step.step.kind == "message":
+            arrivals[step.step.origin, step.name].append(step.number)
     for scan in history.scans:
         what = f"{scan.source} that began at {scan.began:.3f}"
         numbers = Counter({name: number for name, number, _ in scan.states})
@@ -64,13 +68,12 @@ def cuts_are_consistent(history: History) -> Breaches:
             if numbers[name] < (known := history.known_before(name, scan.began)):
                 yield f"{what} has {name} at step {numbers[name]}, when {known} was already known"
         under_way = []
-        for send in sends:
-            is_sent = send[2] <= numbers[send[0]]
-            is_handled = send in arrivals and arrivals[send] <= numbers[send[1]]
-            if is_handled and not is_sent:
-                yield f"in {what}, the message {send} is handled and not sent"
-            if is_sent and not is_handled:
-                under_way.append(send)
+        for (sender, receiver), steps in sends.items():
+            sent = bisect_right(steps, numbers[sender])
+            handled = bisect_right(arrivals[sender, receiver], numbers[receiver])
+            if handled > sent:
+                yield f"in {what}, {receiver} has handled {handled} messages of {sender}, which has sent {sent}"
+            under_way += [(sender, receiver, number) for number in steps[handled:sent]]
         if sorted(under_way) != sorted((sender, receiver, step) for sender, receiver, step in scan.mail):
             yield f"{what} has the mail {scan.mail}, and should have {under_way}"
 

@@ -426,4 +426,4 @@ SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
     surroundings.heal_then_two, surroundings.drain_then_two, surroundings.forgetful_firewall, surroundings.bad_boots,
     surroundings.live_copies, workloads.exits, workloads.overload, workloads.overloaded_rejoin, workloads.bursts,
     workloads.long_idle, workloads.no_wait_for_a_copy, workloads.return_with_disk,
-    workloads.throws, workloads.heavy_handlers]}
+    workloads.throws, workloads.heavy_handlers, changes.interrupted_splits]}
