@@ -10,6 +10,7 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/seed.hpp"
+#include "runtime/state/postponing.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -30,7 +31,7 @@ public:
     explicit ItemLoader(Turn& turn) : turn_(turn), shard_(turn.shard), hold_(*turn.shard.hold) {}
 
     bool operator()(const item::Head& head) {
-        hold_.postponement = hold_.served - head.served;
+        hold_.postponement = hold_.served - bounded(head.served);
         shard_.era = std::max(shard_.era, era_after_restore(head.era, shard_.now));
         return head.state_format == snapshot_format && read_whole(head.allowed_losses, [&](wire::Reader& in) {
                    shard_.losses.running = in.get<AllowedLoss>();

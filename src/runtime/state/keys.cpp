@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/limits.hpp"
+#include "runtime/state/postponing.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -123,7 +124,7 @@ std::uint64_t Keys::load(wire::Reader& in) {
 
 void Keys::load_key(wire::Reader& in, Duration postponement) {
     auto age = in.get<Age>();
-    age.since += postponement;
+    postpone_time(age.since, postponement);
     insert(age, {in.get<InputDigest>(), in.get<wire::Fixed64>(), in.get<std::string>()});
 }
 

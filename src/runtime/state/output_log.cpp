@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/state/postponing.hpp"
+
 namespace tandem::runtime {
 
 std::uint64_t OutputLog::end_offset() const {
@@ -78,7 +80,7 @@ answer::Subscribed OutputLog::read_records(RecordNumber after) const {
 }
 
 void OutputLog::postpone(Duration by) {
-    for (std::size_t block = 0; block < blocks_.size(); ++block) blocks_[block].last_written += by;
+    for (std::size_t block = 0; block < blocks_.size(); ++block) postpone_time(blocks_[block].last_written, by);
 }
 
 void OutputLog::save(Buffer& out) const {

@@ -5,6 +5,7 @@
 #include "base/planted.hpp"
 #include "protocol/notice.hpp"
 #include "runtime/limits.hpp"
+#include "runtime/state/postponing.hpp"
 
 namespace tandem::runtime {
 
@@ -121,7 +122,7 @@ void Producers::expire_replies(WallTime now) {
 void Producers::postpone(Duration by) {
     if (!others_) return;
     for (auto& [producer, other] : *others_) {
-        for (std::size_t reply = 0; reply < other.replies.size(); ++reply) other.replies[reply].made += by;
+        for (std::size_t reply = 0; reply < other.replies.size(); ++reply) postpone_time(other.replies[reply].made, by);
     }
 }
 
