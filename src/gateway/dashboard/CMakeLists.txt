@@ -29,6 +29,7 @@ add_custom_command(
     VERBATIM)
 add_library(tandem_dashboard STATIC ${embedded})
 target_include_directories(tandem_dashboard PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(tandem_dashboard PRIVATE -Wno-overlength-strings) # Each file is one literal.
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/typescript DESTINATION share/tandem
         PATTERN node_modules EXCLUDE PATTERN dist EXCLUDE PATTERN .gitignore EXCLUDE)

@@ -30,7 +30,7 @@ void Replica::open(Holdings holdings) {
     reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
     has_lost_entries_ = holdings.may_lack_entries;
     if (state_ != State::opening) return;
-    stored_ = std::make_unique<Stored>(std::move(holdings));
+    stored_ = std::make_unique<Stored>(Stored{.holdings = std::move(holdings)});
     stored_->chain = longest_chain({&stored_->holdings, 1});
     log_.start_after(stored_->chain.start);
     log_.reserve(stored_->holdings.entries.size());
@@ -263,7 +263,7 @@ bool Replica::retry_what_ran_before() {
 void Replica::on_read(std::uint64_t ticket, Holdings holdings) {
     if (ticket == opening_ticket_) return open(std::move(holdings));
     if (state_ != State::reading || ticket != read_ticket_) return;
-    auto stored = std::make_unique<Stored>(std::move(holdings));
+    auto stored = std::make_unique<Stored>(Stored{.holdings = std::move(holdings)});
     Holdings& held = stored->holdings;
     const bool snapshot_reaches_log = held.snapshot_position.index >= log_.base().index;
     auto chain = chain_to({&held, 1}, snapshot_reaches_log ? held.snapshot_position : log_.base());
