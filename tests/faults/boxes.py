@@ -49,8 +49,9 @@ class Box:
         self._disk_delay = folder / f"{self.name}.delay"
         self.set_clock(0)
         self.set_disk_delay(0)
-        self._command = [*network.inside(index), str(build / "bin/tandem"), "host", "--allow-volatile-data",
-                         "--config", str(folder / f"{self.name}.toml"), "--data", str(self.data)]
+        self.program = build / "bin/tandem"
+        self._words = ["host", "--allow-volatile-data", "--config", str(folder / f"{self.name}.toml"),
+                       "--data", str(self.data)]
         # Strict, since the loader would go on without them, and their faults would silently do nothing.
         shims = [(build / "tests/faults" / shim).resolve(strict=True) for shim in ("false_clock.so", "false_disk.so")]
         self._environment = {**os.environ, "LD_PRELOAD": ":".join(map(str, shims)), "FALSE_CLOCK": str(self._clock),
@@ -61,8 +62,9 @@ class Box:
     def start(self, may_end: bool = False) -> None:
         assert self._host is None
         with self.log.open("a") as log:
-            host = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                    env=self._environment, start_new_session=True)
+            host = subprocess.Popen([*network.inside(self.index), str(self.program), *self._words],
+                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment,
+                                    start_new_session=True)
         if may_end:
             self._excused = host
         self._host = host
@@ -139,14 +141,18 @@ class Box:
         set_dial(self._disk_delay, round(seconds * 1000))
 
 
-def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int) -> list[Box]:
+def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int, previous: Path | None = None) -> list[Box]:
+    program = (previous or build / "bin/tandem").resolve()
     places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(shape.boxes)]
     zones = [f"--zone=b{box}=zone{box % shape.zones}" for box in range(shape.boxes) if shape.zones]
     shards = [f"--shards={shape.shards}"] if shape.shards else []
-    subprocess.run([build / "bin/tandem", "init", "--dir", folder, "--nodes", "2", "--lanes", str(lanes), *places,
+    subprocess.run([program, "init", "--dir", folder, "--nodes", "2", "--lanes", str(lanes), *places,
                     *zones, *shards, "--spares", str(shape.spares), "--module", build / "tests/faults/walk.so"],
                    check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())
         config.write_text(f"journal_bytes = {shape.journal_mb << 20}\n{others}")
-    return [Box(box, build, folder) for box in range(shape.boxes)]
+    boxes = [Box(box, build, folder) for box in range(shape.boxes)]
+    for box in boxes:
+        box.program = program
+    return boxes

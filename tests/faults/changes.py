@@ -80,17 +80,21 @@ def growing_zones(stage: Stage) -> None:
 
 
 def upgrading(stage: Stage) -> None:
-    """Each box is stopped at once and restarted, as for an upgrade, while another dies. Two die as the upgrade ends."""
+    """Each box is stopped at once and given this build's program, while another dies. Two die as the upgrade ends."""
     def restart(box: Box) -> None:
         stage.note(f"interrupt and restart {box.name}")
         box.end_host(signal.SIGINT)
         box.await_end()
+        box.program = (stage.build / "bin/tandem").resolve()
         box.start()
 
     for box in stage.boxes:
         victim = stage.boxes[stage.chance.choice(stage.others(box))]
         in_turn(stage, partial(together, partial(restart, box), partial(faults.kill_box, stage, victim)))
+    before = stage.ask("/v1/status")["protocol"]
     beside(stage, faults.kill_two_holders, "upgrade")
+    stage.note(f"the protocol was {before}, and is {stage.ask('/v1/status')['protocol']}")
+    beside(stage, faults.blackout, "split", "--to", str(stage.ask("/v1/status")["shards"]["total"] + 6))
 
 
 def interrupted_loading(stage: Stage) -> None:

@@ -57,6 +57,8 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N",
                              help="5, unless the scenario has its own number")
         command.add_argument("--spares", type=int, choices=[0, 1], help="1, unless the scenario has its own number")
+        command.add_argument("--previous", type=Path, metavar="PROGRAM",
+                             help="found the cluster with that earlier version, which `upgrading` then replaces")
         command.add_argument("--lanes", type=int, choices=[1, 2], default=1)
     soak.add_argument("--faults", choices=faults.SOAKS, default="spaced",
                       help="a spaced fault waits until every box is back in, and a hurried one only until the status "
@@ -84,7 +86,7 @@ def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
     chosen = {name: value for name in ("boxes", "spares", "guild", "backups")
               if (value := getattr(options, name)) is not None}
     shape = SHAPES.get(scenario, Shape())._replace(**chosen)
-    boxes = found_cluster(options.build.resolve(), folder / "cluster", shape, options.lanes)
+    boxes = found_cluster(options.build.resolve(), folder / "cluster", shape, options.lanes, options.previous)
     load = load_for(folder / "cluster/cluster.json", options, folder)
     stage = Stage(options.build, boxes, load, options.seed)
     usage = Usage(boxes, folder / "usage.csv")
