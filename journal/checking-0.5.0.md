@@ -1,13 +1,135 @@
 # The last check of 0.5.0
 
-Clients wrote down all that they sent and received while boxes failed under load, and [the twelve rules](../docs/checking.md) judged each record.
+Clients wrote down all that they sent and received while boxes failed under load, and [21 rules](../docs/checking.md) judged each record. The checker read the manual,
+the public headers and the tests, and none of the product's code. No test's limits were changed, and every run is counted here. [An earlier round](#the-earlier-round) follows this one.
+
+**In short.** No run gave a wrong answer or lost an acknowledged input. Of 153 scenario runs on machines of their own, six [failed](#what-failed): five broke the 5 s bound on a pause,
+and in one, disk use did not level off. **The manual's exception for lossy and slow boxes must stay, and is too narrow,** since one box that lost large packets broke the bound alone.
+On nine separate machines, the records of true power losses passed, and those of a zone's loss broke the bound for clients with fixed timeouts.
+
+## What is promised, and what was found
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| [Promises](../docs/promises.md) 1 to 6, 8, 9 and 11: once, in order, durable, one history, no stale read, timers, a silent minority | As [in the earlier round](#promises) | Held in every run |
+| 7. No pause is over 5 s | Every wait for an acknowledgement, a read, a step, a record or a deferred reply | **Broken** in five scenario runs, and in one loss of a zone |
+| 10. Overload drops nothing | `overload`, `overloaded_rejoin`, `bursts` | Held. Disk use **did not level off** in one run of two |
+| A split keeps order, producers, timers and readers | `growing`, `growing_zones`, `interrupted_splits`; splits beside true power losses and a blackout | Held |
+| Two versions run together | `upgrading --previous`, from `f2ae180` (protocol 6) to 7, with a death beside each restart | Held in four runs, within 2.30 s |
+| A scan or a backup is one cut | Each state must be one that the record shows, no older than what a client knew, with exactly the mail that the record implies | Held |
+| A restored cluster goes on from the cut | 26 backups were restored into seven shards, through two deaths and a blackout. The record up to the cut, joined to what followed, must pass the rules | Held, also for folders that a failed backup had left |
+| A consumer misses nothing, in one order | Two readers of one consumer, and a second consumer that keeps everything to the end, are compared with the outputs. A new stream must begin just after the last acknowledgement | Held, also for processes that live for two events |
+| A broadcast arrives once and in order | 170 members, 140 of them in one shard; an ordinary message follows each broadcast | Held |
+| `after_delivered` waits for what was sent in time | Each deadline falls while its broadcast is being handed out, and each vote has its sender's time | Held |
+| An ask ends once, and a deferred reply reaches the client | About a quarter of the replies are late on purpose | Held |
+| `every` fires at most once in a period, until cancelled | Each firing's `now()` | Held |
+| A table never goes back, and all have it once it is set | Every handler emits its table and its sender's | Held |
+| An erased process is in no file | A secret is found in the data folders before, and sought in them after, beside deaths, a split and a blackout | Held in three runs. The command [can be slow](#what-failed) |
+| A restarted box loads its copies safely | `interrupted_loading` kills it again, and then the primary, as it loads 300 MB | Held |
+
+`tests/faults/guild_rules_test.py` shows that each new rule rejects a falsified record. The heavy load adds 128 MB of state, and handlers that compute for milliseconds, throw and exit.
+
+## Scenarios
+
+Each run had a virtual machine of eight cores to itself. The machines' speeds vary by up to a factor of two.
+
+| Product | Played | Passed | Failed | Inputs judged |
+|---|---|---|---|---|
+| `6d5c44c` | All 60 scenarios with seed 1, six also with `--spares 0`, further seeds, and four soaks of 150 to 180 s | 106 | 4 | 3.0 million |
+| `1b9a516` | 25 scenarios, mostly on new seeds, with `upgrading --previous` and the two failing seeds with sick boxes again | 41 | 2 | 1.2 million |
+
+| Both commits | Runs | Over 5 s | Longest wait, s |
+|---|---|---|---|
+| `two_sick` | 16 | 0 | 4.03 |
+| `two_sick --spares 0` | 4 | 2 | **7.70** |
+| `long_sickness` | 19 | 2 | **6.43** |
+| `lossy_box`, `lossy_link`, `lossy_joiner` | 18 | 0 | 2.23 |
+
+While the new checks were written, twelve more runs shared one busy machine. Ten passed, and the two of `erasing` are below.
+
+### What failed
+
+| Run | Product | Failure | What the record and the logs show |
+|---|---|---|---|
+| `long_sickness`, seed 205 | `1b9a516` | Steps waited **6.43 s** | **There was only one fault:** b0 lost large packets. Two sound boxes were taken down after 1 s on b0's word, and b0 only after 6 s. One of the two had restarted 8 s before |
+| `long_sickness`, seed 2 | `6d5c44c` | A read waited **5.19 s** | One box lost large packets and another died, and a sound box was taken down first. The same seed gave 2.12 s at `1b9a516`, which has no cure for it |
+| `two_sick --spares 0`, seed 101 | Both | Acknowledgements waited **7.70** and **7.49 s** | In the second pair of faults, b0's syncs take 1.5 s, and b1's stick 0.4 s later. b0 went after 0.5 s and **b1 never did**, so the wait lasted as long as the fault. b1 and b4 had been readmitted about a second before |
+| `growing`, seed 101 | `6d5c44c` | Acknowledgements waited **5.10 s** | Two of five boxes were cut off during a split and a backup, under the heavy load. Processes ran on, and acknowledgements waited for third copies, which the manual allows. `interrupted_splits`, with no large state, stayed within 3.13 s in 40 such faults |
+| `overload`, seed 1 | `6d5c44c` | Disk use was 1,222, 1,855 and 2,451 MB over the thirds | At the end 1.9 GB was files kept for replays. They have a bound of 1 GiB for each lane, which this run is too short to reach. Seed 2 passed, with much the same growth |
+| `erasing`, seeds 1 and 2 | `205b1cb` | `tandem erase` did not succeed in 120 s of tries | Ten boxes shared one disk on a machine with a load of about 70, and the test's own search read every file. The cluster was healthy and `erased_through` advanced. On quiet machines 15 erasures beside faults took 2 to 19 s |
+
+## Nine machines
+
+At `6d5c44c`, nine virtual machines of four cores each ran one box of two clusters, one with a spare and one with `--spares 0`. A tenth ran the clients, with the heavy load and the guild.
+A loss of power drops unsynced writes. The tables have the longest wait of any client in seconds, which includes the HTTP clients' timeout of a second for each silent box.
+The C++ client's longest wait for an acknowledgement is in brackets. Each figure is from one fault.
+
+| Fault | Spare | No spare |
+|---|---|---|
+| None yet | 0.61 (0.19) | 0.63 (0.17) |
+| One box loses power, as shards split from 45 to 80 | 1.50 (0.78) | 1.11 (0.25) |
+| Two lose power at once, and their disks, during a split | 1.08 (0.19) | 1.08 (0.71) |
+| Two die silently at once, and lose their disks | 1.30 (0.07) | 1.10 (0.45) |
+| One loses power, and two more 3 s later; all lose their disks | 1.12 (0.14) | 1.13 (0.46) |
+| A blackout during a split, from when the boxes were started | 1.03 (0.75) | 1.22 (0.61) |
+| A blackout that wipes two disks, likewise | 1.92 (1.52) | 1.55 (1.08) |
+| One is paused for 16 s | 1.25 (0.05) | 1.12 (0.19) |
+| One loses 30% of what it sends, and another loses power | 1.11 (0.39) | 1.35 (0.41) |
+
+**Both records passed,** with 38,192 and 37,357 inputs, and also with no excuse for the blackouts, within 2.46 and 2.92 s. Each cluster was backed up 33 times meanwhile. One backup met a blackout and
+said so. Five of the backups were restored, and passed.
+
+### A zone's loss
+
+Two more clusters had three zones of three boxes, with round trips of 10 ms between zones. Each lost zone returned with empty disks.
+
+| Zone lost | C++: from an input to its record | C++: acknowledgement | HTTP: a record | Any client |
+|---|---|---|---|---|
+| None | 0.04; 0.05 | 0.05; 0.05 | 0.10; 0.11 | 0.26; 0.30 |
+| The second, silently | 0.06; 0.26 | 0.56; 0.73 | 3.04; 3.11 | 3.24; 3.22 |
+| The first, silently, which is the clients' own | **1.93**; 0.91 | 2.20; 1.56 | 3.13; 3.18 | **7.28**; **5.22** |
+| The third, by power alone, during a split | 1.67; 1.11 | 2.12; 1.73 | 1.94; 1.22 | 2.23; 1.88 |
+
+Each cell has the cluster with a spare first. The C++ client follows 8 of the 32 walkers, so it can miss the slowest shard.
+**Both records broke `pauses_are_short`,** in two and three waits, and kept the other 20 rules. Promise 7 covers only two boxes, but `lost_zone` excuses nothing, and neither did this.
+The HTTP clients try boxes in order, and spend 1, 1, 1 and then 2 s on them, so a zone of three neighbours costs them 3 to 5 s whatever the cluster does.
+
+## Changes to tests since `0153e84`
+
+Every removed or replaced line was read, and the additions to old files were searched for skips and waits, up to `e5c335e`. No file was deleted, and no time limit was raised. These ask less than before:
+
+| Test | Change | Judgement |
+|---|---|---|
+| The simulator's `Nemesis::await_repair` | It waits 100 ms before it recovers lost shards | **Less strict.** A recovery that arrives before the boxes have the newest map is no longer tried. Its comment argues that no operator could be so quick |
+| `Compression` | The test that a block which would not shrink is left alone is gone, and the other only reads a block of format 2 | Right if nothing writes compressed blocks any more. `43d8058` does not say so |
+| `Lifetime` | An old program's refusal may be on either stream | Slightly less strict. The status and the words are still demanded |
+| `dashboard.test.ts` | The failover's mark may appear eventually, and not at once | Slightly less strict. Two assertions were added beside it |
+| `figures.test.ts` | The test that the timeline has each event once is gone | The boxes merge it now, and `HistorianTest` has the same case |
+| `ModuleFiles`, `Surroundings` | A test of two faults in turn became two tests | Each assertion remains, but the second fault no longer follows the first |
+| `Binary`, `Founding` | A reset needs a current client, and IPv4 and IPv6 are founded apart | The behaviour changed on purpose, and both sides are still tested |
+
+The rest are renamings, additions or stricter.
+
+## Not checked in this round
+
+- Anything after `1b9a516`. Separate machines, and 35 of the scenarios, after `6d5c44c`.
+- Full size, and a soak of more than three minutes.
+- Two versions on separate machines, and going back to the old one.
+- That an erased process is gone at the moment when the command returns, since the search allows 30 s for boxes that were away; and that it is gone from memory, consumers and backups.
+- A consumer's quota, its reader's `reset` after a restore, the drift of `every`, and a table's conversion in a deploy.
+
+## The earlier round
+
+This came before splits, consumers and the other features above.
+
+Clients wrote down all that they sent and received while boxes failed under load, and [the rules](../docs/checking.md), then twelve, judged each record.
 No test's limits were changed, and every run is counted here, whether it passed or not.
 
 **In short.** No run gave a wrong answer or lost an acknowledged input. **The 5 s bound on a pause did not always hold** when two of five boxes
 failed at once and one of them was only lossy or slow. At `92a9cb9` 9 runs of 76 broke it, with waits of up to 7.56 s, where 0.4.0 kept it in five runs of five.
-[Two cures followed](#after-the-cures). At `42fcc9a` one run of 47 broke it, and at `f3b3e94`, the last commit checked, none of 26 did. Those are too few to show that it is gone.
+[Two cures followed](#after-the-cures). At `42fcc9a` one run of 47 broke it, and at `f3b3e94`, the last commit of that round, none of 26 did. Those are too few to show that it is gone.
 
-## Promises
+### Promises
 
 The numbers are those of [the promises](../docs/promises.md). Every rule judged every run.
 
@@ -29,7 +151,7 @@ The numbers are those of [the promises](../docs/promises.md). Every rule judged 
 | [After a failure](../docs/failures.md), a box is sent what it missed, a slow one is taken down, and `recover` goes on without lost boxes | `return_with_disk`, `sick_boxes`, `slow_disks`, `recover` | Held for one fault at a time. Beside a second fault, the wrong box was sometimes taken down, or the right one late |
 | [A backup](../docs/backup.md) is one cut, and restores whole | [Seven restores](#backups) compared with the record | Held |
 
-## Scenarios and soaks
+### Scenarios and soaks
 
 Each run had a virtual machine of eight cores to itself, except that some at the first two commits ran in pairs. The machines' speeds vary.
 
@@ -44,7 +166,7 @@ The four are `crashes`, `blackouts`, `partitions` and `two_sick`, and they alway
 With seed 1, all 53 scenarios passed at `949c780`, and all but `lossy_joiner` at `92a9cb9`. **One seed was not enough**: most failures came with others.
 Apart from the scenarios in the next table, the longest waits at `92a9cb9` were 4.89 s in `overload` with seed 2, and 3.16 s in `steward_links`.
 
-## Where the 5 s was broken
+### Where the 5 s was broken
 
 Each figure is one run's longest wait in seconds, and a bold one failed. A seed repeats the faults but not their timing, so some were played several times.
 0.4.0 ran with its own version of the scenarios, and its seed 5 was cut short with no verdict.
@@ -76,7 +198,7 @@ The boxes' logs show three patterns. In many of these runs another box had retur
 The waits just over 5 s may owe something to the HTTP clients, whose first four timeouts add up to 5 s. In the soak that failed at `92a9cb9` the driver itself
 was once held up for 6.4 s, though its logs show the second pattern too. [What was changed in answer](busy-or-dead.md#what-longer-runs-found) is recorded with the design.
 
-### After the cures
+#### After the cures
 
 | Commit | Its cure | Passed | Failed |
 |---|---|---|---|
@@ -85,7 +207,7 @@ was once held up for 6.4 s, though its logs show the second pattern too. [What w
 
 The runs that `f3b3e94` aims at had failed only now and then, so nine passes are weak evidence.
 
-## Other failures
+### Other failures
 
 | Commit | Run | Cause | Afterwards |
 |---|---|---|---|
@@ -94,7 +216,7 @@ The runs that `f3b3e94` aims at had failed only now and then, so nine passes are
 
 `overload` had also passed once at `27546dd`, before the cure. To see what grew, it was played there with a flood of 150 s. It passed, and disk use swung between 1,700 and 2,600 MB after the first 30 s.
 
-## Seven machines
+### Seven machines
 
 Seven virtual machines of four cores each ran one box of two clusters, one with a spare and one without. An eighth ran the clients, with `--heavy`.
 A loss of power drops unsynced writes. **All four records passed**, each with over 61,000 inputs and 248,000 steps. The table has the longest waits in seconds,
@@ -114,7 +236,7 @@ of which a second for each silent box is the HTTP clients' timeout.
 Only the 3.4 s or so of each blackout are excused. With them, clients waited up to 6.5 s. A shorter round at `3e79f4f` passed too, within 2.10 s.
 An earlier one on machines of two cores had waits of 2.48 s before any fault, which did not recur on four.
 
-## Backups
+### Backups
 
 At `949c780`, a cluster on those machines was backed up 96 times in a row into one folder, under the same load, with 130 MB of state. Meanwhile one box lost power,
 then two with their disks, then all, then one. The clients' record passed, within 1.47 s. The five backups that met the blackout failed and said so. The other 91 took 0.7 to 4.8 s.
@@ -133,7 +255,7 @@ the first after the blackout, and the last. **All seven passed all of these chec
 | A repeat is a duplicate, and a producer that had sent more gets 409 | About 130 repeats, with numbers and keys, and 85 to 113 gaps in each. The expected input is then saved |
 | A damaged backup is refused | One was tried with a flipped bit, and `restore` named the pack |
 
-## Changes to tests
+### Changes to tests
 
 The last commits before the check were read for anything that makes a test easier to pass. None does.
 
@@ -143,7 +265,7 @@ The last commits before the check were read for anything that makes a test easie
 | `abef094` | A deploy must switch 40 shards, and not 20 | As exact as before. The default number of shards changed in `cb5bde6` |
 | `97248a3` | The planted bug `late-answer-counts` goes, with its disabled test. `abef094` adds a stepped test in its place | Stricter than a disabled test: with the bug put back, the new one fails. The simulator's seeds still cannot be relied on to find that bug |
 
-## Not checked
+### Not checked
 
 - At `f3b3e94`: `two_sick` and 34 other scenarios, and any cluster with no spare. After `92a9cb9`: separate machines, and a soak of ten minutes. After `949c780`: backups.
 - Full size, and the README's figures. These clusters had at most nine boxes and a light load; [the benchmark](../docs/benchmark.md) has the rest.
