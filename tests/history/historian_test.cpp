@@ -137,6 +137,14 @@ TEST_F(HistorianTest, ItKeepsADayOfChartsAndSendsOnlyNews) {
     EXPECT_EQ(day.at("samples").as_array().back().at("events_per_second"), 300);
 }
 
+TEST(HistoryMerge, LeavesOutTimesThatCannotBe) {
+    const Period sound{WallTime(1s), WallTime(2s)};
+    ClusterHistory history;
+    history.merge({.actions = {{.at = WallTime::max()}},
+                   .served = {{WallTime::min(), WallTime(0s)}, sound, {WallTime(4s), WallTime(3s)}}});
+    EXPECT_EQ(history, ClusterHistory{.served = {sound}});
+}
+
 TEST(HistoryFile, KeepsTheLastSecondAndSurvivesDamage) {
     const support::TempFolder folder;
     HistoryFile file(folder.path());

@@ -5,8 +5,20 @@
 #include <tuple>
 #include <utility>
 
+#include "base/bounded_time.hpp"
+
 namespace tandem {
 namespace {
+
+template <class Entry>
+bool is_possible(const Entry& entry) {
+    const auto fits = [](WallTime time) { return time == bounded(time); };
+    if constexpr (std::is_same_v<Entry, Period>) {
+        return fits(entry.from) && fits(entry.to) && entry.from <= entry.to && fits(WallTime(entry.longest_wait));
+    } else {
+        return fits(entry.at);
+    }
+}
 
 // `absorb(kept, next)` returns whether `next`, which sorts later, needs no entry of its own.
 template <class Entry, class Absorb>
@@ -17,6 +29,7 @@ void merge_lists(std::vector<Entry>& ours, const std::vector<Entry>& theirs, std
     std::sort(added, all.end());
     std::ranges::inplace_merge(all, added);
     for (Entry& entry : all) {
+        if (!is_possible(entry)) continue;
         if (!absorb(ours.empty() ? nullptr : &ours.back(), entry)) ours.push_back(std::move(entry));
     }
     if (ours.size() > most) ours.erase(ours.begin(), ours.end() - static_cast<std::ptrdiff_t>(most));

@@ -45,7 +45,8 @@ std::vector<ChartSample> last_minute_of(const std::vector<ChartSample>& samples,
 }  // namespace
 
 ClusterHistory HistoryFile::load() const {
-    ClusterHistory history = read_sealed(whole_);
+    ClusterHistory history;
+    history.merge(read_sealed(whole_));
     history.merge(read_sealed(latest_));
     return history;
 }

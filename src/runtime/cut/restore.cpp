@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bounded_time.hpp"
 #include "protocol/cut_items.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/consume/saving.hpp"
@@ -10,7 +11,6 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/seed.hpp"
-#include "runtime/state/postponing.hpp"
 
 namespace tandem::runtime {
 namespace {

@@ -63,6 +63,7 @@ void plant_seed(Turn& turn, const std::string& seed) {
     const WallTime now = shard.now;
     const Era era = shard.era;
     load_snapshot(shard, seed, turn.workspace);
+    if (shard.id >= turn.layout().size()) throw std::runtime_error("a seed does not name this shard");
     shard.outbox = std::move(outbox);
     shard.random = random;
     shard.now = std::max(shard.now, now);

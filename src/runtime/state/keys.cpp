@@ -4,8 +4,8 @@
 
 #include <utility>
 
+#include "base/bounded_time.hpp"
 #include "runtime/limits.hpp"
-#include "runtime/state/postponing.hpp"
 
 namespace tandem::runtime {
 namespace {

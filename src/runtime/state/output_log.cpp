@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/state/postponing.hpp"
+#include "base/bounded_time.hpp"
 
 namespace tandem::runtime {
 

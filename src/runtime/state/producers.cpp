@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/bounded_time.hpp"
 #include "base/planted.hpp"
 #include "protocol/notice.hpp"
 #include "runtime/limits.hpp"
-#include "runtime/state/postponing.hpp"
 
 namespace tandem::runtime {
 

@@ -1,11 +1,11 @@
-// Moves the times in a backup to the clock of the cluster that restores it. They come from a file, and may be anything.
+// For times that come from a file or another box, and so may be anything.
 #pragma once
 
 #include <algorithm>
 
 #include "base/ids.hpp"
 
-namespace tandem::runtime {
+namespace tandem {
 
 // Within 36,000 years of 1970, where no sum or difference of a few times can overflow.
 inline WallTime bounded(WallTime time) {
@@ -17,4 +17,4 @@ inline void postpone_time(WallTime& time, Duration by) {
     time = bounded(time) + by;
 }
 
-}  // namespace tandem::runtime
+}  // namespace tandem
