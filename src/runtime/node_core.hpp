@@ -30,6 +30,7 @@ struct SnapshotOptions {
 struct SplitOptions {
     std::uint64_t large_bytes = std::uint64_t{64} << 20U;  // Beside its largest group.
     Duration busy_for = std::chrono::seconds(10);          // Its entries have taken three quarters of that time.
+    Duration (*cpu_time)() = nullptr;  // The node's. One that only waits for a core gains nothing from a split.
 };
 
 struct NodeOptions {

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/os/coarse_clock.hpp"
+#include "base/os/cpu_clock.hpp"
 #include "base/os/spill_file.hpp"
 #include "host/node/guard.hpp"
 #include "host/node/seal.hpp"
@@ -61,6 +62,7 @@ int run_node(int argc, char** argv) {
     options.spill.file = os::spill_file_in(spill);
     options.clock = steady_now;
     options.snapshots.clock = os::coarse_now;
+    options.splits.cpu_time = [] { return std::chrono::floor<Duration>(os::cpu_time()); };
     InheritedShelf shelf;
     options.shelf = &shelf;
 

@@ -66,6 +66,10 @@ void SplitAdvisor::review(const ShardState& shard, Edition edition, const SplitO
     const bool is_same_range = std::exchange(edition_, edition) == edition;
     if (const Duration period = shard.now - period_began_; period >= options.busy_for || !is_same_range) {
         is_busy_ = 4 * std::exchange(work_, {}) > 3 * period && is_same_range;
+        if (options.cpu_time != nullptr) {
+            const Duration before = std::exchange(cpu_time_, options.cpu_time());
+            is_busy_ = is_busy_ && 3 * (cpu_time_ - before) > period;
+        }
         period_began_ = shard.now;
     }
     due_ = shard.now +

@@ -27,7 +27,8 @@ private:
     bool is_busy_ = false;  // In the last whole period.
     WallTime due_;
     WallTime period_began_;
-    Duration work_{};  // Since then.
+    Duration cpu_time_{};  // At that moment.
+    Duration work_{};      // Since then.
 };
 
 }  // namespace tandem::runtime
