@@ -21,6 +21,15 @@ constexpr Duration hurry{60'000};
 template <class Frame, class... Kinds>
 constexpr bool is_one_of = (std::is_same_v<Frame, Kinds> || ...);
 
+// One late node has a slow handler, and many have too few cores. Left to each shard's own limit, their backlogs would
+// start hand-overs, spilling and back pressure, all of which take more of the cores.
+bool is_overworked(std::span<Membership* const> memberships, Duration limit) {
+    constexpr std::ptrdiff_t fewest = 8;
+    const auto late = std::ranges::count_if(
+        memberships, [&](const Membership* each) { return !each->replica.is_replaying() && each->node_lag() > limit; });
+    return late >= std::max(fewest, std::ssize(memberships) / 4);
+}
+
 }  // namespace
 
 Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning)
@@ -50,6 +59,7 @@ void Lane::sweep() {
                            const peer::Readiness readiness = membership->replica.readiness();
                            return readiness == peer::Readiness::opening || readiness == peer::Readiness::behind;
                        });
+    lane_.is_overworked = is_overworked(memberships_, lane_.tuning.lag_of_many);
     for (Membership* membership : memberships_) {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());

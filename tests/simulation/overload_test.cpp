@@ -215,5 +215,25 @@ TEST(Rebalancing, AReturningBoxRestsForLongerThanItCopies) {
     EXPECT_LT(2 * copying, samples);
 }
 
+// Their lag stays under each shard's own limit.
+TEST(Overload, ABoxWhoseNodesAreAllLateTurnsInputsAwayAndOneLateNodeDoesNot) {
+    Options options = with_boxes(4);
+    options.nodes_per_lane = 8;
+    options.lanes = 1;
+    Story story(options, {.cells = 200});
+    story.workload.start();
+    const auto refusals_with_paused = [&](NodeId nodes) {
+        story.cluster.run_for(1s);
+        const std::uint64_t before = rare_paths_taken()["request refused as busy"];
+        for (NodeId node = 0; node < nodes; ++node)
+            story.cluster.host(0)->lane(0).node(node).pause_until(story.cluster.world().now() + 450ms);
+        story.cluster.run_for(450ms);
+        return rare_paths_taken()["request refused as busy"] - before;
+    };
+    EXPECT_EQ(refusals_with_paused(1), 0);
+    EXPECT_GT(refusals_with_paused(8), 0);
+    story.finish();
+}
+
 }  // namespace
 }  // namespace tandem::sim

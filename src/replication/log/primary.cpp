@@ -48,7 +48,7 @@ bool Primary::overloaded(const Service& service) const {
     const std::size_t tail = replica_.log().unsettled_bytes() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
     return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
-           replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind();
+           replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind() || lane_.is_overworked;
 }
 
 bool Primary::full() const {

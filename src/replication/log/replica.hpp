@@ -60,6 +60,7 @@ public:
     [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }
     // About how long ago the oldest entry that the node has not run fell due.
     [[nodiscard]] Duration lag() const { return awaited_.empty() ? Duration{} : lane_.now - awaited_.front().since; }
+    [[nodiscard]] bool is_replaying() const { return is_replaying_; }
     [[nodiscard]] bool is_node_busy() const { return executed_ < fed_; }
 
     // What an entry logged now would show.
