@@ -222,12 +222,26 @@ TEST(Overload, ABoxWhoseNodesAreAllLateTurnsInputsAwayAndOneLateNodeDoesNot) {
     options.lanes = 1;
     Story story(options, {.cells = 200});
     story.workload.start();
+    // The workload alone is too thin to be sure of reaching the box while its nodes are paused.
+    Client& prober = story.cluster.add_client("prober");
+    std::size_t probes = 0;
+    const auto probe_every_shard = [&] {
+        for (ShardId shard = 0; shard < options.shards; ++shard) {
+            std::string name;
+            do name = fmt::format("cell/probe{}", ++probes);
+            while (story.cluster.shard_of(name) != shard);
+            prober.send(name, encode_message(Start{}));
+        }
+    };
     const auto refusals_with_paused = [&](NodeId nodes) {
         story.cluster.run_for(1s);
         const std::uint64_t before = rare_paths_taken()["request refused as busy"];
         for (NodeId node = 0; node < nodes; ++node)
             story.cluster.host(0)->lane(0).node(node).pause_until(story.cluster.world().now() + 450ms);
-        story.cluster.run_for(450ms);
+        probe_every_shard();
+        story.cluster.run_for(400ms);
+        probe_every_shard();
+        story.cluster.run_for(50ms);
         return rare_paths_taken()["request refused as busy"] - before;
     };
     EXPECT_EQ(refusals_with_paused(1), 0);
