@@ -38,7 +38,11 @@ the pause, but every channel would carry an ancestry for good.
 ## Rounds
 
 The coordinator first adds the children to the map as *standbys*, which own nothing. Only when each has a primary and three complete copies does it give them
-ranges, so the pause holds no election and no swap of the map. A round splits one shard for each box at most, and the next waits until every child is whole.
+ranges, so the pause holds no election and no swap of the map. A round splits six shards at most, or one for every 16 boxes, and the next waits until every child is whole.
+
+**The pause misses its 100 ms under full load.** With the whole benchmark on one machine, `tandem split --to 275` cost clients 6.7 and 2.9 s in two runs that split 25 shards at once, and 1.2 s with three at a time.
+In the second run the lanes' cycles took 200 to 400 ms, and the nodes of all boxes lagged by half a second. Each seed of 10 MB is made by four copies, logged four times and loaded by four more, in memory that is new.
+Forking in place would avoid all that, and is the design to try next.
 
 A gateway's call about one process follows that process. Any other call to a shard that splits fails as `Failure::split`, and `ask_shards` then asks both
 halves. That is all that a deploy needs, since a child inherits whatever its parent had answered for. A cut that is not sealed yet is undone and taken again. A sealed

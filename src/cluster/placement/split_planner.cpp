@@ -54,9 +54,9 @@ void add_standbys(Draft& draft) {
         for (ShardId shard = 0; shard < count; ++shard) wishes += wish_of(map, layout, shard) ? 1 : 0;
     }
     const std::uint32_t wanted = std::min(std::max(map.shards_wanted, count + wishes), most_shards);
-    // One for each box at a time, so that the seeds do not queue on a link or a disk.
+    // Few at a time: eight copies work on each split, and every shard holds back its sends to it meanwhile.
     const auto boxes = static_cast<std::uint32_t>(std::ranges::count_if(map.boxes, &Box::serves));
-    const std::uint32_t children = std::min({wanted - count, count, boxes});
+    const std::uint32_t children = std::min({wanted - count, count, boxes, std::max(6U, boxes / 16)});
     if (children == 0) return;
     Map& next = draft.edit();
     next.standbys = children;
