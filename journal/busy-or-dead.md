@@ -80,6 +80,14 @@ its padded heartbeats was a mistake, and they are back in a smaller form. A lane
 and 2.6 s, in one run each. The padding was first a field of the heartbeat. That one byte changed the simulator's timing, and the story in which every box is slow then took a box down on 2 seeds of 10: the first
 box to stall can pass the limit before the others show theirs. A frame of its own leaves ordinary packets as they were, but that weakness is still there.
 
+[The last check](checking-0.5.0.md) found two more waits of over 5 s, and the cure of one brought that weakness back.
+
+| Finding | Cause, from the logs | Change |
+|---|---|---|
+| `long_sickness`, seed 205: 6.4 s with one fault | Two links of a box that lost large packets stalled from the start, and never moved again, so nothing was padded. The two sound ends had more strikes and were blamed | A lane pads during any stall, so all of the sick box's links stall before the first verdict |
+| `two_sick --spares 0`, seed 101: 7.7 s | A box with a stuck disk was excused for taking a copy, because two boxes had lately been set aside. One of them was back already | Only boxes that are still out count |
+| Every box being slow took one down, on one of CI's seeds | The limit came from stalls that were going on at one moment | It also counts each lane's longest stall of the last two seconds |
+
 ## What is left
 
 | Where | Rules |

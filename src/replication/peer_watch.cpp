@@ -180,7 +180,7 @@ bool PeerWatch::misses_any(Instant now) const {
 // The middle partner decides, so that a sick one earns no patience and a noisy fleet does.
 void PeerWatch::sweep(const Map& map, Instant now) {
     std::vector<Duration> latenesses;
-    has_fitful_link_ = false;
+    has_stalled_link_ = false;
     for (Peer& peer : peers_) {
         peer.lateness -= peer.lateness / lateness_fade;
         peer.stalled_lately -= peer.stalled_lately * tuning_.sweep_interval.count() / stall_memory.count();
@@ -188,8 +188,7 @@ void PeerWatch::sweep(const Map& map, Instant now) {
         const bool serves = map.boxes[peer.endpoint.box].serves();
         peer.owes = peer.owes && serves;
         if (!serves || !map.boxes[self_.box].serves()) peer.stalled_lately = {};
-        const Duration earlier_stalls = peer.stalled_lately - std::max(stall_of(peer, now), Duration{});
-        has_fitful_link_ = has_fitful_link_ || earlier_stalls > LaneReport::worth_reporting;
+        has_stalled_link_ = has_stalled_link_ || peer.stalled_lately > LaneReport::worth_reporting;
         if (peer.owes) overdue_.push_back(peer.endpoint);
         if (peer.is_partner) latenesses.push_back(peer.lateness);
     }

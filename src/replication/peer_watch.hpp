@@ -31,7 +31,7 @@ public:
     std::optional<peer::Heartbeat> on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now);
     // Asked as a packet is begun: the heartbeat that it should carry, if any.
     std::optional<peer::Heartbeat> on_sending(Endpoint to, Instant now);
-    [[nodiscard]] bool wants_padding(BoxId box) const { return has_fitful_link_ && of(box).is_partner; }
+    [[nodiscard]] bool wants_padding(BoxId box) const { return has_stalled_link_ && of(box).is_partner; }
     // The lanes that are owed a packet now, whatever it holds. It also pings the boxes of those that are late.
     std::vector<Endpoint> owed_a_packet(Instant now);
     // When one will next be owed, or a partner be missed.
@@ -94,7 +94,7 @@ private:
     std::vector<Endpoint> watched_;  // Both of those.
     std::vector<Endpoint> overdue_;  // Other lanes that owe an echo.
     Instant worked_at_;
-    bool has_fitful_link_ = false;  // It has lately stalled and then moved again.
+    bool has_stalled_link_ = false;  // Now or lately.
     Duration announced_gap_ = tuning_.idle_heartbeat;
     Duration patience_ = tuning_.least_patience;
 };

@@ -220,7 +220,7 @@ TEST(Overload, ABoxWhoseNodesAreAllLateTurnsInputsAwayAndOneLateNodeDoesNot) {
     Options options = with_boxes(4);
     options.nodes_per_lane = 8;
     options.lanes = 1;
-    Story story(options, {.cells = 200});
+    Story story(options, {.cells = 200, .gap = 3ms});
     story.workload.start();
     // The workload alone is too thin to be sure of reaching the box while its nodes are paused.
     Client& prober = story.cluster.add_client("prober");

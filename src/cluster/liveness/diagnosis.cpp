@@ -70,6 +70,8 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
+    if (report.lane_stall >= witness.longest_lately || now - witness.longest_at >= stalls_remembered)
+        std::tie(witness.longest_lately, witness.longest_at) = std::pair(report.lane_stall, now);
     witness.report = std::move(report);
     witness.received = now;
     return news;
@@ -221,6 +223,12 @@ Duration Diagnosis::usual_stall(Instant now) const {
 void Diagnosis::learn_stall_limit(std::vector<Trouble> troubles, Instant now) {
     // The limit is for one box, and a link suffers the stalls of two.
     for (Trouble& each : troubles) each.length /= each.is_own() ? 1 : 2;
+    // Lanes that are short of cores stall in turn, and not always together.
+    for (const BoxId box : roster_.boxes()) {
+        const Witness& witness = witnesses_[box];
+        if (now - witness.longest_at < stalls_remembered && witness.longest_lately > LaneReport::worth_reporting)
+            troubles.push_back({box, box, witness.longest_lately});
+    }
     // Short stalls vary more, for their length, than long ones.
     const auto well_above = [&](Duration stall) { return 2 * stall + std::min(stall, tuning_.stall); };
     const Duration unexplained = longest_unexplained(troubles, faulty_at_once);
@@ -250,10 +258,12 @@ void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, In
     const auto set_aside_lately = std::ranges::count_if(
         roster_.boxes(), [&](BoxId box) { return now - witnesses_[box].set_aside < tuning_.longest_stall; });
     if (set_aside_lately == 0) return;
+    const auto still_out =
+        std::ranges::count_if(roster_.boxes(), [&](BoxId box) { return map.boxes[box].is_set_aside(); });
     for (const Trouble& each : troubles) {
         if (!takes_a_copy(map, each.awaited)) continue;
         const bool is_harmless = each.is_own() && each.length >= stall_limit_ && !is_relied_on(map, each.awaited);
-        if (is_harmless || std::cmp_greater_equal(set_aside_lately, faulty_at_once))
+        if (is_harmless || std::cmp_greater_equal(std::min(set_aside_lately, still_out), faulty_at_once))
             witnesses_[each.awaited].excused = now;
     }
     // Reports tell of a stall for a while after it has ended. No copy excuses one that does not end.

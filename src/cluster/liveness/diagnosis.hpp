@@ -50,6 +50,8 @@ private:
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
         Instant lane_stalled = long_ago;
+        Duration longest_lately{};  // Of its lanes' stalls.
+        Instant longest_at = long_ago;
         Instant taken_down = long_ago;
         Instant set_aside = long_ago;
         Instant excused = long_ago;  // When a stall of it was last put down to a copy.
