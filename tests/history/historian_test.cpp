@@ -137,6 +137,14 @@ TEST_F(HistorianTest, ItKeepsADayOfChartsAndSendsOnlyNews) {
     EXPECT_EQ(day.at("samples").as_array().back().at("events_per_second"), 300);
 }
 
+TEST(Incidents, AGapBetweenTheNotesOfTwoBoxesIsNoOutage) {
+    const auto with_gap = [](Duration gap) {
+        return incidents_in({.served = {{WallTime(1s), WallTime(2s)}, {WallTime(2s + gap), WallTime(9s)}}});
+    };
+    EXPECT_THAT(with_gap(250ms), testing::IsEmpty());
+    EXPECT_THAT(with_gap(500ms), testing::ElementsAre(testing::Field(&Incident::outage, 500ms)));
+}
+
 TEST(HistoryMerge, LeavesOutTimesThatCannotBe) {
     const Period sound{WallTime(1s), WallTime(2s)};
     ClusterHistory history;

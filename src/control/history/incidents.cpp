@@ -98,7 +98,10 @@ json::array list_since(WallTime since, const std::vector<Entry>& entries, WallTi
 std::vector<Incident> incidents_in(const ClusterHistory& history) {
     std::vector<Incident> parts;
     for (std::size_t next = 1; next < history.served.size(); ++next) {
-        parts.push_back(outage_between(history.served[next - 1].to, history.served[next].from, history.waits));
+        const WallTime from = history.served[next - 1].to;
+        const WallTime to = history.served[next].from;
+        // A shorter gap may only lie between the last note of a box that died and the first note of another.
+        if (to - from >= long_wait) parts.push_back(outage_between(from, to, history.waits));
     }
     for (const Period& wait : history.waits) parts.push_back({wait.from, wait.to, wait.longest_wait});
     for (const Milestone& milestone : history.milestones) {
