@@ -34,10 +34,13 @@ protected:
     // Of the entries so far, and of a large state that lies in snapshots which have been replaced.
     std::uint64_t traces_of_erased(std::uint64_t through) {
         std::uint64_t traces = files_that_hold(options.folder, old_state).size();
-        std::string all;
-        for (const auto& file : std::filesystem::directory_iterator(options.folder)) {
-            if (!file.path().filename().native().starts_with("high-water")) all += os::read_file(file);
-        }
+        const std::string all = look_through(options.folder, [&] {
+            std::string bytes;
+            for (const auto& file : std::filesystem::directory_iterator(options.folder)) {
+                if (!file.path().filename().native().starts_with("high-water")) bytes += os::read_file(file);
+            }
+            return bytes;
+        });
         for (std::uint64_t index = 1; index <= through; ++index) {
             traces += all.find(events_of(erased, index, 1500).substr(700, 16)) != std::string::npos ? 1 : 0;
         }

@@ -25,18 +25,24 @@ inline bool file_holds(ByteView file, ByteView wanted) {
 }
 
 // It starts again if something goes while it looks, since that may only have been renamed.
-inline std::vector<std::string> files_that_hold(const std::filesystem::path& folder, ByteView wanted) {
+auto look_through(const std::filesystem::path& folder, const auto& look) {
     for (;;) {
         try {
-            std::vector<std::string> names;
-            for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
-                if (entry.is_regular_file() && file_holds(os::read_file(entry), wanted)) names.push_back(entry.path());
-            }
-            return names;
+            return look();
         } catch (const std::system_error& error) {
             if (error.code() != std::errc::no_such_file_or_directory || !exists(folder)) throw;
         }
     }
+}
+
+inline std::vector<std::string> files_that_hold(const std::filesystem::path& folder, ByteView wanted) {
+    return look_through(folder, [&] {
+        std::vector<std::string> names;
+        for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
+            if (entry.is_regular_file() && file_holds(os::read_file(entry), wanted)) names.push_back(entry.path());
+        }
+        return names;
+    });
 }
 
 }  // namespace tandem::storage
