@@ -21,7 +21,9 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     Buffer& names = turn.workspace.due_names;
     names.clear();
     while (const Process* const process = turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
-        wire::put(names, process->name);
+        // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
+        // back.
+        if (!process->pressed && !process->is_behind()) wire::put(names, process->name);
     }
     for (wire::Reader reader(names.view()); !reader.done();) run_timers(turn, reader.get<ByteView>());
 }
