@@ -174,6 +174,17 @@ TEST_F(Pressure, ATimerThatIsASecondLateOvertakesTheMailOfASlowProcess) {
     EXPECT_LT(rig.state(a).total, by_timer + 3050);
 }
 
+TEST_F(Pressure, ACopyThatIsLoadedJustBeforeALateTimerFiresItAtTheSamePlace) {
+    rig.run(b, {{send_each, 50, a}, {toil, 1000}, {add, 1}});
+    rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}, {emit, 1, "mail"}});
+    rig.run(a, {{after, 10}, {emit, 1, "timer"}});
+    for (int step = 0; step < 15; ++step) {
+        rig.reload_backup(0);
+        rig.pass(100ms);
+        ASSERT_TRUE(rig.snapshot_of(0, true) == rig.snapshot_of(0, false)) << "after step " << step;
+    }
+}
+
 TEST_F(Pressure, OneThatFloodsItselfLevelsOff) {
     rig.run(a, {{spin, 2, std::string(100'000, 'x')}});
     rig.pass(1s);

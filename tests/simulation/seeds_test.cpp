@@ -31,6 +31,9 @@ TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
 
 // The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.
 TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
+#ifdef __SANITIZE_ADDRESS__
+    GTEST_SKIP() << "the release build counts the same paths, in a tenth of the time";
+#endif
     std::set<std::string> left = names_marked("TANDEM_RARE(");
     const auto strike_off = [&](const std::set<std::string>& names) {
         for (const std::string& name : names) left.erase(name);
