@@ -109,6 +109,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The baseline, and what changed since](baseline.md)
 - [The figures of 0.2.0 to 0.4.0](figures-before-0.5.0.md)
 - [Paying for the fourth member](the-fourth-members-cost.md)
+- [The first long runs with four members](first-long-runs.md)
+- [Five million messages a second](five-million.md)
 - [What a node needs for one event, and what it takes](lean-nodes.md)
 - [The cost of an event is cache misses, and then pages](event-path.md)
 - [Wake-ups, packets and the beat](wake-ups-and-the-beat.md)

@@ -102,7 +102,7 @@ and none took down a sound box. 0.5.0 keeps four copies, and 0.4.0 three.
 So a kill costs half as much, on fewer cores, and the steady p99 is no better.
 
 **Short runs flattered us again.** At `949c780`, twenty kills after the trim cost up to 5.1 s, with a steady p99 of 606 ms and twelve needless failovers, and
-memory grew from 27 to 44 GiB ([each kill](../docs/performance.md#twenty-kills-at-full-size)). That is far worse than the long runs of
+memory grew from 27 to 44 GiB ([each kill](first-long-runs.md#twenty-kills-at-full-size)). That is far worse than the long runs of
 [0.3.0 and 0.4.0](figures-before-0.5.0.md), though those ran on other machines of the same kind.
 
 A run with no fault had a p99 of 770 ms too, in spells that matched those of a separate probe's slow syncs. So we blame the disk for the steady waits, though we did not

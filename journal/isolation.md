@@ -81,3 +81,9 @@ its journals and matched the logged digests on every copy.
 - An entry that still sends one shard over 8 MiB is cut by size. One handler cannot cause that with messages: it takes thousands of timer runs that were set in the same instant.
 - A deploy is refused or allowed by the states that it finds, so a state that differs between copies can decide it differently on a replay.
 - Whether a pressed process presses its feeders depends on whether any parcel to that shard lags, including another's. That changes only back pressure.
+
+## A queue that no snapshot held
+
+One simulated seed in 60,000 had a copy that differed from its primary. A slow process with mail waiting is dropped from the timers' queue when its timer falls due, but a copy that was loaded from a snapshot queued it
+again. Once that timer was a second late it overtook the mail, in an earlier run of the Tick than on the other copies. A Tick now passes over every process that is pressed or behind, so being queued no longer matters.
+The change is not tied to a protocol, since the copies could already differ in just these cases. We first blamed letters within a group, and only the causes of the events showed otherwise.

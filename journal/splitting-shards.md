@@ -40,7 +40,8 @@ the pause, but every channel would carry an ancestry for good.
 The coordinator first adds the children to the map as *standbys*, which own nothing. Only when each has a primary and three complete copies does it give them
 ranges, so the pause holds no election and no swap of the map. A round splits six shards at most, or one for every 16 boxes, and the next waits until every child is whole.
 
-**The pause misses its 100 ms under full load.** With the whole benchmark on one machine, `tandem split --to 275` cost clients 6.7 and 2.9 s in two runs that split 25 shards at once, and 1.2 s with three at a time.
+**The pause misses its 100 ms under full load.** With the whole benchmark on one machine, `tandem split --to 275` cost clients 6.7 and 2.9 s in two runs that split 25 shards at once, 1.2 s with three at a time, and 2.7 s with six.
+We took six so that a cluster that grows much needs fewer rounds, and because a story of the simulator needs that many.
 In the second run the lanes' cycles took 200 to 400 ms, and the nodes of all boxes lagged by half a second. Each seed of 10 MB is made by four copies, logged four times and loaded by four more, in memory that is new.
 Forking in place would avoid all that, and is the design to try next.
 
