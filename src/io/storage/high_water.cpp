@@ -46,7 +46,6 @@ void HighWater::Positions::raise(ShardId shard, Position position) {
 
 HighWater::HighWater(Folder folder, bool is_expected, os::Worker::OnFailure on_failure) : folder_(std::move(folder)) {
     if (!load() && is_expected) inherited_tails_ = {{.serial = 0, .allocated = page_bytes}};  // No segment is number 0.
-    tails_on_disk_ = inherited_tails_;
     writer_ = std::jthread([this, on_failure = std::move(on_failure)](const std::stop_token& stop) {
         ::pthread_setname_np(::pthread_self(), "high-water");
         try {
@@ -160,7 +159,11 @@ void HighWater::remove_segment(Serial serial) {
         const std::lock_guard lock(mutex_);
         std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial == serial; });
     }
-    if (std::ranges::count(tails_on_disk_, serial, &Tail::serial) != 0) write();
+    // Either file may have to stand in for the other, and would take the removal for a loss.
+    const auto may_list_it = [&](const std::optional<std::vector<Tail>>& tails) {
+        return !tails || std::ranges::count(*tails, serial, &Tail::serial) != 0;
+    };
+    for (std::uint64_t turn = 0; turn < file_count && std::ranges::any_of(tails_on_disk_, may_list_it); ++turn) write();
 }
 
 void HighWater::note_change() {
@@ -192,7 +195,7 @@ void HighWater::write() {
     const bool is_new = file.size() == 0;
     file.write_at(0, block.view());
     if (is_new) os::sync_folder(folder_.path);
-    tails_on_disk_ = stored.tails;
+    tails_on_disk_.at(turn) = stored.tails;
     age_ = writes_;
 }
 

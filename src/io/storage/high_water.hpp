@@ -5,10 +5,12 @@
 // For that moment it lists the segments in use, each before its first write, so that the loss of one shows too.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <thread>
@@ -92,7 +94,7 @@ private:
 
     std::mutex writing_;  // Guards the next two, and is taken before `mutex_`.
     WriteNumber writes_ = 0;
-    std::vector<Tail> tails_on_disk_;
+    std::array<std::optional<std::vector<Tail>>, 2> tails_on_disk_;  // In each file, once this run has written it.
 
     std::jthread writer_;
 };
