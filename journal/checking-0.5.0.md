@@ -6,6 +6,7 @@ the public headers and the tests, and none of the product's code. No test's limi
 **In short.** No run gave a wrong answer or lost an acknowledged input. Of 153 scenario runs on machines of their own, six [failed](#what-failed): five broke the 5 s bound on a pause,
 and in one, disk use did not level off. **The manual's exception for lossy and slow boxes must stay, and is too narrow,** since one box that lost large packets broke the bound alone.
 On nine separate machines, the records of true power losses passed, and those of a zone's loss broke the bound for clients with fixed timeouts.
+[The check was repeated](#after-the-last-fixes) after the last fixes. The bound still breaks, and one slow node during a split now breaks it more often.
 
 ## What is promised, and what was found
 
@@ -112,11 +113,46 @@ The rest are renamings, additions or stricter.
 
 ## Not checked in this round
 
-- Anything after `1b9a516`. Separate machines, and 35 of the scenarios, after `6d5c44c`.
+- Anything after `1b9a516`, but see [below](#after-the-last-fixes). Separate machines, and 35 of the scenarios, after `6d5c44c`.
 - Full size, and a soak of more than three minutes.
 - Two versions on separate machines, and going back to the old one.
 - That an erased process is gone at the moment when the command returns, since the search allows 30 s for boxes that were away; and that it is gone from memory, consumers and backups.
 - A consumer's quota, its reader's `reset` after a restore, the drift of `every`, and a table's conversion in a deploy.
+
+## After the last fixes
+
+The same kind of machines played all 60 scenarios at `cf45167` with seed 301, and again at `f862f94` with seed 401. The other runs were the earlier failures, new seeds with sick boxes,
+and the repeats below. **No run gave a wrong answer or lost an acknowledged input.**
+
+| Product | Runs | Failed | Inputs judged | `long_sickness`, over 5 s | `two_sick`, over 5 s |
+|---|---|---|---|---|---|
+| `cf45167` | 209 | 6 | 7.6 million | 0 of 50; with no spare 0 of 46 | **1** of 25; with no spare **1** of 26 |
+| `f862f94` | 132 | 11 | 2.4 million | 0 of 29; with no spare 0 of 28 | 0 of 1 |
+
+Five of the six runs that had failed now passed: `long_sickness` within 1.39 and 2.18 s, `two_sick --spares 0` within 2.87 and 2.96 s, and `growing` within 4.63 s. `overload` failed again.
+When `growing` and `heavy_handlers` failed on seed 301, each was played eight more times at `f862f94`, and eight times at `8596750`, from before the fixes. Those eighteen runs of `8596750`, with two of `overload`, are not in the table above.
+
+| Run | Failed | What the record and the logs show |
+|---|---|---|
+| `growing`, seed 301 | **9 of 9** after the fixes, at 6.92 to 10.18 s; 2 of 8 before, at 5.64 and 6.18 s | **There is only one fault:** just after a split begins, one node runs a thirtieth of the time for 7 s. Some shards stand still until that ends, and later faults add to the longest waits. In the run that was studied, others answered throughout and no box was taken down. Which commit made it worse is not known |
+| `heavy_handlers`, seed 301 | **3 of 9** after the fixes, at 5.68 to 7.24 s; 0 of 8 before | A box is paused for 3 s, and two others die about a second after it wakes. The waits begin with the pause and span both faults, which the manual's exception for a third box may cover. In the first run a process took messages, but no input or timer, for 4 s, although the paused box was out after 0.3 s. Its reader's timeouts added 1.5 s |
+| `two_sick`, seed 302 | 7.46 s | b1 died, and the coordinator, b2, lost large packets. **The sound b4 was taken down on b2's word,** and b2 only when b1 was back. b4 had been cut off five times in the seconds before |
+| `two_sick --spares 0`, seed 314 | 5.46 s | b3 lost large packets and b2 a fifth of all. b3 was taken down, readmitted 2 s later while it was still sick, and taken down again. b2 stayed in |
+| `overload`, seeds 1, 301 and 401 | 3 of 3 after the fixes; 2 of 2 before | Disk use grew by about 400 to 800 MB from each third to the next, as before. Nothing was lost |
+
+Seven machines also lost power, under the heavy load, with a spare and without, at both commits. **All four records passed,** with about two and a half seconds of each blackout excused, and so did five restored backups.
+
+| Fault | Longest wait in the four records, s |
+|---|---|
+| Two at once, with their disks, during a split | 1.64 |
+| One, and two more 3 s later, with their disks | 2.19 |
+| A blackout, from when the boxes were started | 1.61 |
+| A blackout that wipes two disks, likewise | 2.95, or 5.01 with the outage itself |
+| A disk is limited to 20 operations a second, and another box loses power; at `cf45167` only | 1.19 |
+
+The changes to tests from `8596750` to `7236592` were read. One asks less: `ReachesEveryRarePathThatNoStoryDoes` is skipped under the sanitizers, so they no longer see the further seeds that it runs.
+The search for erased entries now starts again when a file vanishes, which hides nothing. The new test of late nodes was twice given more load, and kept its assertions. The cures for sick boxes came with no test of their own.
+Nothing after `f862f94` was run, and neither were soaks or two versions together.
 
 ## The earlier round
 
