@@ -44,9 +44,10 @@ show the machine's true peak, but new pages cost a virtual machine so much that 
 
 ## Past capacity
 
-Once nodes lag, primaries hand over, senders keep books on every late send, and back pressure spreads, all of which take more cores. A box now turns inputs away when a quarter of its copies are 100 ms behind, before any
+Once nodes lag, primaries hand over, senders keep books on every late send, and back pressure spreads, all of which take more cores. A box now turns inputs away when a quarter of its nodes, and at least four, are 100 ms behind, before any
 of that begins. Offered 7 million, it carried 3.2 million where it had carried 2.8, and its nodes took 12.7 cores where they had taken 16.2. That is one pair of runs with a stalling disk, and well short of the 4.5 million
-that the machine can carry. The same runs showed starved shards asking to be split, so a split for work now needs processor time and not only time.
+that the machine can carry. We first counted copies. On a small box one starved node holds enough of those, and the fault tests then found clients waiting for as long as it starved.
+The same runs showed starved shards asking to be split, so a split for work now needs processor time and not only time.
 
 ## Other faults
 

@@ -23,11 +23,13 @@ constexpr bool is_one_of = (std::is_same_v<Frame, Kinds> || ...);
 
 // One late node has a slow handler, and many have too few cores. Left to each shard's own limit, their backlogs would
 // start hand-overs, spilling and back pressure, all of which take more of the cores.
-bool is_overworked(std::span<Membership* const> memberships, Duration limit) {
-    constexpr std::ptrdiff_t fewest = 8;
-    const auto late = std::ranges::count_if(
-        memberships, [&](const Membership* each) { return !each->replica.is_replaying() && each->node_lag() > limit; });
-    return late >= std::max(fewest, std::ssize(memberships) / 4);
+bool is_overworked(std::span<Membership* const> memberships, std::size_t nodes, Duration limit) {
+    constexpr std::size_t fewest = 4;
+    std::set<NodeId> late;
+    for (const Membership* each : memberships) {
+        if (!each->replica.is_replaying() && each->node_lag() > limit) late.insert(each->replica.node());
+    }
+    return late.size() >= std::max(fewest, nodes / 4);
 }
 
 }  // namespace
@@ -59,7 +61,7 @@ void Lane::sweep() {
                            const peer::Readiness readiness = membership->replica.readiness();
                            return readiness == peer::Readiness::opening || readiness == peer::Readiness::behind;
                        });
-    lane_.is_overworked = is_overworked(memberships_, lane_.tuning.lag_of_many);
+    lane_.is_overworked = is_overworked(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many);
     for (Membership* membership : memberships_) {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());

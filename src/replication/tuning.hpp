@@ -24,7 +24,7 @@ struct Tuning {
     Duration replay_interval{280'000};      // The longest that a backup's node waits to be given what is committed.
     Duration lag_that_unseats{1'000'000};   // A primary whose node is this far behind yields to a backup that is ahead.
     Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, inputs and timers wait.
-    Duration lag_of_many{100'000};          // The same with a quarter of the lane's copies this far behind.
+    Duration lag_of_many{100'000};          // The same with a quarter of the lane's nodes this far behind.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
 

@@ -215,6 +215,21 @@ TEST(Rebalancing, AReturningBoxRestsForLongerThanItCopies) {
     EXPECT_LT(2 * copying, samples);
 }
 
+TEST(Overload, ALateNodeWithManyCopiesDoesNotStopTheOtherNodesOfItsBox) {
+    Options options = with_boxes(4);
+    options.lanes = 1;
+    options.nodes_per_lane = 2;
+    options.shards = 40;
+    Story story(options, {.cells = 200, .gap = 3ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    const std::uint64_t before = rare_paths_taken()["request refused as busy"];
+    story.cluster.host(0)->lane(0).node(1).pause_until(story.cluster.world().now() + 450ms);
+    story.cluster.run_for(450ms);
+    EXPECT_EQ(rare_paths_taken()["request refused as busy"], before);
+    story.finish();
+}
+
 // Their lag stays under each shard's own limit.
 TEST(Overload, ABoxWhoseNodesAreAllLateTurnsInputsAwayAndOneLateNodeDoesNot) {
     Options options = with_boxes(4);
