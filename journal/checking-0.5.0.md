@@ -6,7 +6,9 @@ the public headers and the tests, and none of the product's code. No test's limi
 **In short.** No run gave a wrong answer or lost an acknowledged input. Of 153 scenario runs on machines of their own, six [failed](#what-failed): five broke the 5 s bound on a pause,
 and in one, disk use did not level off. **The manual's exception for lossy and slow boxes must stay, and is too narrow,** since one box that lost large packets broke the bound alone.
 On nine separate machines, the records of true power losses passed, and those of a zone's loss broke the bound for clients with fixed timeouts.
-[The check was repeated](#after-the-last-fixes) after the last fixes. The bound still breaks, and one slow node during a split now breaks it more often.
+[The check was repeated](#after-the-last-fixes) after the last fixes. The bound still breaks. One slow node during a split broke it in every run, because a lane counted late copies where it should have counted late nodes.
+With that mended (`9ebea1c`), `growing --seed 301` passed 7 runs of 8, `heavy_handlers --seed 301` all 8, and 59 of the 60 scenarios passed on seed 1. In the failed `growing`, an acknowledgement waited 7.16 s
+while two boxes were cut off during a split, for a cause that was not found. The failed scenario was `overload`, whose disk use still does not level off.
 
 ## What is promised, and what was found
 
