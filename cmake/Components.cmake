@@ -28,9 +28,14 @@ endfunction()
 # clients. A smaller machine runs one at a time. The label lets `make test` keep the other tests away from them.
 set(TANDEM_CLUSTER_TEST LABELS cluster PROCESSORS 8 TIMEOUT 900)
 
+# The test of an open bug asserts the promise, and its failure is reported as a skip. It may pass too, since some bugs
+# show only now and then. The sanitized build leaves these tests out.
+set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
+
 # tandem_test(NAME DEPENDENCY... [ALONE FILTER] [UNITS FILTER]): the GoogleTest program NAME_test, from this folder's
 # *_test.cpp files. The ALONE cases churn through memory or the disk, which would stall other clusters, so they run
 # alone. The UNITS start no cluster although others of the program do, so they take one processor each.
+# A suite whose name begins with KnownBug is expected to fail.
 function(tandem_test name)
     cmake_parse_arguments(PARSE_ARGV 1 test "" "ALONE;UNITS" "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
@@ -43,7 +48,11 @@ function(tandem_test name)
         set(properties ${TANDEM_CLUSTER_TEST})
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-${test_ALONE}:${test_UNITS}" PROPERTIES ${properties})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_UNITS}"
+                         PROPERTIES ${properties})
+    if(NOT TANDEM_SANITIZE)
+        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties} ${TANDEM_KNOWN_BUG})
+    endif()
     if(test_UNITS)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_UNITS} PROPERTIES TIMEOUT 900)
     endif()

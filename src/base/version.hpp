@@ -10,9 +10,10 @@ namespace tandem {
 // runs one protocol, which its map names and only `tandem upgrade` raises.
 using Protocol = std::uint32_t;
 
-constexpr Protocol first_rolling_protocol = 6;  // Earlier programs ran only beside their own kind.
-constexpr Protocol protocol_of_new_splits = 7;  // A shard logs only the splits that are new to it.
-constexpr Protocol newest_protocol = 7;
+constexpr Protocol first_rolling_protocol = 6;    // Earlier programs ran only beside their own kind.
+constexpr Protocol protocol_of_new_splits = 7;    // A shard logs only the splits that are new to it.
+constexpr Protocol protocol_of_true_answers = 8;  // The cures of 0.5.1 that change a replay, a frame or a format.
+constexpr Protocol newest_protocol = 8;
 
 // A program runs its newest protocol and the one before.
 constexpr bool can_run(Protocol newest_of_program, Protocol of_cluster) {

@@ -39,6 +39,18 @@ concept Moment = requires(T moment) {
     moment.time_since_epoch();
 };
 
+// What a later version added to a stored record. It must be the last thing in the input, so no frame can have one.
+// It is left out while it has its defaults, and the record is then the one that the earlier version wrote.
+template <class T>
+struct Tail : T {
+    [[nodiscard]] const T& added() const { return *this; }
+    T& added() { return *this; }
+};
+template <class T>
+concept Added = requires(T tail) {
+    tail.added();
+};
+
 // Passes each varint, Fixed64 and run of bytes of the value's encoding to `sink`, in order.
 template <class Sink, class T>
 void spell(Sink& sink, const T& value) {
@@ -59,6 +71,8 @@ void spell(Sink& sink, const T& value) {
         spell(sink, value.count());
     } else if constexpr (Moment<T>) {
         sink.fixed(static_cast<Fixed64>(value.time_since_epoch().count()));
+    } else if constexpr (Added<T>) {
+        if (value.added() != T{}.added()) spell(sink, value.added());
     } else if constexpr (!std::is_empty_v<T>) {
         boost::pfr::for_each_field(value, [&](const auto& field) { spell(sink, field); });
     }
@@ -160,6 +174,8 @@ public:
             value = T(get<typename T::rep>());
         } else if constexpr (Moment<T>) {
             value = T(typename T::duration(static_cast<typename T::rep>(get<Fixed64>())));
+        } else if constexpr (Added<T>) {
+            if (!done()) read(value.added());
         } else if constexpr (!std::is_empty_v<T>) {
             boost::pfr::for_each_field(value, [&](auto& field) { this->read(field); });
         }

@@ -48,6 +48,7 @@ TEST(Upgrade, SwitchesOnNewEventsOnlyOnceItIsMadeAndTheyOutlastABlackout) {
     const auto new_events = [] { return rare_paths_taken()["a shard is told only of the new splits"]; };
     Options options = with_boxes(5);
     options.protocol = protocol_of_new_splits - 1;
+    options.program = protocol_of_new_splits;
     Story story(options, busy);
     Cluster& cluster = story.cluster;
     const auto split_to = [&](std::uint32_t shards) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/version.hpp"
+#include "base/wire.hpp"
 #include "cluster/map/shard_plan.hpp"
 #include "protocol/erasure.hpp"
 
@@ -72,6 +73,11 @@ struct Token {
     friend bool operator==(const Token&, const Token&) = default;
 };
 
+// What protocol 8 added. A coordinator of 0.5.0 would drop it, so it keeps its defaults until the upgrade.
+struct LaterMap {
+    friend bool operator==(const LaterMap&, const LaterMap&) = default;
+};
+
 struct Map {
     std::uint64_t version = 0;
     LaneId lanes = 1;
@@ -98,6 +104,7 @@ struct Map {
     std::uint32_t nodes_planned_for = 0;  // How many there were when that was last considered.
     Protocol protocol = newest_protocol;
     std::vector<Erasure> erasures;  // The latest of each shard that has had one.
+    wire::Tail<LaterMap> later;
 
     // Of those that own a range.
     [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards.size()) - standbys; }

@@ -337,6 +337,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
     for (const Process* const process : shard.draining) wire::put(out, process->name);
+    wire::put(out, shard.later);
 }
 
 void run_first_module(ShardState& shard, Workspace& workspace) {
@@ -385,6 +386,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     }
     shard.subscriptions.load(in, shard.processes);
     load_draining(shard, in);
+    shard.later = in.get<wire::Tail<LaterState>>();
     if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");
 }
 

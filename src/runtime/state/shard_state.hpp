@@ -32,6 +32,11 @@ struct LocalLetters {
 
 using Tally = from_node::Census::OfType;
 
+// What protocol 8 added to a snapshot. It must keep its defaults until the shard runs that protocol.
+struct LaterState {
+    friend bool operator==(const LaterState&, const LaterState&) = default;
+};
+
 // What most events touch comes first, so that it shares cache lines. The small tables lie within it, so that they share
 // a page: a cold node pays more for each page that it touches than for each line.
 struct ShardState {
@@ -77,6 +82,7 @@ struct ShardState {
     LatestDeploy latest_deploy;
     AllowedLosses losses;
     bool was_restored = false;
+    wire::Tail<LaterState> later;
     std::unique_ptr<Tables> tables;
     std::unique_ptr<Cuts> cuts;  // After the tables that it watches.
 

@@ -12,7 +12,8 @@ Host::Host(const Site& site, MapStore& map_store, std::size_t known_boxes)
               site.world.random().bits() | 1U,
               known_boxes,
               site.options.cluster_tuning,
-              {static_cast<std::uint16_t>(site.options.lanes * site.options.nodes_per_lane), site.machine.protocol}},
+              {static_cast<std::uint16_t>(site.options.lanes * site.options.nodes_per_lane),
+               site.machine.protocol.value_or(site.options.program)}},
              *this, site.steady()) {
     for (LaneId lane = 0; lane < site.options.lanes; ++lane) {
         lanes_.push_back(std::make_unique<LaneThread>(site_, lane, *this, agent_));

@@ -15,7 +15,7 @@ namespace tandem::sim {
 struct Machine {
     Disk disk;
     Duration clock_error{};
-    Protocol protocol = newest_protocol;  // What its next host claims as its newest.
+    std::optional<Protocol> protocol;  // What its next host claims as its newest, in place of `Options::program`.
 };
 
 // Where a host runs.

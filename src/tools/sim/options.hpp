@@ -21,6 +21,7 @@ struct Options {
     std::uint32_t shards = 10;
     std::uint8_t spares = 1;
     Protocol protocol = newest_protocol;   // That the cluster is founded with.
+    Protocol program = newest_protocol;    // The newest that the boxes' programs run at first.
     BoxId zones = 0;                       // The founders are dealt out among so many, in turn.
     std::shared_ptr<const Module> module;  // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
