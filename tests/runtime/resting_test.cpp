@@ -91,7 +91,7 @@ TEST_F(Crowd, TimersStillFire) {
 }
 
 void define_worker(Types& types) {
-    types.process<Worker, Script, Report>("w");
+    types.process<Worker, Script, Report, AddEven, Due>("w");
 }
 
 TEST(Resting, OnlyASmallProcessWithNothingElseRests) {

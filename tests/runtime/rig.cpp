@@ -76,7 +76,7 @@ std::string loaded_and_saved(ShardId shard, ByteView snapshot) {
     return std::string(saved->view());
 }
 
-Rig::Rig(ModuleHash first_module, bool in_format_2) {
+Rig::Rig(ModuleHash first_module, bool in_format_2, Protocol protocol) : protocol_(protocol) {
     NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     primary_ = std::make_unique<NodeCore>(options);
     options.spill = {spill_file, 0, 1000};  // Unlike the other node's, since that must not make them differ.
@@ -197,7 +197,12 @@ void Rig::replay(ShardId id) {
 void Rig::begin_epoch(ShardId shard) {
     const Epoch epoch = next(epoch_of(shards[shard].position.term));
     shards[shard].position.term = term_of(epoch, 0);
-    log(shard, event::Begin{wire::Fixed64{static_cast<std::uint64_t>(epoch) * shard_count + shard}});
+    const wire::Fixed64 seed{static_cast<std::uint64_t>(epoch) * shard_count + shard};
+    Buffer events;
+    wire::put_frame<event::Any>(events, event::Begin{seed});
+    wire::put_frame<event::Any>(events, event::UseProtocol{protocol_});
+    append(shard, events.view());
+    settle();
 }
 
 bool Rig::deliver_one() {

@@ -41,7 +41,8 @@ public:
         std::size_t sends_when_leading = 0;
     };
 
-    explicit Rig(ModuleHash first_module = first_version, bool in_format_2 = false);
+    explicit Rig(ModuleHash first_module = first_version, bool in_format_2 = false,
+                 Protocol protocol = newest_protocol);
 
     // Logs the request and whatever follows from it at once. Returns its first answer, which lasts as long as the rig.
     template <class Request>
@@ -150,6 +151,7 @@ private:
     void confirm(ShardId id);
     void settle();
 
+    Protocol protocol_;
     HeapShelf shelf_;
     std::unique_ptr<NodeCore> primary_;
     std::unique_ptr<NodeCore> backup_;

@@ -95,23 +95,44 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             worker.total = draw(context);
             context.send(action.text, Report{worker.total, ""});
             break;
+        case Verb::broadcast:
+            context.broadcast(action.text, rest);
+            return false;
+        case Verb::deadline:
+            context.after_delivered(context.now() + std::chrono::milliseconds(action.number), rest);
+            return false;
+        case Verb::refuse:
+            context.refuse(action.text);
+            break;
+        case Verb::defer:
+            context.send(action.text, Due{context.defer()});
+            break;
+        case Verb::settle:
+            context.send(worker.askers.at(0).process, Due{worker.askers.at(0), action.number});
+            worker.askers.erase(worker.askers.begin());
+            break;
     }
     return true;
 }
 
+void define_workers(Types& types) {
+    types.process<Worker, Script, Report, AddEven, Due>("w");
+    types.process<Worker, Script, Report, AddEven, Due>("job").starts_on<Script, AddEven>();
+}
+
 void define_first(Types& types) {
-    types.process<Worker, Script, Report>("w");
+    define_workers(types);
     types.process<v1::Account, v1::Pay, v1::PayLater>("account");
 }
 
 void define_second(Types& types) {
     types.process<v2::Account, v2::Pay, v1::PayLater>("account");
-    types.process<Worker, Script, Report>("w");
+    define_workers(types);
     types.process<v1::Account, v1::Pay>("newcomer", ignoring<v1::PayLater>);
 }
 
 void define_third(Types& types) {
-    types.process<Worker, Script, Report>("w");
+    define_workers(types);
     types.process<v3::Account, v1::Pay>("account").upgrade_from<v1::Account>();
 }
 

@@ -32,6 +32,11 @@ enum class Verb : std::uint8_t {
     after_whim,        // The rest of the script, in `number` milliseconds, whim() times.
     cancel_id,         // The timer whose id is `number`.
     send_random,       // A report of a random number, to `text`.
+    broadcast,         // The rest of the script, to the prefix `text`.
+    deadline,          // The rest of the script, once all that was sent within `number` milliseconds has arrived.
+    refuse,            // For the reason in `text`.
+    defer,             // Sends the asker to the process `text`, which returns it when it is told to `settle`.
+    settle,            // Has the oldest asker that it was sent answered with `number`.
 };
 
 struct Action {
@@ -53,16 +58,49 @@ struct Report {
 };
 TANDEM_FIELDS(Report, number, text)
 
+struct Due {
+    Asker asker;
+    std::optional<std::int64_t> answer;
+};
+TANDEM_FIELDS(Due, asker, answer)
+
+// The schema allows any number, and only the module's own decoding refuses an odd one.
+struct Even {
+    std::int64_t value = 0;
+};
+
+}  // namespace tandem::rig
+
+template <>
+struct tandem::SavedAs<tandem::rig::Even> {
+    static std::int64_t save(const rig::Even& even) { return even.value; }
+    static rig::Even load(std::int64_t value) {
+        return value % 2 == 0 ? rig::Even{value} : throw std::domain_error("odd");
+    }
+};
+
+namespace tandem::rig {
+
+struct AddEven {
+    Even even;
+};
+TANDEM_FIELDS(AddEven, even)
+
 struct Worker {
     std::int64_t total = 0;
     TimerId timer;
     std::string ballast;
+    std::vector<Asker> askers;
 
     void on(Context& context, const Script& script);
     void on(Context& context, const Report& report) { context.emit(report); }
     void on(Context& context, const Exited& exited) { context.emit(Report{0, exited.name}); }
+    void on(Context& /*context*/, const AddEven& add) { total += add.even.value; }
+    void on(Context& context, const Due& due) {
+        due.answer ? context.reply(due.asker, Report{*due.answer, ""}) : askers.push_back(due.asker);
+    }
 };
-TANDEM_FIELDS(Worker, total, timer, ballast)
+TANDEM_FIELDS(Worker, total, timer, ballast, askers)
 
 // Three versions of an account, for deploys.
 namespace v1 {
@@ -118,7 +156,7 @@ struct Account {
 TANDEM_FIELDS(Account, balance)
 }  // namespace v3
 
-// Each has workers, "w/...", and that version of accounts, "account/...".
+// Each has workers, "w/...", those that no Report starts, "job/...", and that version of accounts, "account/...".
 inline constexpr ModuleHash first_version{1};
 inline constexpr ModuleHash second_version{2};
 inline constexpr ModuleHash third_version{3};

@@ -28,10 +28,19 @@ inline void begin_logged_run(Turn& turn, std::size_t bytes) {
     return same_bytes(group, has_braces ? group_of(from) : from);
 }
 
+template <class Letter>
+[[gnu::always_inline]] inline bool is_local(const ShardState& shard, const Letter& letter) {
+    // An answer to a roll call names no process. Protocol 7 took its two empty names for one group, and so lost it.
+    if constexpr (std::is_same_v<Letter, letter::Present>) {
+        if (shard.protocol >= protocol_of_true_answers) return false;
+    }
+    return stays_in_group(letter.to, letter.from) && !shard.in_format_2;
+}
+
 // False if the run has no room for the letter.
 template <class Letter>
 [[gnu::always_inline]] inline bool send_within_run(Turn& turn, const Letter& letter) {
-    if (stays_in_group(letter.to, letter.from) && !turn.shard.in_format_2) {
+    if (is_local(turn.shard, letter)) {
         if (turn.budget <= 0) return false;
         --turn.budget;
         wire::put_frame<letter::Any>(turn.shard.local.letters, letter);
