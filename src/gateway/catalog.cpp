@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <tandem/tandem.hpp>
+
 #include "gateway/dispatch/deployer.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
@@ -20,6 +22,17 @@ void check_size(std::size_t bytes) {
     if (bytes <= limits::message_bytes) return;
     throw Refusal(fmt::format("a message may have {} bytes, and this has {}", limits::message_bytes, bytes),
                   Status::payload_too_large);
+}
+
+// These can wait as mail though no module has a handler for them.
+const Schema& runtimes_schema() {
+    static const Schema schema([] {
+        detail::Describer describer;
+        describer.message<Undelivered>();
+        describer.message<Exited>();
+        return encode_value(describer.module());
+    }());
+    return schema;
 }
 
 }  // namespace
@@ -54,7 +67,8 @@ const Schema* Catalog::find(ModuleHash module) const {
 
 const Schema* Catalog::schema_of(ByteView message) const {
     const auto found = by_fingerprint_.find(schema::fingerprint_in(message));
-    return found == by_fingerprint_.end() ? nullptr : found->second;
+    if (found != by_fingerprint_.end()) return found->second;
+    return runtimes_schema().find_message(schema::fingerprint_in(message)) == nullptr ? nullptr : &runtimes_schema();
 }
 
 // Every shard can read the current module's messages, switched or not. The module being deployed is a second choice,

@@ -77,7 +77,13 @@ struct SharedTable {
     ByteView message;
 };
 
-using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable>;
+// In a backup, from `protocol_of_true_answers` on: the latest time that the shard's processes have seen.
+struct Clock {
+    WallTime now;
+};
+
+using Any =
+    std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock>;
 
 }  // namespace item
 

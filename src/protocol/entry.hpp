@@ -128,8 +128,14 @@ struct UseProtocol {
     Protocol protocol = 0;
 };
 
+// The primary has ceased to be able to commit, or is able again. A Begin ends an outage too. From
+// `protocol_of_true_answers` on.
+struct Outage {
+    bool lasts = false;
+};
+
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split, UseProtocol, NewSplits>;
+                         Divergence, Split, UseProtocol, NewSplits, Outage>;
 
 }  // namespace event
 

@@ -140,6 +140,13 @@ struct Inherited {
     Ownership ownership;
 };
 
+// Only while leading: a seed or a backup has brought a later time than the log's.
+struct ClockMoved {
+    ShardId shard = 0;
+    Generation generation = 0;
+    WallTime time;
+};
+
 // Only while leading. Repeated for as long as it holds.
 struct WantsSplit {
     ShardId shard = 0;
@@ -229,7 +236,7 @@ struct Census {
 };
 
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs, Inherited, WantsSplit>;
+                         Differs, Inherited, WantsSplit, ClockMoved>;
 
 }  // namespace from_node
 }  // namespace tandem

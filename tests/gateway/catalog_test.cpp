@@ -71,6 +71,12 @@ TEST(Catalog, TakesAClientsCopyOfAStructButNotAnotherOfTheModulesOwn) {
     EXPECT_THAT(input(sold::Reading{500}), HasSubstr("a different struct that is also named Reading"));
 }
 
+TEST(Catalog, DescribesTheRuntimesOwnMessagesThoughNoModuleDoes) {
+    Buffer json;
+    gateway::Catalog().append_json(encode_message(Undelivered{"p/1", "Reading", "not running"}), json);
+    EXPECT_EQ(json.view(), R"({"type":"Undelivered","body":{"name":"p/1","type":"Reading","why":"not running"}})");
+}
+
 TEST(Catalog, RefusesAFieldThatTheModuleLacks) {
     EXPECT_THAT(input(misspelt::Reading{500}), HasSubstr(R"(unknown field "watthours")"));
 }

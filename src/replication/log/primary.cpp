@@ -22,6 +22,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     seal();
     replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes);
     log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
+    in_outage_ = false;
     follow_protocol();
     close_entry();
 }
@@ -327,6 +328,23 @@ void Primary::log_confirmed(Service& service) {
     if (const auto confirmed = service.channels.take_confirmed()) log(*confirmed);
 }
 
+// A primary that can commit nothing goes on logging, and its log may stand. Its records, replies and keys must not
+// expire meanwhile. An idle shard has nothing to commit, so it goes by its members' silence.
+void Primary::log_outages() {
+    constexpr Duration longest_pause = std::chrono::seconds(5);
+    if (replica_.log().committed() >= awaited_) {
+        awaited_ = replica_.log().last();
+        awaited_since_ = lane_.now;
+    }
+    const auto is_gone = [&](const Replicator::Follower& follower) {
+        return lane_.peers.misses(follower.box, lane_.now, longest_pause);
+    };
+    const auto gone = static_cast<std::size_t>(std::ranges::count_if(replicator_->followers(), is_gone));
+    const bool lacks_members = gone > 0 && 1 + replicator_->followers().size() - gone < copies_per_shard;
+    const bool lasts = lacks_members || lane_.now - awaited_since_ > longest_pause;
+    if (lasts != in_outage_ && protocol_ >= protocol_of_true_answers) log(event::Outage{in_outage_ = lasts});
+}
+
 void Primary::sweep() {
     replicator_->sweep();
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
@@ -338,6 +356,7 @@ void Primary::sweep() {
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
     Service* serving = service();
     if (serving == nullptr) return;
+    log_outages();
     serving->channels.probe_overdue();
     if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
     log_confirmed(*serving);

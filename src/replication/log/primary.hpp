@@ -37,6 +37,7 @@ public:
     void on_map();
     // The node and the disk.
     void on(const from_node::Inherited& inherited);
+    void on(const from_node::ClockMoved& moved) { replica_.advance_clock_to(moved.time); }
     void on(const from_node::WantsSplit& wants) { wish_ = wants.wish; }
     void on(const from_node::Leading& leading);
     void on(const from_node::Executed& executed);
@@ -79,6 +80,7 @@ private:
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
     void follow_protocol();
+    void log_outages();
     void follow_splits();
     void own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership);
     void log_confirmed(Service& service);
@@ -107,6 +109,9 @@ private:
     std::string agenda_;
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
+    LogIndex awaited_{};  // The log's end at `awaited_since_`.
+    Instant awaited_since_;
+    bool in_outage_ = false;                      // As the log has it.
     Protocol protocol_ = first_rolling_protocol;  // The log has at least that.
     std::optional<SplitWish> wish_;
     std::optional<Step> park_logged_;

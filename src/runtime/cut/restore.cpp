@@ -4,6 +4,7 @@
 
 #include "base/bounded_time.hpp"
 #include "protocol/cut_items.hpp"
+#include "protocol/notice.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/consume/saving.hpp"
 #include "runtime/execute/inputs.hpp"
@@ -25,6 +26,12 @@ bool read_whole(ByteView bytes, const auto& read) {
     return in.ok() && in.done();
 }
 
+// An outcome replaces a notice that it is still to come, and never the other way round.
+int finality_of(ByteView reply) {
+    if (notice_in(reply, Notice::Kind::awaited) || notice_in(reply, Notice::Kind::parked)) return 0;
+    return reply.empty() ? 1 : 2;
+}
+
 // Each returns false if the item is malformed.
 class ItemLoader {
 public:
@@ -38,8 +45,16 @@ public:
                });
     }
 
+    bool operator()(const item::Clock& clock) {
+        if (shard_.protocol < protocol_of_true_answers) return false;
+        shard_.skip_to(bounded(clock.now));
+        return true;
+    }
+
     bool operator()(const item::Tables& tables) {
-        return read_whole(tables.endings, [&](wire::Reader& in) { shard_.endings.load(in); }) &&
+        return read_whole(
+                   tables.endings,
+                   [&](wire::Reader& in) { reconciles() ? shard_.endings.absorb(in) : shard_.endings.load(in); }) &&
                read_whole(tables.last_records, [&](wire::Reader& in) { shard_.last_records.absorb(in); }) &&
                read_whole(tables.producer_names, [&](wire::Reader& in) { shard_.producer_names.load(in); });
     }
@@ -62,7 +77,17 @@ public:
     }
 
     bool operator()(const item::Key& key) {
-        return read_whole(key.record, [&](wire::Reader& in) { shard_.keys.load_key(in, hold_.postponement); });
+        return read_whole(key.record, [&](wire::Reader& in) {
+            const auto is_truer = [&](const Keys::Use& loaded, const Keys::Use& known) {
+                if (!reconciles()) return false;
+                if (!key.process.empty()) return true;
+                // A process comes after its own shard's keys.
+                const bool has_own =
+                    !shard_.processes.name_with_hash(static_cast<std::uint64_t>(known.process)).empty();
+                return !has_own && finality_of(loaded.reply) > finality_of(known.reply);
+            };
+            shard_.keys.load_key(in, hold_.postponement, is_truer);
+        });
     }
 
     bool operator()(const item::Process& saved) {
@@ -92,6 +117,9 @@ public:
     bool operator()(const auto& /*of_a_scan*/) { return false; }
 
 private:
+    // A split leaves each half a copy of the other's keys and endings, which goes stale. A backup has both copies.
+    [[nodiscard]] bool reconciles() const { return shard_.protocol >= protocol_of_true_answers; }
+
     void settle_in(Process& process) {
         if (process.instance) ++shard_.tallies[process.tally].processes;
         if (process.output) process.output->log.postpone(hold_.postponement);

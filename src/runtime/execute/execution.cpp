@@ -33,6 +33,7 @@ public:
         shard_.era = era_after(shard_.era, shard_.now);
         shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
         shard_.digests.expect_new_primary();
+        shard_.later.in_outage = false;
         if (shard_.in_format_2) format_2::leave(turn_);
     }
 
@@ -60,6 +61,8 @@ public:
     }
 
     void operator()(const event::UseProtocol& use) { shard_.protocol = std::max(shard_.protocol, use.protocol); }
+
+    void operator()(const event::Outage& outage) { shard_.later.in_outage = outage.lasts; }
 
     void operator()(const event::Split& split) { on_split(turn_, split); }
 
@@ -91,6 +94,11 @@ private:
 void excuse_silence(ShardState& shard, const Entry& entry) {
     const Duration silence = entry.time - shard.now;
     shard.subscriptions.excuse_silence(silence);
+    if (shard.later.in_outage) {
+        shard.skip_to(entry.time);
+        shard.next_sweep = shard.now + limits::sweep_interval;
+        return;
+    }
     if (silence <= limits::longest_served_silence) return;
     // 0.4.0 counted every silence, but the one in which it was replaced ends with a Begin of this version.
     if (!shard.in_format_2 || wire::Reader(entry.events).varint() == wire::tag_of<event::Any, event::Begin>) {

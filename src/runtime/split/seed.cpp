@@ -62,11 +62,15 @@ void plant_seed(Turn& turn, const std::string& seed) {
     const std::uint64_t random = shard.random;
     const WallTime now = shard.now;
     const Era era = shard.era;
+    const bool in_outage = shard.later.in_outage;
     load_snapshot(shard, seed, turn.workspace);
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a seed does not name this shard");
     shard.outbox = std::move(outbox);
     shard.random = random;
+    // Nobody served the processes while their seed was on its way.
+    if (shard.protocol >= protocol_of_true_answers) shard.skip_to(now);
     shard.now = std::max(shard.now, now);
+    shard.later.in_outage = in_outage;
     shard.era = era_after(std::max(shard.era, era), shard.now);
     shard.has_expiring = true;
     shard.cuts.reset();

@@ -55,4 +55,11 @@ void Endings::load(wire::Reader& in) {
     for (const auto& [key, mark] : in.get<std::vector<SavedMark>>()) marks_[static_cast<std::uint64_t>(key)] = mark;
 }
 
+void Endings::absorb(wire::Reader& in) {
+    for (const auto& [key, mark] : in.get<std::vector<SavedMark>>()) {
+        Mark& known = marks_.try_emplace(static_cast<std::uint64_t>(key), mark).first->second;
+        known = {std::max(known.life, mark.life), std::min(known.sweeps_seen, mark.sweeps_seen)};
+    }
+}
+
 }  // namespace tandem::runtime

@@ -21,6 +21,8 @@ public:
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
+    // Adds another shard's. Of two marks for one name, the later counts.
+    void absorb(wire::Reader& in);
 
 private:
     struct Mark {

@@ -122,10 +122,16 @@ std::uint64_t Keys::load(wire::Reader& in) {
     return in.varint();
 }
 
-void Keys::load_key(wire::Reader& in, Duration postponement) {
+void Keys::load_key(wire::Reader& in, Duration postponement, const IsTruer& is_truer) {
     auto age = in.get<Age>();
     postpone_time(age.since, postponement);
-    insert(age, {in.get<InputDigest>(), in.get<wire::Fixed64>(), in.get<std::string>()});
+    Use loaded{in.get<InputDigest>(), in.get<wire::Fixed64>(), in.get<std::string>()};
+    const auto known = is_truer ? uses_.find(age.id) : uses_.end();
+    if (known == uses_.end()) return insert(age, std::move(loaded));
+    if (!is_truer(loaded, known->second)) return;
+    replace_reply(known->second, loaded.reply);
+    known->second.digest = loaded.digest;
+    oldest_first_[known->second.number - first_number_].since = age.since;
 }
 
 void Keys::load_format_2(wire::Reader& in) {

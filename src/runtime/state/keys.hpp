@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -58,7 +59,9 @@ public:
     void save(Buffer& out) const;
     void save_key(KeyNumber number, Buffer& out) const;
     std::uint64_t load(wire::Reader& in);
-    void load_key(wire::Reader& in, Duration postponement = {});
+    // Of two copies of one key it keeps the first, unless `is_truer` says so.
+    using IsTruer = std::function<bool(const Use& loaded, const Use& known)>;
+    void load_key(wire::Reader& in, Duration postponement = {}, const IsTruer& is_truer = {});
     void load_format_2(wire::Reader& in);
 
 private:

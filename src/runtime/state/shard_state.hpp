@@ -34,6 +34,8 @@ using Tally = from_node::Census::OfType;
 
 // What protocol 8 added to a snapshot. It must keep its defaults until the shard runs that protocol.
 struct LaterState {
+    bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
+
     friend bool operator==(const LaterState&, const LaterState&) = default;
 };
 
@@ -93,6 +95,12 @@ struct ShardState {
 
     // The clock by which keys, replies and records expire. It stands still while no client could have used them.
     [[nodiscard]] WallTime served() const { return now - unserved; }
+    // Moves `now` on, and lets nothing age meanwhile.
+    void skip_to(WallTime time) {
+        if (time <= now) return;
+        unserved += time - now;
+        now = time;
+    }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     Output& output_of(Process& process) const {
         if (!process.output) [[unlikely]]
