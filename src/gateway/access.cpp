@@ -101,20 +101,35 @@ Token Access::authenticate(std::string_view secret) const {
 
 Token Access::authenticate(const SessionPass& pass) const {
     const auto hash_of_pass = [](const SessionPass& whole) { return hash_of_token(whole.cookie + ' ' + whole.key); };
-    const std::string offered = hash_of_pass(pass);
+    const auto [signed_part, version] = split_secret(pass.key);
+    const std::string offered = hash_of_pass({pass.cookie, std::string(signed_part)});
     const auto matches = [&](const Token& token) {
-        return pass.key.starts_with(hint_of(token)) && hash_of_pass(pass_for(token)) == offered;
+        return pass.key.starts_with(hint_of(token)) && hash_of_pass(signed_pass(token)) == offered;
     };
     const auto reader = [](const Token& token) { return Token{token.name, token.hash, TokenRole::read, token.prefix}; };
     if (matches(admin_)) return reader(admin_);
     require_current_map();
     const auto found = std::ranges::find_if(map_->tokens, matches);
-    if (found == map_->tokens.end()) throw Refusal(unknown_token, Status::unauthorized);
-    return reader(*found);
+    if (found != map_->tokens.end()) return reader(*found);
+    if (version > map_->version) throw CannotJudge("that session is newer than this box's map: try again");
+    throw Refusal(unknown_token, Status::unauthorized);
+}
+
+void Access::require_still_valid(const Token& token) const {
+    if (token.hash == admin_.hash) return;
+    require_current_map();
+    if (is_revoked(token)) throw Refusal(unknown_token, Status::unauthorized);
+}
+
+// Like a secret, the key names a map that lists its token. A box of 0.5.0 would take such a key for a false one.
+SessionPass Access::pass_for(const Token& token) const {
+    SessionPass pass = signed_pass(token);
+    if (map_ && map_->protocol >= protocol_of_true_answers) pass.key = issued_secret(pass.key, map_->version);
+    return pass;
 }
 
 // Every box has the admin token, so each accepts the passes of the others. The data folder, with the hashes, lacks it.
-SessionPass Access::pass_for(const Token& token) const {
+SessionPass Access::signed_pass(const Token& token) const {
     const std::string whole = signature(admin_secret_, "session " + token.hash);
     return {whole.substr(0, whole.size() / 2), hint_of(token) + whole.substr(whole.size() / 2)};
 }

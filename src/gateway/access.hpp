@@ -42,11 +42,13 @@ public:
     // These throw a Refusal unless the token is known to be valid.
     [[nodiscard]] Token authenticate(std::string_view secret) const;
     [[nodiscard]] Token authenticate(const SessionPass& pass) const;
+    void require_still_valid(const Token& token) const;
     [[nodiscard]] SessionPass pass_for(const Token& token) const;
     [[nodiscard]] bool is_revoked(const Token& token) const { return find(token.hash) == nullptr; }
 
 private:
     [[nodiscard]] const Token* find(std::string_view hash) const;
+    [[nodiscard]] SessionPass signed_pass(const Token& token) const;
     void require_current_map() const;
 
     std::string admin_secret_;

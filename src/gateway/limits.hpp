@@ -36,6 +36,7 @@ constexpr std::size_t unread_bytes = 2 * header_bytes;              // Unless it
 constexpr std::size_t subscriptions = 100'000;
 constexpr std::size_t pending_reads = 1024;
 constexpr std::size_t described_bytes = std::size_t{4} << 20U;
+constexpr std::size_t described_names = 2048;  // Messages in one description, or fields or enumerators in one type.
 
 constexpr Duration greeting_time = std::chrono::seconds(10);  // To send a request's headers, or a Hello.
 constexpr Duration idle_time = std::chrono::seconds(120);     // Between requests.

@@ -211,7 +211,7 @@ void SocketConnection::on_cluster_change() {
 }
 
 bool SocketConnection::is_idle() const {
-    return !session_ || (session_->is_idle() && unsent_bytes() == 0);
+    return !session_ || session_->is_idle();
 }
 
 }  // namespace tandem::gateway

@@ -1,6 +1,7 @@
 #include "gateway/access.hpp"
 
 #include "fixture.hpp"
+#include "gateway/http/process_json.hpp"
 
 namespace tandem {
 namespace {
@@ -48,6 +49,83 @@ TEST_F(Access, RevokingATokenEndsItsStreams) {
     gateway = 0;
     ASSERT_TRUE(call("DELETE", "/v1/tokens/console").ok());
     EXPECT_THAT(reader.to_the_end(), HasSubstr("revoked"));
+}
+
+struct Holder : GatewayTest {
+    // A try that was not confirmed may have used its name up.
+    std::string issue(std::string_view role, std::string_view prefix) {
+        rest::Response made;
+        EXPECT_TRUE(support::eventually([&] {
+            name = fmt::format("holder{}", ++tries);
+            made = call("POST", "/v1/tokens",
+                        fmt::format(R"({{"name":"{}","role":"{}","prefix":"{}"}})", name, role, prefix));
+            return made.ok();
+        }));
+        return std::string(made.json().at("token").as_string());
+    }
+
+    std::string name;
+    int tries = 0;
+};
+
+TEST_F(Holder, WhoseTokenIsRevokedCannotFinishARequestThatHadBegun) {
+    const std::string token = issue("admin", "");
+    const std::string body = R"({"name":"second","role":"admin"})";
+    Socket socket = connect();
+    ASSERT_TRUE(support::eventually([&] {
+        socket = connect();
+        socket.send(
+            fmt::format("POST /v1/tokens HTTP/1.1\r\nAuthorization: Bearer {}\r\nExpect: "
+                        "100-continue\r\nContent-Length: {}\r\n\r\n",
+                        token, body.size()));
+        return socket.through("\r\n\r\n").starts_with("HTTP/1.1 100");
+    }));
+    std::ignore = insist({"DELETE", "/v1/tokens/" + name});
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/status", bearer(token)).status == 401; }));
+
+    socket.send(body);
+    EXPECT_THAT(socket.through("\r\n"), testing::AnyOf(HasSubstr("401"), HasSubstr("503")));
+    EXPECT_THAT(insist({.target = "/v1/tokens"}).body, testing::Not(HasSubstr("second")));
+}
+
+TEST_F(Access, ARouteThatNeedsNoTokenWaitsForNoBody) {
+    for (const char* framing : {"Content-Length: 65536", "Transfer-Encoding: chunked"}) {
+        Socket socket = connect();
+        socket.send(fmt::format("GET /v1/ping HTTP/1.1\r\nExpect: 100-continue\r\n{}\r\n\r\n", framing));
+        EXPECT_THAT(socket.through("\r\n"), HasSubstr("413")) << framing;
+    }
+}
+
+TEST(Tokens, APrefixHidesTheMessageFromOutsideItThatParkedAProcess) {
+    const auto shown_to = [](std::string_view reach, const char* sender) {
+        Buffer json;
+        gateway::append_parking({}, {.sender = sender, .message = "1234", .message_type = "Pass"}, reach, json);
+        return std::string(json.view());
+    };
+    EXPECT_EQ(shown_to("tap/north", "tap/south"),
+              R"({"reason":"","sender":null,"since_us":0,"waiting":0,"event":{"type":"Pass"}})");
+    EXPECT_THAT(shown_to("tap/north", "tap/north2"), testing::AllOf(HasSubstr("tap/north2"), HasSubstr("body")));
+    EXPECT_THAT(shown_to("tap/north", ""), HasSubstr("body"));
+}
+
+TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknown) {
+    const Token token{"new", gateway::hash_of_token("abc"), TokenRole::read, ""};
+    const auto box_with = [](Map map) {
+        gateway::Access access("admin's", [] { return true; });
+        access.set_map(std::make_shared<Map>(std::move(map)));
+        return access;
+    };
+    const gateway::SessionPass pass = box_with({.version = 8, .tokens = {token}}).pass_for(token);
+    const auto status_with = [&](Map map) {
+        try {
+            return box_with(std::move(map)).authenticate(pass).name == "new" ? 200 : 0;
+        } catch (const gateway::Refusal& refusal) {
+            return static_cast<int>(refusal.status());
+        }
+    };
+    EXPECT_EQ(status_with({.version = 7}), 503);
+    EXPECT_EQ(status_with({.version = 9, .tokens = {token}}), 200);
+    EXPECT_EQ(status_with({.version = 10}), 401);
 }
 
 TEST_F(Access, ASessionsCookieAndItsKeyAreEachUselessAlone) {

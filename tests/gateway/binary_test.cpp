@@ -83,6 +83,18 @@ private:
 
 using Binary = GatewayTest;
 
+TEST_F(Binary, RefusesADescriptionThatWouldTakeLongToSearch) {
+    description::Module module{.types = {{.kind = description::Kind::structure, .name = "S"}}};
+    for (std::uint32_t fingerprint = 1; fingerprint <= 20'000; ++fingerprint)
+        module.messages.push_back({"M", fingerprint, 0});
+    EXPECT_TRUE(support::eventually([&] {
+        Speaker client(connect(), admin_token());
+        client.say(from_client::Describe{encode_value(module)},
+                   from_client::Hello{});  // A second Hello ends it anyway.
+        return client.next<to_client::Goodbye>().detail.find("a list of more than") != ByteView::npos;
+    }));
+}
+
 TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
     Speaker client(connect(), admin_token());
     const std::string seven = encode_message(Add{7});

@@ -76,6 +76,12 @@ protected:
                                       Headers headers = {}) const {
         return cluster.call(gateway, {std::move(method), std::move(target), std::move(body), std::move(headers)});
     }
+    // The first answer that is not "try again".
+    [[nodiscard]] rest::Response insist(const rest::Request& request) const {
+        rest::Response response;
+        EXPECT_TRUE(support::eventually([&] { return !(response = cluster.call(gateway, request)).asks_to_retry(); }));
+        return response;
+    }
     [[nodiscard]] rest::Response get(std::string target, Headers headers = {}) const {
         return call("GET", std::move(target), "", std::move(headers));
     }

@@ -153,6 +153,12 @@ TEST(HistoryMerge, LeavesOutTimesThatCannotBe) {
     EXPECT_EQ(history, ClusterHistory{.served = {sound}});
 }
 
+TEST(HistoryJson, IsValidThoughARequestWasNotUtf8) {
+    const ClusterHistory history{.actions = {{.request = "POST /v1/resume?prefix=z\xE4hler"}}};
+    EXPECT_EQ(boost::json::parse(history_json(history, {}, {})).at_pointer("/actions/0/request"),
+              "POST /v1/resume?prefix=z%E4hler");
+}
+
 TEST(HistoryFile, KeepsTheLastSecondAndSurvivesDamage) {
     const support::TempFolder folder;
     HistoryFile file(folder.path());

@@ -272,7 +272,7 @@ private:
         described_bytes_ += describe.schema.size();
         if (described_bytes_ > limits::described_bytes) throw Refusal("too many types were described");
         try {
-            const Schema& schema = clients_schemas_.emplace_back(describe.schema);
+            const Schema& schema = clients_schemas_.emplace_back(describe.schema, limits::described_names);
             for (const schema::Message& message : schema.messages()) clients_types_[message.fingerprint] = &schema;
         } catch (const std::runtime_error& error) {
             throw Refusal(error.what());

@@ -58,7 +58,10 @@ public:
     }
 
     [[nodiscard]] bool owes_answer() const override { return stage_ == Stage::answering; }
-    [[nodiscard]] bool is_idle() const override { return stage_ <= Stage::headers; }
+    // Whatever it does, a client that has shown no token must not keep out one that has.
+    [[nodiscard]] bool is_idle() const override {
+        return token_.hash.empty() || (stage_ <= Stage::headers && connection().unsent_bytes() == 0);
+    }
 
     void respond(const Response& response) override {
         if (!attached()) return;
@@ -134,6 +137,8 @@ private:
         if (route_->role) authorize();
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
         if (parser_->content_length().value_or(0) > route_->body_bytes) refuse_as_too_large();
+        if (!route_->role && !parser_->is_done())
+            throw Refusal("this request takes no body", Status::payload_too_large);
 
         check_coding();
         parser_->body_limit(route_->body_bytes);
@@ -187,6 +192,7 @@ private:
         if (!route_->works_out_of_touch && !services_.is_serving()) {
             throw Refusal(std::string(not_serving), Status::service_unavailable);
         }
+        if (route_->role) services_.access.require_still_valid(token_);  // The body may have taken a minute.
         if (!route_->works_out_of_touch) check_history();
         auto& request = parser_->get();
         if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);

@@ -19,6 +19,7 @@ struct Query {
     bool parked_only = false;
     ProcessOrder order = ProcessOrder::name;
     std::uint32_t limit = 0;
+    std::string reach;  // The token's prefix.
 };
 
 ProcessOrder order_named(std::string_view name) {
@@ -37,8 +38,12 @@ Query query_of(const Exchange& exchange) {
     if (limit == 0 || limit > limits::listed_processes) {
         throw Refusal(fmt::format("limit: expected 1 to {}", limits::listed_processes));
     }
-    Query query{exchange.prefix(), target.text("after").value_or(""), target.flag("parked").value_or(false),
-                order_named(target.text("sort").value_or("name")), static_cast<std::uint32_t>(limit)};
+    Query query{exchange.prefix(),
+                target.text("after").value_or(""),
+                target.flag("parked").value_or(false),
+                order_named(target.text("sort").value_or("name")),
+                static_cast<std::uint32_t>(limit),
+                exchange.token.prefix};
     if (!query.after.empty() && query.order != ProcessOrder::name) throw Refusal("after: pages only with sort=name");
     return query;
 }
@@ -111,7 +116,7 @@ private:
         body.append(R"({"processes":[)");
         for (std::size_t place = 0; place < page.size(); ++place) {
             body.append(place == 0 ? "{" : ",{");
-            append_process_members(services_, *page[place], body);
+            append_process_members(services_, *page[place], query_.reach, body);
             body.append("}");
         }
         body.append(fmt::format(R"(],"total":{},"silent_shards":{})", total, silent_));

@@ -6,13 +6,13 @@
 #include "gateway/http/text.hpp"
 
 namespace tandem::gateway {
-namespace {
 
-void append_parking(const Catalog& catalog, const Parking& parking, Buffer& out) {
+void append_parking(const Catalog& catalog, const Parking& parking, std::string_view reach, Buffer& out) {
+    const bool is_hidden = !parking.sender.empty() && !parking.sender.starts_with(reach);
     out.append(fmt::format(R"({{"reason":{},"sender":{},"since_us":{},"waiting":{},"event":)",
-                           json_string(parking.reason), json_string(parking.sender),
+                           json_string(parking.reason), is_hidden ? "null" : json_string(parking.sender),
                            parking.since.time_since_epoch().count(), parking.kept));
-    if (parking.message.empty()) {
+    if (is_hidden || parking.message.empty()) {
         out.append(fmt::format(R"({{"type":{}}})", json_string(parking.message_type)));
     } else {
         catalog.append_json(parking.message, out);
@@ -20,9 +20,8 @@ void append_parking(const Catalog& catalog, const Parking& parking, Buffer& out)
     out.append("}");
 }
 
-}  // namespace
-
-void append_process_members(const Services& services, const ProcessSummary& process, Buffer& out) {
+void append_process_members(const Services& services, const ProcessSummary& process, std::string_view reach,
+                            Buffer& out) {
     const ShardId shard = services.dispatcher.calls().shard_of(process.name);
     std::vector<std::string> boxes;
     const Holders holders = holders_of(services.map(), shard, services.dispatcher.calls().primary(shard));
@@ -34,7 +33,7 @@ void append_process_members(const Services& services, const ProcessSummary& proc
         holders.spare ? json_string(*holders.spare) : "null", shard, process.events, process.events_per_second,
         process.records, process.cpu_per_second / std::chrono::milliseconds(1), process.memory_bytes, process.mail,
         process.timers, process.pressed));
-    if (process.parked) return append_parking(services.catalog, *process.parked, out);
+    if (process.parked) return append_parking(services.catalog, *process.parked, reach, out);
     out.append("false");
 }
 

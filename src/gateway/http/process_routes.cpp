@@ -38,10 +38,11 @@ struct Inspection {
     }
 };
 
-void reply_with_state(Services& services, const Reply& reply, const answer::State& state, bool with_state) {
+void reply_with_state(Services& services, const Reply& reply, const answer::State& state, std::string_view reach,
+                      bool with_state) {
     const auto inspection = std::make_shared<Inspection>();
     inspection->body.append("{");
-    append_process_members(services, state.process, inspection->body);
+    append_process_members(services, state.process, reach, inspection->body);
     if (!with_state) return inspection->send(reply);
 
     const std::string_view name = state.process.name;
@@ -89,13 +90,13 @@ void get_process(Exchange& exchange) {
     const std::string process = exchange.process();
     const bool with_state = exchange.target.flag("state").value_or(true);
     const auto on_answer = [&services = exchange.services, reply = exchange.reply, process,
-                            with_state](const answer::Any& answer) {
+                            reach = exchange.token.prefix, with_state](const answer::Any& answer) {
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
             return reply.problem(Status::payload_too_large, refused->detail);
         }
         const auto* state = std::get_if<answer::State>(&answer);
         if (state == nullptr) return reply_not_running(reply, process);
-        reply_with_state(services, reply, *state, with_state);
+        reply_with_state(services, reply, *state, reach, with_state);
     };
     if (!with_state) return exchange.ask(process, request::Read{process, false}, on_answer);
     read_state(exchange.services.calls(), process, caller_for(exchange.reply, on_answer));

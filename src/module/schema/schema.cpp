@@ -29,6 +29,14 @@ bool has_valid_shape(const Type& type) {
     return type.kind == Kind::structure;
 }
 
+void check_lengths(const description::Module& module, std::size_t most) {
+    std::size_t longest = module.messages.size() + module.tables.size();
+    for (const Process& process : module.processes) longest += 1 + process.accepts.size();
+    for (const Type& type : module.types) longest = std::max(longest, type.parts.size());
+    for (const Enum& named : module.enums) longest = std::max(longest, named.enumerators.size());
+    if (longest > most) throw std::runtime_error(fmt::format("the description has a list of more than {} names", most));
+}
+
 void check_references(const description::Module& module) {
     const auto require_struct = [&](TypeId id) {
         require_sound(id < module.types.size() && module.types[id].kind == Kind::structure);
@@ -140,7 +148,7 @@ const Item* find_by(const std::vector<Item>& items, const Key& key, Member membe
 
 }  // namespace
 
-Schema::Schema(ByteView description) : encoded_(description) {
+Schema::Schema(ByteView description, std::size_t longest_list) : encoded_(description) {
     const std::uint64_t format = Input(description).varint();
     if (format == 0 || format > description::format) {
         throw std::runtime_error(fmt::format("the module's description has format {}, but this Tandem reads 1 to {}",
@@ -149,6 +157,7 @@ Schema::Schema(ByteView description) : encoded_(description) {
     constexpr std::size_t lists_added_by_format_2 =
         std::tuple_size_v<decltype(detail::fields_of<description::Module>)> - 4;
     require_sound(decode_value(encoded_ + std::string(format == 1 ? lists_added_by_format_2 : 0, '\0'), module_));
+    check_lengths(module_, longest_list);
     check_references(module_);
     module_.rules.resize(module_.processes.size());
     check_optionals_end(module_.types);

@@ -40,7 +40,8 @@ inline std::uint32_t fingerprint_in(ByteView message) {
 class Schema {
 public:
     // From what `tandem describe-module` prints. Throws std::runtime_error unless it is a sound description.
-    explicit Schema(ByteView description);
+    // Its lists are searched by scanning, so give a `longest_list` for one that a client has sent.
+    explicit Schema(ByteView description, std::size_t longest_list = SIZE_MAX);
 
     [[nodiscard]] const std::string& encoded() const { return encoded_; }
     [[nodiscard]] const std::vector<Process>& processes() const { return module_.processes; }
