@@ -288,8 +288,8 @@ void Agent::on_journaled(Instant now) {
     parts_->maps_.on_journaled(now);
 }
 
-std::uint64_t Agent::request(const change::Any& change, Instant now) {
-    return parts_->requester_.request(change, now);
+std::uint64_t Agent::request(const change::Any& change, Instant now, IsWanted is_wanted) {
+    return parts_->requester_.request(change, now, std::move(is_wanted));
 }
 
 void Agent::ping(BoxId box, Instant stamp) {

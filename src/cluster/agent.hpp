@@ -73,7 +73,7 @@ public:
     bool on_map(ByteView bytes, Instant now);
     void on_journaled(Instant now);
     // Asks the coordinator for a change, and returns the id that `on_change_done` will name within ten seconds.
-    std::uint64_t request(const change::Any& change, Instant now);
+    std::uint64_t request(const change::Any& change, Instant now, IsWanted is_wanted = always_wanted);
     void ping(BoxId box, Instant stamp);
     // Ignores maps of earlier foundings, so that `newest` stays as it is while a fresh store is founded. Zero ends it.
     void fence(std::uint32_t founding);

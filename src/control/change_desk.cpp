@@ -24,7 +24,7 @@ ChangeResult unknown(std::string_view why) {
 
 }  // namespace
 
-void ChangeDesk::submit(const change::Any& change, Done done, Instant now) {
+void ChangeDesk::submit(const change::Any& change, Done done, Instant now, const IsWanted& is_wanted) {
     // The others shut a removed box out, so it would never hear that they have saved the change.
     const auto* removal = std::get_if<change::RemoveBox>(&change);
     if (removal != nullptr && agent_.newest() && find_box(*agent_.newest(), removal->name) == self_) {
@@ -33,11 +33,11 @@ void ChangeDesk::submit(const change::Any& change, Done done, Instant now) {
         return done({.kind = ChangeResult::Kind::unknown, .detail = "a box cannot remove itself: ask another"});
     }
     const auto* recover = std::get_if<change::Recover>(&change);
-    if (recover != nullptr && !recover->gone.empty()) return begin_recovery(*recover, std::move(done), now);
+    if (recover != nullptr && !recover->gone.empty()) return begin_recovery(*recover, std::move(done), now, is_wanted);
     if (recover != nullptr && !(seats_.has_quorum(now) && agent_.in_touch(now))) {
         return done(refused("the cluster has no quorum: name the boxes that are gone"));
     }
-    requested_[agent_.request(change, now)] = std::move(done);
+    requested_[agent_.request(change, now, is_wanted)] = std::move(done);
 }
 
 // Answered in `tick`, because the agent may end a request before it has returned the request's id.
@@ -54,7 +54,7 @@ void ChangeDesk::tick(Instant now) {
     }
 }
 
-void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Instant now) {
+void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Instant now, const IsWanted& is_wanted) {
     if (recovery_) return done(refused("another recovery is under way"));
     const Map known{.boxes = seats_.boxes()};
     std::vector<BoxId> gone;
@@ -64,7 +64,8 @@ void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Insta
         gone.push_back(*box);
     }
     search_.begin(gone);
-    recovery_ = {.change = recover, .gone = std::move(gone), .done = std::move(done), .began = now};
+    recovery_ = {
+        .change = recover, .gone = std::move(gone), .done = std::move(done), .is_wanted = is_wanted, .began = now};
 }
 
 bool ChangeDesk::advance(Recovery& recovery, Instant now) {
@@ -80,11 +81,13 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {
         if (recovery.founding) seats_.name_gone({}, now);
         recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));
+    } else if (!recovery.founding && !recovery.is_wanted()) {
+        recovery.done({.kind = ChangeResult::Kind::unknown, .detail = no_longer_wanted});
     } else if (now >= recovery.began + recovery_limit) {
         recovery.done(unknown("recovery needs an answer from every box that is not named, and a map on one of them"));
     } else if (now >= recovery.began + search_time && !recovery.founding && seats_.has_quorum(now) &&
                agent_.in_touch(now)) {
-        requested_[agent_.request(recovery.change, now)] = std::move(recovery.done);
+        requested_[agent_.request(recovery.change, now, recovery.is_wanted)] = std::move(recovery.done);
     } else {
         recovery.founding = now >= recovery.began + search_time;
         if (now >= next_reminder_) remind(recovery, now);

@@ -61,8 +61,8 @@ void Control::upload_module(std::string bytes, std::function<void(UploadResult)>
     plane_->errands().upload_module(std::move(bytes), std::move(done));
 }
 
-void Control::change(change::Any change, std::function<void(ChangeResult)> done) {
-    plane_->change(std::move(change), std::move(done));
+void Control::change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted) {
+    plane_->change(std::move(change), std::move(done), std::move(is_wanted));
 }
 
 void Control::status(std::function<void(std::string)> done) {

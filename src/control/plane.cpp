@@ -125,8 +125,10 @@ void Control::Plane::ping(BoxId box, Instant stamp) {
     });
 }
 
-void Control::Plane::change(change::Any change, std::function<void(ChangeResult)> done) {
-    post([this, change = std::move(change), done = std::move(done)] { desk_.submit(change, done, steady_now()); });
+void Control::Plane::change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted) {
+    post([this, change = std::move(change), done = std::move(done), is_wanted = std::move(is_wanted)] {
+        desk_.submit(change, done, steady_now(), is_wanted);
+    });
 }
 
 void Control::Plane::status(std::function<void(std::string)> done) {

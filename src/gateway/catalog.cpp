@@ -55,9 +55,11 @@ void Catalog::set_modules(const Modules& modules, Source source) {
     lacking_ = modules.known;
     add_lacking();
     last_record_json_.clear();
-    current_ = find(hash_of_module(modules.current));
-    deploying_ = find(hash_of_module(modules.deploying));
-    if (current_ == nullptr) std::swap(current_, deploying_);
+    current_hash_ = hash_of_module(modules.current);
+    deploying_hash_ = hash_of_module(modules.deploying);
+    if (find(current_hash_) == nullptr) std::swap(current_hash_, deploying_hash_);
+    current_ = find(current_hash_);
+    deploying_ = find(deploying_hash_);
 }
 
 const Schema* Catalog::find(ModuleHash module) const {
@@ -71,41 +73,63 @@ const Schema* Catalog::schema_of(ByteView message) const {
     return runtimes_schema().find_message(schema::fingerprint_in(message)) == nullptr ? nullptr : &runtimes_schema();
 }
 
-// Every shard can read the current module's messages, switched or not. The module being deployed is a second choice,
-// because its deploy can have returned through another box before this box's map says so.
+// During a deploy the input's shard may run either module, so each of them reads the input, and the shard chooses.
+// `convert` leaves its buffer empty if the original is the message to log.
 template <class Convert>
-void Catalog::convert_input(std::string_view process, Convert convert) {
+ByteView Catalog::convert_input(std::string_view process, ByteView original, Convert convert) {
     const std::string_view type_name = checked_type_of(process);
-    if (current_ == nullptr) throw Refusal(no_code_yet);
-    const auto attempt = [&](const Schema& schema) -> Problem {
-        converted_.clear();
+    read_by_ = current_hash_;
+    alternative_ = {};
+    if (current_ == nullptr) throw UnfitInput(no_code_yet);
+    const auto attempt = [&](const Schema& schema, Buffer& out) -> Problem {
+        out.clear();
         const Process* receiver = schema.find_process(type_name);
         if (receiver == nullptr) return schema::explain_unknown_process(schema, type_name);
-        return convert(schema, *receiver);
+        return convert(schema, *receiver, out);
     };
-    const Problem problem = attempt(*current_);
-    if (problem && (deploying_ == nullptr || attempt(*deploying_))) {
-        const auto accepts = [&](const Known& known) { return &known.schema != current_ && !attempt(known.schema); };
-        if (std::ranges::any_of(known_, accepts)) throw OutdatedInput(*problem);
-        throw Refusal(*problem);
+    const auto message_in = [&](const Buffer& out) {
+        check_size(out.size());
+        return out.empty() ? original : out.view();
+    };
+    const Problem problem = attempt(*current_, converted_);
+    if (deploying_ != nullptr) {
+        problem_for_deploy_ = attempt(*deploying_, converted_for_deploy_);
+        if (problem_for_deploy_) {
+            alternative_ = {deploying_hash_, {}, *problem_for_deploy_};
+        } else if (const ByteView message = message_in(converted_for_deploy_); problem) {
+            read_by_ = deploying_hash_;  // It waits for its shard's switch.
+            return message;
+        } else {
+            alternative_ = {deploying_hash_, message == message_in(converted_) ? ByteView() : message};
+        }
     }
-    check_size(converted_.size());
+    if (!problem) return message_in(converted_);
+    const auto accepts = [&](const Known& known) {
+        return &known.schema != current_ && !attempt(known.schema, converted_);
+    };
+    if (std::ranges::any_of(known_, accepts)) throw OutdatedInput(*problem);
+    throw UnfitInput(*problem);
+}
+
+void Catalog::note_modules(InputNotes& notes) const {
+    if (!shards_check_module_) return;
+    notes.read_by = read_by_;
+    notes.alternative = alternative_;
 }
 
 ByteView Catalog::input_from_json(std::string_view process, std::string_view message_name, std::string_view json) {
     check_size(json.size());
-    convert_input(process, [&](const Schema& schema, const Process& receiver) -> Problem {
+    return convert_input(process, {}, [&](const Schema& schema, const Process& receiver, Buffer& out) -> Problem {
         const schema::Message* message = schema::find_accepted(receiver, message_name);
         if (message == nullptr) return schema::explain_unaccepted(receiver, message_name);
         if (Problem problem = schema::check_not_internal(schema, receiver, *message)) return problem;
-        return schema::message_from_json(schema, *message, json, converted_);
+        return schema::message_from_json(schema, *message, json, out);
     });
-    return converted_.view();
 }
 
 ByteView Catalog::input_from_binary(std::string_view process, ByteView message, const Schema* senders) {
     check_size(message.size());
-    convert_input(process, [&](const Schema& schema, const Process& receiver) -> Problem {
+    return convert_input(process, message, [&](const Schema& schema, const Process& receiver, Buffer& out) -> Problem {
         const std::uint32_t fingerprint = schema::fingerprint_in(message);
         // One of the module's own types is never taken for another of the same name.
         if (senders == nullptr || schema.find_message(fingerprint) != nullptr) {
@@ -114,17 +138,25 @@ ByteView Catalog::input_from_binary(std::string_view process, ByteView message, 
         constexpr schema::Conversion as_over_http{.removed = schema::Conversion::Removed::refused,
                                                   .origin = schema::Origin::client,
                                                   .most_bytes = limits::message_bytes};
-        if (Problem problem = schema::transcode_message(*senders, message, schema, receiver, converted_, as_over_http))
+        if (Problem problem = schema::transcode_message(*senders, message, schema, receiver, out, as_over_http))
             return problem;
-        return schema::validate_input(schema, receiver, converted_.view());
+        return schema::validate_input(schema, receiver, out.view());
     });
-    return converted_.empty() ? message : converted_.view();
+}
+
+// A message that only the module being deployed has comes from a shard that has switched, and the deploy may be over.
+const Schema* Catalog::numbering_for(ByteView message) const {
+    if (deploying_ == nullptr) return current_;
+    const std::uint32_t fingerprint = schema::fingerprint_in(message);
+    const bool is_new =
+        current_->find_message(fingerprint) == nullptr && deploying_->find_message(fingerprint) != nullptr;
+    return is_new ? deploying_ : current_;
 }
 
 void Catalog::append_json(ByteView message, Buffer& out) const {
     const Schema* schema = schema_of(message);
     const Problem problem = schema == nullptr ? Problem("no deployed module describes this message")
-                                              : schema::message_to_json(*schema, message, out, current_);
+                                              : schema::message_to_json(*schema, message, out, numbering_for(message));
     if (problem) out.append(fmt::format(R"({{"type":null,"body":null,"detail":{}}})", json_string(*problem)));
 }
 
@@ -144,7 +176,7 @@ void Catalog::append_reply(ByteView reply, Buffer& out) const {
     if (schema == nullptr) return;
     const schema::Message& type = *schema->find_message(schema::fingerprint_in(reply));
     out.append(R"(,"reply":)");
-    if (schema::value_to_json(*schema, type.type, reply.substr(schema::fingerprint_size), out, current_))
+    if (schema::value_to_json(*schema, type.type, reply.substr(schema::fingerprint_size), out, numbering_for(reply)))
         out.append("null");
     out.append(R"(,"reply_type":)");
     schema::append_json_string(type.name, out);

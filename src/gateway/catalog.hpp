@@ -8,6 +8,7 @@
 
 #include "cluster/map/map.hpp"
 #include "module/schema/schema.hpp"
+#include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem::gateway {
@@ -21,6 +22,7 @@ public:
 
     // Schemas are never dropped, so pointers to them last.
     void set_modules(const Modules& modules, Source source);
+    void set_protocol(Protocol protocol) { shards_check_module_ = protocol >= protocol_of_true_answers; }
     // Takes any description that has reached the box later than the map did.
     void complete() {
         if (!lacking_.empty()) add_lacking();
@@ -35,6 +37,10 @@ public:
     ByteView input_from_json(std::string_view process, std::string_view message_name, std::string_view json);
     // `senders` is the client's own description of the message, if it gave one.
     ByteView input_from_binary(std::string_view process, ByteView message, const schema::Schema* senders);
+    // Says which modules judged the latest of those inputs, so that its shard can tell if this box's map is behind.
+    // It does nothing unless `shards_check_module`. The views last until the next input.
+    void note_modules(InputNotes& notes) const;
+    [[nodiscard]] bool shards_check_module() const { return shards_check_module_; }
 
     // Appends {"type":...,"body":...}. The type is null if no module explains the message.
     void append_json(ByteView message, Buffer& out) const;
@@ -50,7 +56,9 @@ private:
 
     void add_lacking();
     template <class Convert>
-    void convert_input(std::string_view process, Convert convert);
+    ByteView convert_input(std::string_view process, ByteView original, Convert convert);
+    // The module by whose numbers the message's enumerators are shown.
+    [[nodiscard]] const schema::Schema* numbering_for(ByteView message) const;
 
     Source source_;
     std::deque<Known> known_;
@@ -58,7 +66,15 @@ private:
     boost::unordered_flat_map<std::uint32_t, const schema::Schema*> by_fingerprint_;
     const schema::Schema* current_ = nullptr;
     const schema::Schema* deploying_ = nullptr;
+    ModuleHash current_hash_{};
+    ModuleHash deploying_hash_{};
+    bool shards_check_module_ = false;
+    // These five are of the latest input.
+    ModuleHash read_by_{};
+    input_note::Alternative alternative_;
     Buffer converted_;
+    Buffer converted_for_deploy_;
+    schema::Problem problem_for_deploy_;
     Buffer last_record_;
     Buffer last_record_json_;
 };

@@ -119,4 +119,8 @@ void ClientPort::on_cluster_change() {
     for (const auto& connection : connections_) connection->on_cluster_change();
 }
 
+void ClientPort::on_cut_off() {
+    for (const auto& connection : connections_) connection->on_cut_off();
+}
+
 }  // namespace tandem::gateway

@@ -28,6 +28,7 @@ public:
     // Ends a turn: one write for each connection that has output.
     void flush();
     void on_cluster_change();
+    void on_cut_off();
 
     // For connections.
     Services& services() { return services_; }

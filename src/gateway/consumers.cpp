@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
@@ -30,15 +31,14 @@ const char* read_hex(const char* at, auto& value, std::size_t digits) {
     return at + digits;
 }
 
-// What some shards refuse still succeeds if `some_suffice`.
-void change_everywhere(Calls& calls, const request::Any& request, OnChanged done, bool some_suffice = false) {
+// `ask` puts the request to every shard. What some of them refuse still succeeds if `some_suffice`.
+void change_everywhere(const auto& ask, OnChanged done, bool some_suffice = false) {
     struct Outcome {
         bool is_done_somewhere = false;
         std::optional<Refusal> refusal;
     };
     const auto outcome = std::make_shared<Outcome>();
-    ask_shards(
-        calls, every_shard(calls), request,
+    ask(
         [outcome](ShardId /*shard*/, const answer::Any& answer) {
             if (std::holds_alternative<answer::Done>(answer)) {
                 outcome->is_done_somewhere = true;
@@ -54,6 +54,21 @@ void change_everywhere(Calls& calls, const request::Any& request, OnChanged done
             }
             done(some_suffice && outcome->is_done_somewhere ? std::nullopt : outcome->refusal);
         });
+}
+
+void command_everywhere(Services& services, const request::Any& request, std::string_view consumer,
+                        const IsWanted& is_wanted, OnChanged done, bool some_suffice = false) {
+    const auto ask = [&](const auto&... callbacks) {
+        command_shards(services.calls(), services.map().protocol, {request, wire::Fixed64{hash64(consumer)}, is_wanted},
+                       callbacks...);
+    };
+    change_everywhere(ask, std::move(done), some_suffice);
+}
+
+// For a request that does no harm if it comes late.
+void ask_everywhere(Calls& calls, const request::Any& request, OnChanged done) {
+    change_everywhere([&](const auto&... callbacks) { ask_shards(calls, every_shard(calls), request, callbacks...); },
+                      std::move(done));
 }
 
 }  // namespace
@@ -121,20 +136,22 @@ void check_filter(const Services& services, const Token& token, const ConsumerSp
     }
 }
 
-void put_consumer(Services& services, ConsumerSpec spec, OnChanged done) {
+void put_consumer(Services& services, ConsumerSpec spec, const IsWanted& is_wanted, OnChanged done) {
     std::ranges::sort(spec.types);
     spec.types.erase(std::ranges::unique(spec.types).begin(), spec.types.end());
-    change_everywhere(services.calls(), request::PutConsumer{std::move(spec)}, std::move(done));
+    if (spec.is_transient) return ask_everywhere(services.calls(), request::PutConsumer{spec}, std::move(done));
+    command_everywhere(services, request::PutConsumer{spec}, spec.name, is_wanted, std::move(done));
 }
 
 void acknowledge(Services& services, const Token& token, std::string_view consumer, StreamPosition through,
                  OnChanged done) {
-    change_everywhere(services.calls(), request::Acknowledge{consumer, token.prefix, through}, std::move(done));
+    ask_everywhere(services.calls(), request::Acknowledge{consumer, token.prefix, through}, std::move(done));
 }
 
-void delete_consumer(Services& services, const Token& token, std::string_view consumer, OnChanged done) {
-    change_everywhere(services.calls(), request::DeleteConsumer{consumer, token.prefix}, std::move(done),
-                      /*some_suffice=*/true);
+void delete_consumer(Services& services, const Token& token, std::string_view consumer, const IsWanted& is_wanted,
+                     OnChanged done) {
+    command_everywhere(services, request::DeleteConsumer{consumer, token.prefix}, consumer, is_wanted, std::move(done),
+                       /*some_suffice=*/true);
 }
 
 void require_room_for_reader(const Services& services) {

@@ -177,9 +177,16 @@ private:
             if (cancelled) return;
             services_.dispatcher.set_time(steady_now());
             wait_watch_->tick(services_.is_serving());
+            notice_cut();
             publish_waits();
             watch_waits();
         });
+    }
+
+    // Not at the first look, which after a stall of this box comes before its neighbours' heartbeats do.
+    void notice_cut() {
+        looks_out_of_touch_ = services_.is_serving() ? 0 : looks_out_of_touch_ + 1;
+        if (looks_out_of_touch_ == 3) port_.on_cut_off();
     }
 
     void publish_waits() {
@@ -211,6 +218,7 @@ private:
     gateway::ClientPort port_;
     std::shared_ptr<gateway::WaitWatch> wait_watch_;
     asio::steady_timer wait_timer_{io_};
+    std::uint64_t looks_out_of_touch_ = 0;
     Inbox taken_;
     asio::steady_timer ticker_{io_};
     std::optional<Instant> next_tick_;

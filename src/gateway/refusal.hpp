@@ -20,10 +20,16 @@ private:
     Status status_;
 };
 
-// Of an input that an earlier module accepted. It may be a repeat of one that was applied, which only its shard knows.
-class OutdatedInput : public Refusal {
+// Of an input that the modules in this box's map do not accept. Only a shard knows whether one of those still runs.
+class UnfitInput : public Refusal {
 public:
     using Refusal::Refusal;
+};
+
+// Of an input that an earlier module accepted. It may be a repeat of one that was applied, which only its shard knows.
+class OutdatedInput : public UnfitInput {
+public:
+    using UnfitInput::UnfitInput;
 };
 
 }  // namespace tandem::gateway

@@ -33,8 +33,9 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
-    Deployer deployer{dispatcher, [this](const change::Any& change, std::function<void(const ChangeResult&)> done) {
-                          control.change(change, back_here<ChangeResult>(std::move(done)));
+    Deployer deployer{dispatcher, [this](const change::Any& change, std::function<void(const ChangeResult&)> done,
+                                         IsWanted is_wanted) {
+                          control.change(change, back_here<ChangeResult>(std::move(done)), std::move(is_wanted));
                       }};
     std::size_t arriving_body_bytes = 0;
     std::size_t listings = 0;

@@ -6,6 +6,7 @@
 
 #include "base/buffer.hpp"
 #include "base/ids.hpp"
+#include "base/wanted.hpp"
 #include "gateway/limits.hpp"
 
 namespace tandem::gateway {
@@ -23,6 +24,9 @@ public:
     [[nodiscard]] virtual bool is_over_limit() const = 0;
     // Replaces the earlier alarm. It may ring a few milliseconds early, together with other connections'.
     virtual void set_alarm(Instant at) = 0;
+    // For a command: true until the client stops sending, the connection closes, or `abandon_commands` is called.
+    virtual IsWanted while_client_waits() = 0;
+    virtual void abandon_commands() = 0;
     virtual void hand_over(std::shared_ptr<Session> next) = 0;
     // Ends the session, sends what is left and closes.
     virtual void finish() = 0;
@@ -45,6 +49,8 @@ public:
     virtual void on_all_sent() {}
     // The map has changed, or the box is out of touch.
     virtual void on_cluster_change() {}
+    // The box has been out of touch for some time, so it may not have heard that the client has left.
+    virtual void on_cut_off() {}
     // A client that has stopped sending is still answered.
     [[nodiscard]] virtual bool owes_answer() const { return false; }
     // Closing it costs a legitimate client at most a reconnection.

@@ -70,6 +70,7 @@ void SocketConnection::on_read(error_code error, std::size_t count) {
     if (std::exchange(is_tls_read_spent_, false)) return read();
     bytes_with_key_ += count;
     input_ended_ = error.failed();
+    if (input_ended_) abandon_commands();
     if (error && (error != asio::error::eof || stage_ == Stage::lingering)) return close();
     if (stage_ != Stage::open) return read();
     input_.append({chunk_.data(), count});
@@ -164,6 +165,16 @@ void SocketConnection::on_timer(error_code error) {
     session_->on_alarm();
 }
 
+IsWanted SocketConnection::while_client_waits() {
+    if (input_ended_) return [] { return false; };
+    if (!watch_) watch_ = std::make_shared<ClientWatch>(socket_.native_handle());
+    return [watch = watch_] { return watch->client_waits(); };
+}
+
+void SocketConnection::abandon_commands() {
+    if (watch_) std::exchange(watch_, nullptr)->end();
+}
+
 void SocketConnection::hand_over(std::shared_ptr<Session> next) {
     end_session();
     session_ = std::move(next);
@@ -172,6 +183,7 @@ void SocketConnection::hand_over(std::shared_ptr<Session> next) {
 void SocketConnection::finish() {
     if (stage_ != Stage::open) return;
     stage_ = Stage::finishing;
+    abandon_commands();
     set_alarm(port_.services().now() + limits::transfer_time);
     output();
 }
@@ -196,6 +208,7 @@ void SocketConnection::on_last_word(error_code error) {
 void SocketConnection::close() {
     if (std::exchange(stage_, Stage::closed) == Stage::closed) return;
     end_session();
+    abandon_commands();
     error_code ignored;
     socket_.close(ignored);
     timer_.cancel();
@@ -208,6 +221,10 @@ void SocketConnection::end_session() {
 
 void SocketConnection::on_cluster_change() {
     if (session_ && stage_ == Stage::open) session_->on_cluster_change();
+}
+
+void SocketConnection::on_cut_off() {
+    if (session_ && stage_ == Stage::open) session_->on_cut_off();
 }
 
 bool SocketConnection::is_idle() const {

@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/stream.hpp>
 
 #include "gateway/client_port.hpp"
+#include "gateway/client_watch.hpp"
 #include "gateway/session.hpp"
 
 namespace tandem::gateway {
@@ -19,12 +20,15 @@ public:
     void flush();
     void close();
     void on_cluster_change();
+    void on_cut_off();
     [[nodiscard]] bool is_idle() const;
 
     Buffer& output() override;
     [[nodiscard]] std::size_t unsent_bytes() const override { return output_.size() + sending_.size(); }
     [[nodiscard]] bool is_over_limit() const override { return over_limit_; }
     void set_alarm(Instant at) override;
+    IsWanted while_client_waits() override;
+    void abandon_commands() override;
     void hand_over(std::shared_ptr<Session> next) override;
     void finish() override;
 
@@ -58,7 +62,8 @@ private:
     boost::asio::steady_timer timer_;
     Instant alarm_;
     std::shared_ptr<Session> session_;
-    std::vector<char> chunk_;  // What a read fills. It grows for a client that sends a lot.
+    std::shared_ptr<ClientWatch> watch_;  // Null until a command needs it.
+    std::vector<char> chunk_;             // What a read fills. It grows for a client that sends a lot.
     Buffer input_;
     Buffer output_;
     Buffer sending_;

@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "base/wire.hpp"
+#include "protocol/cut_requests.hpp"
 
 namespace tandem {
 
@@ -48,7 +49,22 @@ struct Outdated {
 // The gateway sent it before an earlier input of this producer to this process was answered.
 struct Follows {};
 
-using Any = std::variant<Digest, Producer, Key, Outdated, Follows>;
+// The next two are from `protocol_of_true_answers` on.
+
+// The gateway made the message by this module's defaults and enumerators. A shard that runs another answers Modules,
+// unless the input is a repeat or has an Alternative for that module.
+struct ReadBy {
+    ModuleHash module{};
+};
+
+// During a deploy, what the module that is being deployed makes of the same input.
+struct Alternative {
+    ModuleHash module{};
+    ByteView message;  // Empty if it is the same.
+    ByteView problem;  // Empty unless that module refuses it.
+};
+
+using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative>;
 
 }  // namespace input_note
 
@@ -62,6 +78,8 @@ struct InputNotes {
     KeyId key;
     ByteView outdated;
     bool follows = false;
+    std::optional<ModuleHash> read_by;  // Zero if the gateway knows of no code.
+    input_note::Alternative alternative;
 
     void put(Buffer& out) const {
         const auto put_if = [&](bool present, const auto& note) {
@@ -71,6 +89,8 @@ struct InputNotes {
         put_if(!producer.empty() && producer.size() <= longest_listed_producer, input_note::Producer{producer});
         put_if(key != KeyId{}, input_note::Key{key});
         put_if(!outdated.empty(), input_note::Outdated{outdated});
+        put_if(read_by.has_value(), input_note::ReadBy{read_by.value_or(ModuleHash{})});
+        put_if(alternative.module != ModuleHash{}, alternative);
         put_if(follows, input_note::Follows{});
     }
 
@@ -80,6 +100,8 @@ struct InputNotes {
                                     [&](const input_note::Producer& note) { producer = note.name; },
                                     [&](const input_note::Key& note) { key = note.id; },
                                     [&](const input_note::Outdated& note) { outdated = note.problem; },
+                                    [&](const input_note::ReadBy& note) { read_by = note.module; },
+                                    [&](const input_note::Alternative& note) { alternative = note; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

@@ -1,5 +1,6 @@
 // What a gateway asks of a shard's runtime and what it hears back: the payloads of event::Request and output::Answer.
-// Each payload is one frame. Any request may be sent again after a timeout, to the same effect as sending it once.
+// Each payload is one frame. Any request may be sent again after a timeout, and a copy may arrive at any later time.
+// So each one that changes something has a number, a key or a version, or is sent within a Fenced.
 // A *message*, here and below, is a four-byte fingerprint of its type and then its positional body.
 #pragma once
 
@@ -28,6 +29,12 @@ inline ProducerId producer_id(std::string_view name) {
 inline constexpr Duration subscription_lease = std::chrono::seconds(30);
 
 enum class ProcessOrder : std::uint8_t { name, busiest, most_events, most_cpu, most_memory, most_mail };
+
+// A moment in one shard's history of fenced commands.
+struct Fence {
+    std::uint64_t commands = 0;  // How many it had carried out.
+    WallTime time;
+};
 
 namespace request {
 
@@ -165,6 +172,14 @@ struct ReadLog {
 struct Erase {
     ByteView name;
     ProducerId once{};
+};
+
+// From `protocol_of_true_answers` on. It is answered as the command is, or else by a new Fence with nothing done: if it
+// has none, if its fence is old, or if a different command on its subject has come since.
+struct Fenced {
+    std::optional<Fence> fence;
+    wire::Fixed64 subject{};  // A hash of the name of what it changes.
+    ByteView command;         // A frame of this family.
 };
 
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
@@ -337,7 +352,7 @@ struct Erased {
 
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased>;
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -1,10 +1,12 @@
-// The requests and the answer of shared tables, all for shard 0. They belong to the families in requests.hpp.
+// The requests and the answers of shared tables. They belong to the families in requests.hpp.
 #pragma once
 
 #include "base/buffer.hpp"
 
 namespace tandem {
 namespace request {
+
+// The first two are for shard 0.
 
 // Answered by Table.
 struct ReadTable {
@@ -19,6 +21,20 @@ struct SetTable {
     ByteView message;
 };
 
+// The next two copy the tables to a shard that a recovery has set back, from `protocol_of_true_answers` on.
+
+// Answered by the NamedTable that follows this name, or by NotFound.
+struct NextTable {
+    ByteView after;
+};
+
+// Answered by Done. It does nothing unless the shard has an older version, or none.
+struct AdoptTable {
+    ByteView name;
+    std::uint64_t version = 0;
+    ByteView message;
+};
+
 }  // namespace request
 
 namespace answer {
@@ -26,6 +42,10 @@ namespace answer {
 struct Table {
     std::uint64_t version = 0;  // Zero if it has never been set.
     ByteView message;
+};
+
+struct NamedTable {
+    request::AdoptTable table;
 };
 
 }  // namespace answer

@@ -27,7 +27,9 @@ public:
     }
 
     // What the box will not take is dropped.
-    void send(std::string_view bytes) const { ::send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL); }
+    void send(std::string_view bytes, int flags = 0) const {
+        ::send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | flags);
+    }
     void stop_sending() const { ::shutdown(fd_.get(), SHUT_WR); }
 
     [[nodiscard]] bool has_something_to_read() const {

@@ -165,6 +165,11 @@ Refusal make(Map& map, const change::Purge& purge) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::CaughtUp& caught_up) {
+    if (std::erase(map.later.set_back, caught_up.shard) == 0) return "that shard is not waiting to catch up";
+    return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> apply_change(Map& map, const change::Any& change) {

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/wanted.hpp"
 #include "cluster/map/map.hpp"
 
 namespace tandem {
@@ -70,8 +71,13 @@ struct Purge {
     std::vector<Erasure> erasures;
 };
 
+// Lets a shard that was set back serve again. From `protocol_of_true_answers` on.
+struct CaughtUp {
+    SetBack shard;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge>;
+                         SplitShards, Upgrade, Purge, CaughtUp>;
 
 }  // namespace change
 

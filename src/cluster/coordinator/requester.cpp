@@ -11,11 +11,11 @@ constexpr const char* unsaved = "unknown: the change is made, but too few disks 
 
 }  // namespace
 
-std::uint64_t Requester::request(const change::Any& change, Instant now) {
+std::uint64_t Requester::request(const change::Any& change, Instant now, IsWanted is_wanted) {
     Buffer bytes;
     std::visit([&](const auto& wanted) { wire::put_frame<change::Any>(bytes, wanted); }, change);
     const std::uint64_t id = mix(config_.incarnation, ++count_);
-    pending_[id] = {.change = std::string(bytes.view()), .began = now};
+    pending_[id] = {.change = std::string(bytes.view()), .is_wanted = std::move(is_wanted), .began = now};
     return id;
 }
 
@@ -43,6 +43,8 @@ void Requester::tick(const std::vector<BoxId>& council, const std::vector<BoxId>
             shell_.on_change_done(id, std::nullopt);
         } else if (now - pending.began > patience) {
             shell_.on_change_done(id, pending.made_in ? unsaved : unmade);
+        } else if (!pending.made_in && !pending.is_wanted()) {
+            shell_.on_change_done(id, std::string("unknown: ") + no_longer_wanted);
         } else {
             if (!pending.made_in) repeat(id, pending, council, now);
             ++entry;

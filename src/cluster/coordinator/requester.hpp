@@ -1,5 +1,6 @@
 // Carries an operator's changes to the council, and repeats each until the map shows it or it is refused.
 // It confirms a change only once that map is saved, so that a blackout cannot take it back.
+// A request is good for one version of the map, and is renewed for the next only while the operator still waits.
 #pragma once
 
 #include <map>
@@ -13,7 +14,7 @@ public:
     Requester(const AgentConfig& config, const MapHolder& maps, Post& post, AgentShell& shell)
         : config_(config), maps_(maps), post_(post), shell_(shell) {}
 
-    std::uint64_t request(const change::Any& change, Instant now);
+    std::uint64_t request(const change::Any& change, Instant now, IsWanted is_wanted);
     void on_refusal(const agent_frame::RefuseChange& refusal);
     void on_new_map(const Map* before, const Map& map, Instant now);
     void tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now);
@@ -21,6 +22,7 @@ public:
 private:
     struct Pending {
         std::string change;
+        IsWanted is_wanted;
         Instant began;
         Instant sent = long_ago;
         std::uint64_t map_version = 0;

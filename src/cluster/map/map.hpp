@@ -73,8 +73,17 @@ struct Token {
     friend bool operator==(const Token&, const Token&) = default;
 };
 
+// A shard that a recovery has set back, perhaps to nothing. It takes no input and no message until a gateway has given
+// it the cluster's module, consumers and tables.
+struct SetBack {
+    ShardId shard = 0;
+    std::uint64_t since = 0;  // A version of the map.
+    friend bool operator==(const SetBack&, const SetBack&) = default;
+};
+
 // What protocol 8 added. A coordinator of 0.5.0 would drop it, so it keeps its defaults until the upgrade.
 struct LaterMap {
+    std::vector<SetBack> set_back;
     friend bool operator==(const LaterMap&, const LaterMap&) = default;
 };
 
@@ -114,6 +123,9 @@ struct Map {
     }
     [[nodiscard]] Layout layout() const { return Layout(first_shard_count(), splits); }
     [[nodiscard]] std::size_t members_per_shard() const { return copies_per_shard + spares; }
+    [[nodiscard]] bool is_set_back(ShardId shard) const {
+        return std::ranges::count(later.set_back, shard, &SetBack::shard) != 0;
+    }
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;
 };

@@ -20,7 +20,7 @@ void BinaryConsumers::take(const Token& token, const from_client::PutConsumer& f
     ConsumerSpec spec{checked_consumer_name(frame.consumer), std::string(frame.prefix),
                       std::vector<std::string>(frame.types.begin(), frame.types.end())};
     check_filter(services_, token, spec);
-    put_consumer(services_, std::move(spec), answering(frame.id, std::move(outlet)));
+    put_consumer(services_, std::move(spec), outlet_.while_client_waits(), answering(frame.id, std::move(outlet)));
 }
 
 void BinaryConsumers::take(const Token& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet) {

@@ -18,6 +18,7 @@ public:
         virtual void send_frame(const to_client::Any& frame) = 0;
         virtual void refuse(CallId id, const Refusal& refusal) = 0;
         virtual void describe_type_of(ByteView message) = 0;
+        virtual IsWanted while_client_waits() = 0;
         // If so, `resume` is to be called once it is not.
         virtual bool note_if_full() = 0;
     };

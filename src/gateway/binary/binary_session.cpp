@@ -289,11 +289,16 @@ private:
             pass_on(input, message_to_log(input), {});
         } catch (const OutdatedInput& refusal) {
             pass_on(input, {}, {.outdated = refusal.what()});
+        } catch (const UnfitInput& refusal) {
+            if (!services_.catalog.shards_check_module()) throw;
+            pass_on(input, {}, {.outdated = refusal.what()});
         }
     }
 
     void pass_on(const from_client::Input& input, ByteView message, InputNotes notes) {
         if (message.data() != input.message.data()) notes.digest = digest_from(hash64(input.message));
+        // A message that is logged as it came means the same to every module.
+        if (!input.message.empty() && message.data() != input.message.data()) services_.catalog.note_modules(notes);
         if (input.seq == 1) notes.producer = producer_name_;
         const request::Input request{input.to, *producer_, input.seq, message};
         if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
@@ -364,6 +369,8 @@ private:
     }
 
     void refuse(CallId id, const Refusal& refusal) override { fail(id, fault_of(refusal), refusal.what()); }
+
+    IsWanted while_client_waits() override { return connection().while_client_waits(); }
 
     [[nodiscard]] bool is_in_use() const {
         return !subscriptions_.empty() || !consumers_.empty() || services_.now() < last_used_ + std::chrono::seconds(1);

@@ -52,11 +52,19 @@ private:
             [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); });
     }
 
-    void change_map(const change::Any& change, void (Rollout::*next)(const ChangeResult&)) {
-        deployer_.change_map_(change, [self = shared_from_this(), next](const auto& result) { (*self.*next)(result); });
+    void change_map(const change::Any& change, void (Rollout::*next)(const ChangeResult&), const IsWanted& is_wanted) {
+        deployer_.change_map_(
+            change, [self = shared_from_this(), next](const auto& result) { (*self.*next)(result); }, is_wanted);
+    }
+
+    [[nodiscard]] bool is_outdated() const {
+        if (!order_.assumes || running_.size() != 1) return false;
+        const std::string running = name_of_module(*running_.begin());
+        return running != order_.assumes->current && running != order_.assumes->deploying;
     }
 
     void on_checked(std::size_t silent) {
+        if (is_outdated()) return done_({Kind::outdated, "this box has not yet heard of the latest deploy: try again"});
         if (refusal_) return done_({Kind::refused, *refusal_});
         if (silent > 0) {
             return done_({Kind::unknown,
@@ -67,7 +75,7 @@ private:
         if (order_.only_check) return done_({});
         // Shards that differ are in the middle of a deploy, which this one may only join.
         const std::string replaces = running_.size() == 1 ? name_of_module(*running_.begin()) : order_.module;
-        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun);
+        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun, order_.is_wanted);
     }
 
     void on_begun(const ChangeResult& begun) {
@@ -86,7 +94,7 @@ private:
 
     void on_switched(std::size_t silent) {
         if (refusal_ || silent > 0) return leave_unfinished(silent);
-        change_map(change::EndDeploy{order_.module, version_}, &Rollout::on_ended);
+        change_map(change::EndDeploy{order_.module, version_}, &Rollout::on_ended, always_wanted);
     }
 
     // A refusal means that another gateway has ended the same deploy first.

@@ -19,6 +19,9 @@ struct DeployOrder {
     std::string module;  // Some box must have its file.
     std::vector<std::string> drops;
     bool only_check = false;
+    IsWanted is_wanted = always_wanted;
+    // What the gateway's map said when the order was worked out. The order is void if the shards have moved on.
+    std::optional<Modules> assumes;
 };
 
 struct DeployResult {
@@ -26,6 +29,7 @@ struct DeployResult {
         done,
         refused,   // The module does not fit the data. Nothing changed.
         conflict,  // With another deploy. Nothing changed.
+        outdated,  // The shards run neither of the modules that the order assumes. Nothing changed.
         unknown,   // Shards or the map did not answer. Ordering it again is safe.
     };
     Kind kind = Kind::done;
@@ -34,7 +38,8 @@ struct DeployResult {
 
 class Deployer {
 public:
-    using ChangeMap = std::function<void(const change::Any& change, std::function<void(const ChangeResult&)> done)>;
+    using ChangeMap = std::function<void(const change::Any& change, std::function<void(const ChangeResult&)> done,
+                                         IsWanted is_wanted)>;
     using Done = std::function<void(const DeployResult&)>;
 
     // It must outlive its deploys' calls and changes, or those must never end.

@@ -9,8 +9,13 @@ constexpr Duration patience = std::chrono::seconds(20);
 
 class TableSetter final : public Caller, public std::enable_shared_from_this<TableSetter> {
 public:
-    TableSetter(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done)
-        : calls_(calls), name_(std::move(name)), message_(std::move(message)), done_(std::move(done)) {}
+    TableSetter(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done,
+                IsWanted is_wanted)
+        : calls_(calls),
+          name_(std::move(name)),
+          message_(std::move(message)),
+          done_(std::move(done)),
+          is_wanted_(std::move(is_wanted)) {}
 
     void ask() {
         const request::Any request = step_ == Step::begin ? request::Any(request::SetTable{name_, version_, message_})
@@ -38,6 +43,7 @@ private:
 
     void on_settled(const answer::Table& table) {
         if (step_ == Step::await_end) return done_({.version = version_});
+        if (!is_wanted_()) return done_({Kind::unknown, no_longer_wanted});
         version_ = table.version + 1;
         go_on(Step::begin);
     }
@@ -56,6 +62,7 @@ private:
     std::string name_;
     std::string message_;
     std::function<void(const TableResult&)> done_;
+    IsWanted is_wanted_;
     Instant gives_up_at_ = calls_.now() + patience;
     Step step_ = Step::await_turn;
     std::uint64_t version_ = 0;
@@ -63,8 +70,10 @@ private:
 
 }  // namespace
 
-void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done) {
-    std::make_shared<TableSetter>(calls, std::move(name), std::move(message), std::move(done))->ask();
+void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done,
+               IsWanted is_wanted) {
+    std::make_shared<TableSetter>(calls, std::move(name), std::move(message), std::move(done), std::move(is_wanted))
+        ->ask();
 }
 
 }  // namespace tandem::gateway

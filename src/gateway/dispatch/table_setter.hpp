@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/wanted.hpp"
 #include "gateway/dispatch/calls.hpp"
 
 namespace tandem::gateway {
@@ -16,6 +17,7 @@ struct TableResult {
 };
 
 // `message` must be a sound value of the table's type.
-void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done);
+void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done,
+               IsWanted is_wanted = always_wanted);
 
 }  // namespace tandem::gateway

@@ -22,7 +22,8 @@ void make_change(const Exchange& exchange, change::Any change, std::function<jso
         const bool refused = result.kind == ChangeResult::Kind::refused;
         reply.problem(refused ? Status::conflict : Status::service_unavailable, result.detail);
     };
-    services.control.change(std::move(change), services.back_here<ChangeResult>(std::move(on_result)));
+    services.control.change(std::move(change), services.back_here<ChangeResult>(std::move(on_result)),
+                            exchange.reply.while_awaited());
 }
 
 void make_change(const Exchange& exchange, change::Any change, const char* done) {

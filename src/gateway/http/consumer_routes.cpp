@@ -57,8 +57,8 @@ void create_consumer(Exchange& exchange) {
     read_json_fields(exchange.body,
                      {{"prefix", &spec.prefix}, {"types", &spec.types, false}, {"quota_bytes", &quota, false}});
     if (!quota.text.empty()) spec.quota_bytes = quota_in(quota.text);
-    check_filter(exchange.services, exchange.token, spec);
-    put_consumer(exchange.services, std::move(spec), replying(exchange, "saved"));
+    if (!exchange.passes([&] { check_filter(exchange.services, exchange.token, spec); })) return;
+    put_consumer(exchange.services, std::move(spec), exchange.reply.while_awaited(), replying(exchange, "saved"));
 }
 
 void post_acknowledgement(Exchange& exchange) {
@@ -69,7 +69,8 @@ void post_acknowledgement(Exchange& exchange) {
 }
 
 void remove_consumer(Exchange& exchange) {
-    delete_consumer(exchange.services, exchange.token, name_in(exchange), replying(exchange, "deleted"));
+    delete_consumer(exchange.services, exchange.token, name_in(exchange), exchange.reply.while_awaited(),
+                    replying(exchange, "deleted"));
 }
 
 void list_consumers(Exchange& exchange) {

@@ -86,18 +86,21 @@ public:
 private:
     void start() override {
         is_put_ = true;
-        put_consumer(services(), spec_, [self = shared_from_this()](const std::optional<Refusal>& refusal) {
-            if (!self->attached() || self->has_ended()) return;
-            if (!refusal) return self->ConsumerStream::start();
-            if (refusal->status() != Status::conflict) return self->end("a shard did not answer");
-            self->refuse(Refusal(refusal->what(), Status::too_many_requests));
-        });
+        put_consumer(services(), spec_, always_wanted,
+                     [self = shared_from_this()](const std::optional<Refusal>& refusal) {
+                         if (!self->attached() || self->has_ended()) return;
+                         if (!refusal) return self->ConsumerStream::start();
+                         if (refusal->status() != Status::conflict) return self->end("a shard did not answer");
+                         self->refuse(Refusal(refusal->what(), Status::too_many_requests));
+                     });
     }
 
     // A shard that misses this drops the consumer when its lease ends.
     void on_detach() override {
         ConsumerStream::on_detach();
-        if (is_put_) delete_consumer(services(), token(), spec_.name, [](const std::optional<Refusal>& /*any*/) {});
+        if (is_put_)
+            delete_consumer(services(), token(), spec_.name, always_wanted,
+                            [](const std::optional<Refusal>& /*any*/) {});
     }
 
     void append_id_line(Bookmark /*bookmark*/) override {}
@@ -125,7 +128,7 @@ void get_outputs(Exchange& exchange) {
                       .is_transient = true};
     const std::string types = exchange.target.text("types").value_or("");
     for (std::string_view left = types; !left.empty();) spec.types.emplace_back(take_until(left, ','));
-    check_filter(exchange.services, exchange.token, spec);
+    if (!exchange.passes([&] { check_filter(exchange.services, exchange.token, spec); })) return;
     require_room_for_reader(exchange.services);
     EventStream::open<PrefixStream>(exchange, spec);
 }

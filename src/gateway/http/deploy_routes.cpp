@@ -16,11 +16,12 @@ namespace {
 
 namespace json = boost::json;
 
-DeployOrder order_in(const Target& target) {
+DeployOrder order_in(const Exchange& exchange) {
+    const Target& target = exchange.target;
     constexpr std::size_t most_drop_bytes = 4096;  // They go into the map.
     const std::string drops = target.text("drop").value_or("");
     if (drops.size() > most_drop_bytes) throw Refusal(fmt::format("drop: at most {} bytes", most_drop_bytes));
-    DeployOrder order{.only_check = target.flag("check").value_or(false)};
+    DeployOrder order{.only_check = target.flag("check").value_or(false), .is_wanted = exchange.reply.while_awaited()};
     if (!drops.empty()) boost::split(order.drops, drops, [](char letter) { return letter == ','; });
     return order;
 }
@@ -50,6 +51,8 @@ DeployResult check_enums(const StoredModule& running, const StoredModule& next, 
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next) {
     order.module = next->name;
     const Modules& modules = services.map().modules;
+    // Deploying the current module again assumes nothing, and is how shards that run another are mended.
+    if (next->name != modules.current) order.assumes = modules;
     const StoredModulePtr running =
         services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
     std::vector<std::string> changes;
@@ -59,7 +62,9 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
                                {"module", next->name},
                                {"shards", services.calls().shard_count()},
                                {"changes", json::value_from(changes)}};
-    const auto answer = [reply, success](const DeployResult& result) {
+    const auto answer = [&services, reply, success, began = modules.began](const DeployResult& result) {
+        if (result.kind == DeployResult::Kind::outdated && services.map().modules.began != began)
+            return reply.problem(Status::conflict, "another deploy came in between; try again");
         if (result.kind == DeployResult::Kind::done) return reply.json(json::serialize(success));
         reply.problem(status_of(result.kind), result.detail);
     };
@@ -75,8 +80,7 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
 
 void post_deploy(Exchange& exchange) {
     Services& services = exchange.services;
-    const auto on_upload = [&services, reply = exchange.reply,
-                            order = order_in(exchange.target)](const UploadResult& upload) {
+    const auto on_upload = [&services, reply = exchange.reply, order = order_in(exchange)](const UploadResult& upload) {
         if (upload.module) return deploy(services, reply, order, upload.module);
         const bool refused = upload.kind == ChangeResult::Kind::refused;
         reply.problem(refused ? Status::bad_request : Status::service_unavailable, upload.detail);
@@ -98,7 +102,7 @@ void post_rollback(Exchange& exchange) {
     }
     const StoredModulePtr module = exchange.services.control.module(name);
     if (!module) throw Refusal(fmt::format("this box lacks the module {}", name), Status::service_unavailable);
-    deploy(exchange.services, exchange.reply, order_in(exchange.target), module);
+    deploy(exchange.services, exchange.reply, order_in(exchange), module);
 }
 
 }  // namespace tandem::gateway

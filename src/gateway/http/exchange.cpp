@@ -89,4 +89,27 @@ std::shared_ptr<Caller> caller_for(Reply reply, std::function<void(const answer:
     return std::make_shared<ReplyingCaller>(std::move(reply), std::move(on_answer));
 }
 
+void if_still_running(Services& services, const schema::Schema* schema, const Reply& reply,
+                      std::function<void()> go_on) {
+    const auto on_answer = [&services, schema, reply, go_on = std::move(go_on)](const answer::Any& answer) {
+        const auto* const modules = std::get_if<answer::Modules>(&answer);
+        if (modules == nullptr) return reply.failure(Failure::unknown);
+        if (schema == nullptr ? modules->current == ModuleHash{} : services.catalog.find(modules->current) == schema)
+            return go_on();
+        reply.problem(Status::service_unavailable, "a deploy is under way, or has only just ended: try again");
+    };
+    services.calls().call(0, request::WhichModules{}, caller_for(reply, on_answer));
+}
+
+bool Exchange::passes(const std::function<void()>& check) const try {
+    check();
+    return true;
+} catch (const Refusal& refusal) {
+    if (refusal.status() == Status::forbidden) throw;
+    ++services.figures->refusals;
+    if_still_running(services, services.catalog.current(), reply,
+                     [reply = reply, refusal] { reply.problem(refusal.status(), refusal.what()); });
+    return false;
+}
+
 }  // namespace tandem::gateway

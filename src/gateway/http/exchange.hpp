@@ -33,6 +33,7 @@ public:
 
     virtual void respond(const Response& response) = 0;
     virtual Takeover take_over() = 0;
+    virtual IsWanted while_client_waits() = 0;
 };
 
 // Answers one request, now or later, exactly once. If the client has gone, answering does nothing.
@@ -51,7 +52,8 @@ public:
     void problem(Status status, std::string_view detail, std::string_view members = {},
                  std::string_view headers = {}) const;
     void failure(Failure failure) const;
-    // Only from within the handler.
+    // These two only from within the handler.
+    [[nodiscard]] IsWanted while_awaited() const { return responder_.lock()->while_client_waits(); }
     [[nodiscard]] Takeover take_over() const { return responder_.lock()->take_over(); }
 
 private:
@@ -74,6 +76,8 @@ struct Exchange {
     [[nodiscard]] std::string process() const;
     // The `prefix` parameter, narrowed to the token's own. Throws a Refusal if the token does not reach it.
     [[nodiscard]] std::string prefix() const;
+    // Runs a check against the current module. If that throws a Refusal, it answers the client and returns false.
+    [[nodiscard]] bool passes(const std::function<void()>& check) const;
     // Asks the process's shard, and answers the client itself if that fails.
     void ask(std::string_view process, const request::Any& request,
              std::function<void(const answer::Any&)> on_answer) const;
@@ -81,5 +85,10 @@ struct Exchange {
 
 // A caller for one call, whose failure is the reply.
 std::shared_ptr<Caller> caller_for(Reply reply, std::function<void(const answer::Any&)> on_answer);
+
+// Calls `go_on` if shard 0 runs the module with that schema, or has no code if it is null. Otherwise the reply is 503.
+// A deploy may return before this box hears of it, so nothing that a schema says is final without this.
+void if_still_running(Services& services, const schema::Schema* schema, const Reply& reply,
+                      std::function<void()> go_on);
 
 }  // namespace tandem::gateway

@@ -57,6 +57,16 @@ public:
         if (stage_ == Stage::answered) stage_ = Stage::idle;
     }
 
+    void on_cluster_change() override {
+        if (owes_answer() && services_.access.is_revoked(token_)) connection().abandon_commands();
+    }
+
+    void on_cut_off() override {
+        if (owes_answer() && !route_->works_out_of_touch) connection().abandon_commands();
+    }
+
+    IsWanted while_client_waits() override { return connection().while_client_waits(); }
+
     [[nodiscard]] bool owes_answer() const override { return stage_ == Stage::answering; }
     // Whatever it does, a client that has shown no token must not keep out one that has.
     [[nodiscard]] bool is_idle() const override {
@@ -81,6 +91,7 @@ public:
         if (parser_->get().method() != http::verb::head) out.append(response.body);
 
         stage_ = Stage::answered;
+        connection().abandon_commands();
         release_body();
         if (!keep_alive) return connection().finish();
         connection().set_alarm(services_.now() + limits::idle_time);

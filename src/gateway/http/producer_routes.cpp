@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
@@ -165,9 +166,10 @@ void get_producer(Exchange& exchange) {
 }
 
 void forget_producer(Exchange& exchange) {
-    Calls& calls = exchange.services.calls();
-    ask_shards(
-        calls, every_shard(calls), request::ForgetProducer{producer_in_path(exchange)},
+    const ProducerId producer = producer_in_path(exchange);
+    command_shards(
+        exchange.services.calls(), exchange.services.map().protocol,
+        {request::ForgetProducer{producer}, producer, exchange.reply.while_awaited()},
         [](ShardId /*shard*/, const answer::Any& /*done*/) {},
         [reply = exchange.reply](const std::vector<ShardId>& silent) {
             if (!silent.empty()) return reply.failure(Failure::unknown);

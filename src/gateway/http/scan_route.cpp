@@ -174,7 +174,8 @@ void get_states(Exchange& exchange) {
         boost::split(contents.fields, listed, [](char letter) { return letter == ','; });
     }
     for (const std::string& field : contents.fields) {
-        require_field(exchange.services.catalog.current(), contents.prefix, field);
+        if (!exchange.passes([&] { require_field(exchange.services.catalog.current(), contents.prefix, field); }))
+            return;
     }
     std::make_shared<Scan>(exchange.reply.take_over(), exchange)->start(contents);
 }

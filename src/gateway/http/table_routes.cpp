@@ -40,24 +40,32 @@ schema::Problem describe(const schema::Schema& schema, const schema::Table& tabl
 
 void put_table(Exchange& exchange) {
     Services& services = exchange.services;
+    if (!exchange.passes([&] { table_in(exchange); })) return;
     const schema::Table& table = table_in(exchange);
     if (!services.map().modules.deploying.empty())
         throw Refusal("a deploy is under way; try again when it has ended", Status::service_unavailable);
     services.offload([&services, &table, &schema = *services.catalog.current(), reply = exchange.reply,
-                      json = std::move(exchange.body)] {
+                      is_wanted = exchange.reply.while_awaited(), json = std::move(exchange.body)] {
         Buffer converted;
         schema::Problem problem = message_from_json(schema, table.value, json, converted);
         if (converted.size() > limits::message_bytes + schema::fingerprint_size)
             problem = fmt::format("a table of {} bytes is over the limit of 1 MiB", converted.size());
-        services.post([&services, &table, reply, problem, message = std::string(converted.view())] {
+        const auto set = [&services, &table, &schema, reply, is_wanted, problem,
+                          message = std::string(converted.view())] {
             if (problem) return reply.problem(Status::bad_request, *problem);
-            set_table(services.calls(), table.name, message, [reply](const auto& result) { report(reply, result); });
-        });
+            const auto on_end = [&services, &schema, reply](const TableResult& result) {
+                if (result.kind != TableResult::Kind::refused) return report(reply, result);
+                if_still_running(services, &schema, reply, [reply, result] { report(reply, result); });
+            };
+            set_table(services.calls(), table.name, message, on_end, is_wanted);
+        };
+        services.post([&services, &schema, reply, set] { if_still_running(services, &schema, reply, set); });
     });
 }
 
 void get_table(Exchange& exchange) {
     Services& services = exchange.services;
+    if (!exchange.passes([&] { table_in(exchange); })) return;
     const schema::Table& table = table_in(exchange);
     const auto on_answer = [&services, &table, &schema = *services.catalog.current(),
                             reply = exchange.reply](const answer::Any& answer) {

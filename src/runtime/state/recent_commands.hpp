@@ -1,0 +1,52 @@
+// The latest fenced commands that a shard has carried out. They show whether one that arrives has been overtaken.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "protocol/requests.hpp"
+
+namespace tandem::runtime {
+
+struct RecentCommands {
+    enum class Verdict : std::uint8_t {
+        is_new,
+        is_repeat,  // The same command, and no other on its subject, has been carried out since its fence.
+        is_late,
+    };
+    struct Command {
+        wire::Fixed64 subject{};
+        wire::Fixed64 digest{};
+        friend bool operator==(const Command&, const Command&) = default;
+    };
+
+    static constexpr std::size_t most_kept = 256;
+    static constexpr Duration fence_life = std::chrono::seconds(10);  // No gateway waits longer for the answer.
+
+    std::uint64_t count = 0;
+    std::vector<Command> latest;  // Oldest first.
+
+    // Remembers the command if it is new.
+    Verdict take(const request::Fenced& fenced, WallTime now) {
+        if (!fenced.fence || now - fence_life > fenced.fence->time || fenced.fence->commands > count ||
+            count - fenced.fence->commands > latest.size()) {
+            return Verdict::is_late;
+        }
+        const Command command{fenced.subject, wire::Fixed64{hash64(fenced.command)}};
+        Verdict verdict = Verdict::is_new;
+        for (const Command& since : std::span(latest).last(count - fenced.fence->commands)) {
+            if (since.subject != command.subject) continue;
+            if (since != command) return Verdict::is_late;
+            verdict = Verdict::is_repeat;
+        }
+        if (verdict == Verdict::is_repeat) return verdict;
+        if (latest.size() == most_kept) latest.erase(latest.begin());
+        latest.push_back(command);
+        ++count;
+        return verdict;
+    }
+
+    friend bool operator==(const RecentCommands&, const RecentCommands&) = default;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,65 @@
+// Commands whose callers have given up, or that were worked out from an old map.
+#include "gateway/dispatch/commands.hpp"
+
+#include <gmock/gmock.h>
+
+#include "gateway/dispatch/deployer.hpp"
+#include "gateway/dispatch/table_setter.hpp"
+#include "rig.hpp"
+
+namespace tandem {
+namespace {
+
+using testing::IsEmpty;
+
+struct Commands : testing::Test, Rig {
+    void forget(Protocol protocol) {
+        gateway::command_shards(
+            dispatcher.calls(), protocol, {request::ForgetProducer{}, {}, is_wanted}, [](ShardId, const auto&) {},
+            [this](const auto& silent) { outcome = silent.empty() ? "done" : "unknown"; });
+    }
+
+    bool caller_waits = true;
+    IsWanted is_wanted = [this] { return caller_waits; };
+    std::string outcome;
+};
+
+TEST_F(Commands, AreNotGivenOnceTheirCallerHasLeft) {
+    caller_waits = false;
+    forget(newest_protocol);
+    answer(sent().at(0).id, Fence{3});
+    EXPECT_THAT(sent(), IsEmpty());
+    EXPECT_EQ(outcome, "unknown");
+}
+
+TEST_F(Commands, UseNoNewFrameBeforeTheUpgrade) {
+    forget(protocol_of_true_answers - 1);
+    const SentRequest first = sent().at(0);
+    EXPECT_TRUE(first.is<request::WhichModules>());
+    answer(first.id, answer::Modules{});
+    EXPECT_TRUE(sent().at(0).is<request::ForgetProducer>());
+}
+
+TEST_F(Commands, ATableThatWasOvertakenIsNotSetAgainForACallerWhoHasLeft) {
+    gateway::set_table(
+        dispatcher.calls(), "prices", "310", [&](const auto& result) { outcome = result.detail; }, is_wanted);
+    answer(sent().at(0).id, answer::Table{0});
+    caller_waits = false;
+    answer(sent().at(0).id, answer::NotFound{});
+    answer(sent().at(0).id, answer::Table{2});
+    EXPECT_THAT(sent(), IsEmpty());
+    EXPECT_EQ(outcome, no_longer_wanted);
+}
+
+TEST_F(Commands, ARollbackIsNotBegunFromAMapThatMissedADeploy) {
+    Deployer deployer(dispatcher, [](const auto&... /*change*/) { ADD_FAILURE() << "the rollback began"; });
+    DeployResult result;
+    const std::string first = name_of_module(ModuleHash{1});
+    deployer.deploy({.module = first, .assumes = Modules{.current = name_of_module(ModuleHash{2}), .previous = first}},
+                    [&](const DeployResult& ended) { result = ended; });
+    answer(sent().at(0).id, answer::Modules{ModuleHash{3}});
+    EXPECT_EQ(result.kind, DeployResult::Kind::outdated);
+}
+
+}  // namespace
+}  // namespace tandem
