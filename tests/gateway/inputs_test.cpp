@@ -37,6 +37,24 @@ TEST_F(Inputs, CountOnceWhicheverBoxTakesThem) {
     EXPECT_EQ(add(1, "{}").json().at("status"), "saved");
 }
 
+TEST_F(Inputs, ABlankUsesUpANumberAndAppliesNothing) {
+    const auto post = [&](const std::string& text) {
+        rest::Response answer;
+        EXPECT_TRUE(support::eventually([&] {
+            answer = call("POST", "/v1/inputs", text);
+            return answer.ok() && answer.json().at("status") != "unknown";
+        }));
+        return answer.body;
+    };
+    const auto is_taken = testing::AnyOf(HasSubstr("saved"), HasSubstr("duplicate"));
+    EXPECT_THAT(post(R"({"to":"tally/a","producer":"p","seq":1,"blank":true,"type":"Add"})"), HasSubstr("no type"));
+    EXPECT_THAT(post(R"({"to":"tally/a","producer":"p","seq":1})"), HasSubstr("type: missing"));
+    EXPECT_THAT(post(R"({"to":"tally","producer":"p","seq":1,"blank":true})"), HasSubstr("type/key"));
+    EXPECT_THAT(post(R"({"to":"tally/a","producer":"p","seq":1,"blank":true})"), is_taken);
+    EXPECT_THAT(post(line("a", 1)), HasSubstr("reused"));
+    EXPECT_THAT(post(line("a", 2)), is_taken);
+}
+
 TEST_F(Inputs, ANumberUsedForAnotherInputIsRefused) {
     const auto batch = [&](std::string_view key, std::vector<int> amounts) {
         std::string lines;

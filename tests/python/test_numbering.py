@@ -9,24 +9,32 @@ from tandem._numbering import Answer, Input, Numbering
 
 
 class Process:
+    """A Fickle input is refused the first time that it is next, and then valid, as if a deploy had come between."""
+
     def __init__(self) -> None:
-        self.next: dict[str, int] = {}
+        self.lines: dict[str, list[Any]] = {}
+        self.refused: set[int] = set()
         self.applied: list[int] = []
 
     def take(self, text: bytes) -> Answer:
         line = json.loads(text)
-        expected = self.next.get(line["producer"], 1)
-        if line["type"] == "Invalid":
+        kind, used = line.get("type"), self.lines.setdefault(line["producer"], [])
+        is_repeat = line["seq"] <= len(used)
+        if kind == "Invalid":
             return {"status": "refused", "detail": "invalid"}
-        if line["seq"] > expected:
-            return {"status": "gap", "expected": expected}
-        self.next[line["producer"]] = max(expected, line["seq"] + 1)
-        if line["type"] == "Unwelcome":
+        if line["seq"] > len(used) + 1:
+            return {"status": "gap", "expected": len(used) + 1}
+        if is_repeat and used[line["seq"] - 1] != line:
+            return {"status": "refused", "reused": True, "detail": "reused"}
+        if kind == "Fickle" and line["body"] not in self.refused:
+            self.refused.add(line["body"])
+            return {"status": "refused", "detail": "not yet"}
+        used += [line] * (not is_repeat)
+        if kind == "Unwelcome":
             return {"status": "refused", "by_handler": True, "detail": "unwelcome"}
-        if line["seq"] < expected:
-            return {"status": "duplicate"}
-        self.applied.append(line["body"])
-        return {"status": "saved"}
+        if kind and not is_repeat:
+            self.applied.append(line["body"])
+        return {"status": "duplicate" if is_repeat else "saved"}
 
 
 class Outcomes(dict[int, str]):
@@ -47,12 +55,13 @@ class Numbers(unittest.TestCase):
         gives_up = seed % 2 == 0
         process, outcomes, numbering = Process(), Outcomes(), Numbering("a/b", "first")
         late: list[list[bytes]] = []
-        valid = []
+        valid, fickle = [], []
         added = 0
         while added < 60 or numbering.queue:
             for _ in range(dice.randrange(4) if added < 60 else 0):
-                kind = dice.choices(("Valid", "Invalid", "Unwelcome"), (15, 3, 2))[0]
+                kind = dice.choices(("Valid", "Invalid", "Unwelcome", "Fickle"), (15, 3, 2, 2))[0]
                 valid += [added] * (kind == "Valid")
+                fickle += [added] * (kind == "Fickle")
                 numbering.add(Input(f'"type":"{kind}","body":{added}}}'.encode(), outcomes, added))
                 added += 1
             if late and dice.random() < 0.3:
@@ -63,6 +72,8 @@ class Numbers(unittest.TestCase):
             lines, _ = numbering.take(dice.randint(1, 6), 1000)
             is_late = [dice.random() < 0.25 for _ in lines] if dice.random() < 0.7 else [True] * len(lines)
             late.append([line for line, held in zip(lines, is_late) if held])
+            if dice.random() < 0.1:  # A copy that the client knows nothing of.
+                late.append(lines)
             numbering.settle([{"status": "unknown"} if held else process.take(line)
                               for line, held in zip(lines, is_late)])
             if gives_up and dice.random() < 0.05:
@@ -71,13 +82,23 @@ class Numbers(unittest.TestCase):
             process.take(line)
 
         self.assertEqual(len(outcomes), added)
-        self.assertEqual(len(set(process.applied)), len(process.applied))
+        self.assertEqual(process.applied, sorted(set(process.applied)))
         certain = [place for place in process.applied if outcomes[place] != "unknown"]
         self.assertEqual(certain, sorted(place for place in outcomes if outcomes[place] == "saved"))
         if not gives_up:
-            self.assertEqual(process.applied, valid)
+            self.assertEqual([place for place in process.applied if place not in fickle], valid)
+            self.assertNotIn("unknown", outcomes.values())
+            self.assertEqual(list(process.lines), ["first"])
 
     def test_each_input_is_applied_once_and_in_order(self) -> None:
         for seed in range(2000):
             with self.subTest(seed=seed):
                 self.play(seed)
+
+    def test_an_input_whose_blank_is_refused_too_ends_with_its_own_refusal(self) -> None:
+        outcomes, numbering = Outcomes(), Numbering("a/b", "first")
+        numbering.add(Input(b'"type":"Valid","body":0}', outcomes, 0))
+        for _ in range(2):
+            numbering.take(1, 1000)
+            self.assertTrue(numbering.settle([{"status": "refused", "detail": "out of the token's reach"}]))
+        self.assertEqual(outcomes, {0: "refused"})

@@ -8,6 +8,9 @@ import { seeded } from "./seeded.js";
 class World {
     readonly numbering = new Numbering("tally/a", "first");
     readonly latest = new Map<string, number>();
+    readonly taken = new Set<string>();
+    /** These are refused the first time that they are next, and then valid, as if a deploy had come between. */
+    readonly fickle = new Set<number>();
     readonly applied: number[] = [];
     readonly outcomes = new Map<number, string>();
 
@@ -22,13 +25,16 @@ class World {
     }
 
     readonly arrive = (line: string): Answer => {
-        const { producer, seq, body } = JSON.parse(line) as { producer: string; seq: number; body: number };
+        const { producer, seq, body = 0 } = JSON.parse(line) as { producer: string; seq: number; body?: number };
         const expected = (this.latest.get(producer) ?? 0) + 1;
         if (body < 0) return { status: "refused", detail: "invalid" };
         if (seq > expected) return { status: "gap", expected };
-        if (seq < expected) return { status: "duplicate" };
+        if (seq < expected && this.taken.has(line)) return { status: "duplicate" };
+        if (seq < expected) return { status: "refused", reused: true, detail: "reused" };
+        if (this.fickle.delete(body)) return { status: "refused", detail: "not yet" };
         this.latest.set(producer, seq);
-        this.applied.push(body);
+        this.taken.add(line);
+        if (body > 0) this.applied.push(body);
         return { status: "saved" };
     };
 
@@ -57,7 +63,7 @@ test("each valid input is applied once and in order, though old copies turn up a
             for (const [place, line] of order) {
                 if (below(2) === 0) late.splice(below(late.length + 1), 1).forEach(world.arrive);
                 const lost = below(6) === 0;
-                if (lost) late.push(line, line);
+                if (lost || below(10) === 0) late.push(line, line); // A browser also repeats requests unasked.
                 answers[place] = lost ? { status: "unknown" } : world.arrive(line);
             }
             world.numbering.settle(answers);
@@ -77,7 +83,26 @@ test("refusals alone need no second producer", () => {
     const world = new World();
     for (const value of [1, -2, 3, -4, 5]) world.add(value);
     world.drain();
-    assert.deepEqual([...world.latest], [["first", 3]]);
+    assert.deepEqual([...world.latest], [["first", 5]]);
+});
+
+test("a refused input is applied by a stray copy only if it is then reported as saved", () => {
+    for (const isBeforeBlank of [true, false]) {
+        const world = new World();
+        world.fickle.add(1);
+        for (const value of [1, 2, 3]) world.add(value);
+        const stray = world.take();
+        world.numbering.settle([]);
+        world.numbering.settle(world.take().map(world.arrive));
+        if (isBeforeBlank) stray.forEach(world.arrive);
+        world.drain();
+        stray.forEach(world.arrive);
+        assert.deepEqual(world.applied, isBeforeBlank ? [1, 2, 3] : [2, 3]);
+        assert.deepEqual(
+            [1, 2, 3].map((value) => world.outcomes.get(value)),
+            [isBeforeBlank ? "saved" : "refused", "saved", "saved"],
+        );
+    }
 });
 
 test("nothing is sent past an input whose reply is wanted", () => {
@@ -112,6 +137,18 @@ test("an input that was given up on is not taken for a later one", () => {
     world.drain();
     assert.deepEqual(world.applied, [1, 3]);
     assert.deepEqual([...world.outcomes.values()], ["unknown", "unavailable", "saved"]);
+});
+
+test("an input that was given up on is not applied after a later one", () => {
+    const world = new World();
+    world.add(1);
+    const late = world.take();
+    world.numbering.settle([]);
+    world.numbering.giveUp(new TandemError("unavailable", "no box answers"));
+    world.add(2);
+    world.drain();
+    late.forEach(world.arrive);
+    assert.deepEqual(world.applied, [2]);
 });
 
 test("a handler's refusal uses up its number, and an ask of a parked process is not taken for answered", () => {

@@ -1,15 +1,21 @@
 // Numbers the inputs to one process so that each is applied once and in order. Does no I/O.
 //
-// The cluster applies a number once, so sending again is always safe. But a refused input uses up no number, and those
-// behind it must move down. If a copy of one of them went unanswered it may still arrive, and would then be applied a
-// second time. In that case they move to a new producer instead, and the old copies meet the unfilled number for ever.
+// The cluster applies a number once, so sending again is always safe. But an invalid input uses up no number, and a
+// stray copy of it may be valid when it arrives, as after a deploy. A browser makes such copies without telling. So a
+// blank takes the input's place, and only when that has used up the number is the input reported as refused.
 import { TandemError } from "./error.js";
 import { utf8Bytes } from "./json.js";
 import { randomName } from "./random.js";
 
+interface Applied {
+    reply?: unknown;
+    parked?: string;
+    deferred?: boolean;
+}
+
 export type Answer =
-    | { status: "saved" | "duplicate"; reply?: unknown; parked?: string; deferred?: boolean }
-    | { status: "refused"; detail: string; reused?: boolean; by_handler?: boolean }
+    | ({ status: "saved" | "duplicate" } & Applied)
+    | { status: "refused"; detail: string; reused?: boolean; next?: number; by_handler?: boolean }
     /** The request was turned down before any box looked at the line, so this says nothing of earlier copies. */
     | { status: "unread"; detail: string }
     | { status: "gap"; expected: number }
@@ -26,13 +32,21 @@ export interface Input {
 
 interface Numbered extends Input {
     seq: number;
+    /** While this is set, a blank is sent in the input's place. */
+    refusal?: string | undefined;
 }
+
+/** Takes the number of an input that was given up. */
+const blank = { json: "", refusal: "", wantsReply: false, resolve: () => undefined, reject: () => undefined };
 
 export class Numbering {
     private queue: Numbered[] = [];
     private inFlight = 0;
     private numbered = 0;
-    private applied = 0;
+    /** The highest number that the cluster is known to have used up. */
+    private used = 0;
+    /** The highest number that may have reached a box. */
+    private sent = 0;
     /** The highest number of which a copy went unanswered. */
     private adrift = 0;
 
@@ -46,6 +60,8 @@ export class Numbering {
     }
 
     add(input: Input): void {
+        // A stray copy of an input that was given up must not follow this one.
+        while (this.numbered < this.sent) this.queue.push({ ...blank, seq: ++this.numbered });
         this.queue.push({ ...input, seq: ++this.numbered });
     }
 
@@ -55,7 +71,7 @@ export class Numbering {
         const start = `{"to":${JSON.stringify(this.process)},"producer":"${this.producer}"`;
         let bytes = 0;
         for (const input of this.queue) {
-            const line = `${start},"seq":${input.seq},${input.json}}`;
+            const line = `${start},"seq":${input.seq},${input.refusal === undefined ? input.json : '"blank":true'}}`;
             const withLine = bytes + utf8Bytes(line) + "\n".length;
             if (lines.length > 0 && withLine > mostBytes) break;
             bytes = withLine;
@@ -69,87 +85,90 @@ export class Numbering {
     /** Takes the answers to the lines in flight, where a missing one is unknown. Returns whether there was progress. */
     settle(answers: readonly Answer[]): boolean {
         const sent = this.queue.splice(0, this.inFlight);
-        const isReused = answers.some((answer) => answer.status === "refused" && answer.reused);
-        const open = sent.filter((input, line) => !this.conclude(input, answers[line] ?? { status: "unknown" }));
-        this.queue = open.concat(this.queue);
         this.inFlight = 0;
-
-        const line = open[0] ? sent.indexOf(open[0]) : -1;
-        const answer = answers[line];
-        if (isReused) {
-            this.giveUpAdrift("another input has one of this client's numbers");
-            this.changeProducer();
-        } else if (answer?.status === "gap" && answer.expected > this.applied) {
-            this.closeHole(answer.expected);
-        } else if (answer?.status === "gap" && line === 0) {
-            // Behind another line, the same answer would mean only that this one overtook it.
-            this.giveUpAdrift("the cluster has forgotten this client's numbers");
-            this.changeProducer();
-        } else {
-            return open.length < sent.length;
+        // Behind another line, a gap would mean only that this one overtook it.
+        let deadEnd = answers[0]?.status === "gap" ? "the cluster has forgotten this client's numbers" : undefined;
+        const open: Numbered[] = [];
+        let hasProgress = false;
+        let isBehindReuse = false;
+        for (const [line, input] of sent.entries()) {
+            const answer = answers[line] ?? { status: "unknown" };
+            this.sent = Math.max(this.sent, input.seq);
+            if (answer.status === "unknown") this.adrift = Math.max(this.adrift, input.seq);
+            if (answer.status === "saved" || answer.status === "duplicate") {
+                this.conclude(input, answer);
+            } else if (answer.status === "refused" && answer.by_handler) {
+                this.conclude({ ...input, refusal: answer.detail }, {});
+            } else if ((answer.status !== "refused" && answer.status !== "unread") || isBehindReuse) {
+                open.push(input);
+                continue;
+            } else if (answer.status === "refused" && answer.reused) {
+                isBehindReuse = true;
+                if (input.refusal === undefined) {
+                    deadEnd = "another input has one of this client's numbers";
+                    this.refuseUnlessAdrift(input, answer.detail);
+                } else {
+                    // A stray copy came before the blank. A repeat of the input gets that copy's answer.
+                    this.used = Math.max(this.used, input.seq, Math.min((answer.next ?? 0) - 1, this.sent));
+                    open.push({ ...input, refusal: undefined });
+                }
+            } else if (input.refusal !== undefined) {
+                // Even the blank is refused, as when the name or the token is at fault.
+                deadEnd = answer.detail;
+                this.refuseUnlessAdrift(input, input.refusal);
+            } else if (input.seq <= this.used) {
+                input.reject(this.doubt(answer.detail));
+            } else {
+                open.push({ ...input, refusal: answer.detail });
+            }
+            hasProgress = true;
         }
+        this.queue = open.concat(this.queue);
+        if (isBehindReuse) this.queue = this.queue.filter((input) => input.json !== "" || input.seq > this.used);
+        if (deadEnd === undefined) return hasProgress;
+        this.giveUpThrough(Math.max(this.adrift, this.used), deadEnd);
+        this.changeProducer();
         return true;
     }
 
-    /** Rejects every input. Later ones start afresh. */
+    /** Rejects every input. */
     giveUp(error: TandemError): void {
-        this.giveUpAdrift(error.message);
+        this.giveUpThrough(this.sent, error.message);
         for (const input of this.queue.splice(0)) input.reject(error);
-        if (this.adrift > this.applied) this.changeProducer();
-        this.numbered = this.applied;
+        this.numbered = this.used;
     }
 
-    private conclude(input: Numbered, answer: Answer): boolean {
-        switch (answer.status) {
-            case "saved":
-            case "duplicate":
-                this.applied = Math.max(this.applied, input.seq);
-                if (input.wantsReply && (answer.parked !== undefined || answer.deferred)) {
-                    const why = answer.parked === undefined ? "has not yet replied" : `is parked: ${answer.parked}`;
-                    input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
-                } else {
-                    input.resolve(answer.reply);
-                }
-                return true;
-            case "refused":
-            case "unread": {
-                if (answer.status === "refused" && answer.by_handler) this.applied = Math.max(this.applied, input.seq);
-                const isBlind = answer.status === "unread" || answer.reused;
-                const mayBeApplied = isBlind && input.seq <= this.adrift;
-                input.reject(mayBeApplied ? this.doubt(answer.detail) : new TandemError("refused", answer.detail));
-                return true;
-            }
-            case "unknown":
-                this.adrift = Math.max(this.adrift, input.seq);
-                return false;
-            case "gap":
-                return false;
+    /** For a line that has used up its number. */
+    private conclude(input: Numbered, answer: Applied): void {
+        this.used = Math.max(this.used, input.seq);
+        if (input.refusal !== undefined) {
+            input.reject(new TandemError("refused", input.refusal));
+        } else if (input.wantsReply && (answer.parked !== undefined || answer.deferred)) {
+            const why = answer.parked === undefined ? "has not yet replied" : `is parked: ${answer.parked}`;
+            input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
+        } else {
+            input.resolve(answer.reply);
         }
-    }
-
-    private closeHole(expected: number): void {
-        if (this.adrift >= expected) this.changeProducer();
-        else this.renumberAfter(expected - 1);
     }
 
     private doubt(why: string): TandemError {
         return new TandemError("unknown", `an input to ${this.process} may or may not be applied: ${why}`);
     }
 
-    private giveUpAdrift(why: string): void {
+    private refuseUnlessAdrift(input: Numbered, why: string): void {
+        const mayBeApplied = input.seq <= Math.max(this.adrift, this.used);
+        input.reject(mayBeApplied ? this.doubt(why) : new TandemError("refused", why));
+    }
+
+    private giveUpThrough(seq: number, why: string): void {
         const error = this.doubt(why);
-        for (const input of this.queue) if (input.seq <= this.adrift) input.reject(error);
-        this.queue = this.queue.filter((input) => input.seq > this.adrift);
+        for (const input of this.queue) if (input.seq <= seq) input.reject(error);
+        this.queue = this.queue.filter((input) => input.seq > seq);
     }
 
     private changeProducer(): void {
         this.producer = randomName();
-        this.adrift = 0;
-        this.renumberAfter(0);
-    }
-
-    private renumberAfter(applied: number): void {
-        this.applied = this.numbered = applied;
+        this.used = this.sent = this.adrift = this.numbered = 0;
         for (const input of this.queue) input.seq = ++this.numbered;
     }
 }

@@ -196,12 +196,21 @@ struct BatchLine {
             throw Refusal("a batch is JSON Lines: one object on each line, and no array around them");
         RawJson body;
         std::uint64_t seq = 0;
-        read_json_fields(
-            text, {{"to", &to}, {"type", &type}, {"body", &body, false}, {"producer", &producer}, {"seq", &seq}});
+        bool is_blank = false;
+        type.clear();
+        read_json_fields(text, {{"to", &to},
+                                {"type", &type, false},
+                                {"body", &body, false},
+                                {"producer", &producer},
+                                {"seq", &seq},
+                                {"blank", &is_blank, false}});
+        if (!is_blank && type.empty()) throw Refusal("type: missing");
+        if (is_blank && !(type.empty() && body.text.empty())) throw Refusal("a blank has no type and no body");
         require_reach(token, to);
         into.input.process = to;
         into.set_number(producer, "producer", seq, "seq");
-        into.set_message(catalog, token, type, body.text);
+        checked_type_of(to);
+        if (!is_blank) into.set_message(catalog, token, type, body.text);
     }
 };
 
