@@ -96,6 +96,35 @@ TEST_F(CallsTest, TheClientsOwnGapIsPassedOn) {
     EXPECT_THAT(outcomes->seen, ElementsAre("5 gap"));
 }
 
+TEST_F(CallsTest, NoInputIsCalledUnappliedWhileAnotherCopyOfItMayRun) {
+    const std::vector<answer::Any> refusals{answer::NotFound{}, answer::Refused{}, answer::Full{}, answer::Held{},
+                                            answer::Gap{}};
+    for (const answer::Any& refusal : refusals) {
+        const auto refuse = [&](RequestId id) { std::visit([&](const auto& kind) { rig.answer(id, kind); }, refusal); };
+        const auto send_twice = [&] {
+            send_through(1);
+            const RequestId first = id_of[1];
+            rig.fail_over();
+            sent();
+            return std::pair(first, id_of[1]);
+        };
+        outcomes->seen.clear();
+
+        auto [first, second] = send_twice();
+        refuse(first);
+        refuse(first);  // A new primary may repeat an answer.
+        rig.answer(second, answer::Saved{});
+
+        std::tie(first, second) = send_twice();
+        refuse(second);
+
+        std::tie(first, second) = send_twice();
+        refuse(first);
+        refuse(second);
+        EXPECT_THAT(outcomes->seen, ElementsAre("1 saved", "1 unknown", testing::AnyOf("1 other", "1 gap")));
+    }
+}
+
 TEST_F(CallsTest, HeldAcknowledgementsAreWaitedForDuringRepair) {
     rig.fail_over(false);
     send_through(1);

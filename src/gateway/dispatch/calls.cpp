@@ -14,8 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t shard_share = 4;
-constexpr unsigned attempt_bits = 3;
-constexpr RequestId attempt_mask = (1U << attempt_bits) - 1;
+constexpr unsigned attempt_bits = Attempts::bits;
 constexpr std::uint32_t smallest_window = 8;
 constexpr std::uint32_t smallest_retry_window = 64;
 constexpr std::uint32_t largest_retry_window = 65536;
@@ -125,8 +124,7 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     Call& call = slots_[slot];
     call.shard = shard;
     call.in_series = {};
-    call.attempt = 0;
-    call.unanswered = 0;
+    call.attempts = {};
     call.deferred = false;
     call.series = 0;
     call.seq = 0;
@@ -200,9 +198,8 @@ void Calls::transmit(Call& call) {
     call.sent = now_;
     if (std::exchange(call.deferred, false)) --shards_[call.shard].deferred;
     if (!has_primary(call.shard)) return;
-    ++call.unanswered;
-    if (call.series != 0) call.attempt = (call.attempt + 1U) & attempt_mask;
-    const RequestId id = call.number << attempt_bits | call.attempt;
+    call.attempts.add();
+    const RequestId id = call.number << attempt_bits | (call.series != 0 ? call.attempts.latest() : 0U);
     ByteView payload(call.payload.data(), call.payload.size());
     if (call.seq != 0 && call.in_series.earlier == no_slot && reuse_before(call) == nullptr) payload.remove_suffix(1);
     const bool is_input = wire::Reader(payload).varint() == wire::tag_of<request::Any, request::Input>;
@@ -227,9 +224,9 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
     if (const ByteView reply = reply_in(answer); is_sealed(reply)) [[unlikely]] {
-        if (awaits_reply(slot, reply, duplicate != nullptr && call.unanswered <= 1)) return true;
+        if (awaits_reply(slot, reply, duplicate != nullptr && !call.attempts.has_open_besides(id))) return true;
     }
-    if (duplicate != nullptr && call.unanswered > 1) {
+    if (duplicate != nullptr && call.attempts.has_open_besides(id)) {
         // It repeats our own earlier attempt, whose answer was lost. The client sent it only once.
         TANDEM_RARE("dispatch: a resent input was already saved");
         release(slot)->on_answer(tag, answer::Saved{duplicate->reply});
@@ -248,10 +245,11 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
         return true;
     }
     if (const answer::Reused* const reused = reuse_before(call)) {
-        end_after_reuse(slot, *reused);
+        end_unapplied(slot, id, *reused);
         return true;
     }
-    if (const auto* reused = std::get_if<answer::Reused>(&answer); reused != nullptr && call.seq != 0) {
+    if (const auto* reused = std::get_if<answer::Reused>(&answer); reused != nullptr) {
+        if (call.seq == 0) return false;
         call.caller->setbacks().reuses.insert_or_assign(call.series, Caller::Setbacks::Reuse{call.number, *reused});
         return false;
     }
@@ -262,8 +260,24 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
         defer_from(slot);
         return true;
     }
+    const bool is_busy = std::holds_alternative<answer::Busy>(answer);
+    if (call.series == 0) {
+        if (!is_busy) return false;
+        id |= call.attempts.latest();
+    }
+    call.attempts.close(id);
+    if (!call.attempts.is_latest(id)) return true;
     const auto* gap = std::get_if<answer::Gap>(&answer);
-    return (gap != nullptr || std::holds_alternative<answer::Busy>(answer)) && absorbs_refusal(slot, id, gap);
+    if (call.deferred && (is_busy || gap != nullptr)) return true;
+    if (is_busy) {
+        shards_[call.shard].turned_away = true;
+        defer_from(slot);
+        return true;
+    }
+    if (gap != nullptr && closes_gap(call, *gap)) return true;
+    if (!call.attempts.has_open()) return false;
+    end_unapplied(slot, id, answer);
+    return true;
 }
 
 // Null unless an earlier input of its caller and series was answered so.
@@ -275,26 +289,18 @@ const answer::Reused* Calls::reuse_before(const Call& call) {
 }
 
 // The call is refused only if no attempt at it can have been applied.
-void Calls::end_after_reuse(Slot slot, answer::Reused reused) {
+void Calls::end_unapplied(Slot slot, RequestId id, const answer::Any& refusal) {
     const std::uint64_t tag = slots_[slot].tag;
-    const bool is_certain = slots_[slot].unanswered <= 1;
+    const bool is_certain = !slots_[slot].attempts.has_open_besides(id);
     const std::shared_ptr<Caller> caller = release(slot);
-    is_certain ? caller->on_answer(tag, reused) : caller->on_failure(tag, Failure::unknown);
+    is_certain ? caller->on_answer(tag, refusal) : caller->on_failure(tag, Failure::unknown);
 }
 
-// `gap` is null for Busy. False if the refusal is the client's to hear.
-bool Calls::absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap) {
-    Call& call = slots_[slot];
-    if (call.unanswered > 0) --call.unanswered;
-    if (call.deferred || (id & attempt_mask) != call.attempt) return true;
-    if (gap == nullptr) {
-        shards_[call.shard].turned_away = true;
-        defer_from(slot);
-        return true;
-    }
+// False if the gap is the client's own.
+bool Calls::closes_gap(const Call& call, const answer::Gap& gap) {
     Slot missing = call.in_series.earlier;
-    while (missing != no_slot && slots_[missing].seq > gap->expected) missing = slots_[missing].in_series.earlier;
-    if (missing == no_slot || slots_[missing].seq != gap->expected) return false;
+    while (missing != no_slot && slots_[missing].seq > gap.expected) missing = slots_[missing].in_series.earlier;
+    if (missing == no_slot || slots_[missing].seq != gap.expected) return false;
     TANDEM_RARE("dispatch: an input overtook one that was lost");
     defer_from(missing);
     return true;
@@ -332,7 +338,7 @@ void Calls::resend_all(ShardId shard) {
             continue;
         }
         if (call.series != 0) --room;
-        if (call.unanswered > 0) ++resends_;
+        if (call.attempts.has_open()) ++resends_;
         transmit(call);
     }
 }
@@ -380,9 +386,9 @@ void Calls::expire(ShardId shard) {
         // Large replies come a few at a time, so the inputs behind them are not given up while more keep coming.
         const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
         const Duration waited = now_ - (setbacks == nullptr ? call.made : std::max(call.made, setbacks->withheld_at));
-        if (waited >= (call.deferred && call.unanswered == 0 ? limits_.busy_patience : limits_.patience)) {
+        if (waited >= (call.deferred && !call.attempts.has_open() ? limits_.busy_patience : limits_.patience)) {
             const std::uint64_t tag = call.tag;
-            const Failure failure = call.deferred && call.unanswered == 0 ? Failure::busy : Failure::unknown;
+            const Failure failure = call.deferred && !call.attempts.has_open() ? Failure::busy : Failure::unknown;
             release(slot)->on_failure(tag, failure);
         } else if (!call.deferred) {
             return;  // Scanning past it would cost a stopped shard's whole queue on every tick.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/map/map.hpp"
+#include "gateway/dispatch/attempts.hpp"
 #include "gateway/dispatch/call_table.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
@@ -154,10 +155,8 @@ private:
         std::uint64_t series = 0;  // Zero unless it is an input.
         std::uint64_t seq = 0;
         ShardId shard = 0;
-        // Goes into the low bits of an input's id, to tell a refusal of the latest attempt from that of an earlier one.
-        std::uint8_t attempt = 0;
-        std::uint16_t unanswered = 0;  // Attempts that may have taken effect.
-        bool deferred = false;         // Waiting for its shard's next retry.
+        Attempts attempts;      // Only an input's have ids of their own.
+        bool deferred = false;  // Waiting for its shard's next retry.
         Instant made;
         Instant sent;
         std::shared_ptr<Caller> caller;
@@ -192,7 +191,7 @@ private:
     [[nodiscard]] bool has_room(Queue& queue);
     [[nodiscard]] bool admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
     [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
-    void end_after_reuse(Slot slot, answer::Reused reused);
+    void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     // False unless the reply is deferred. The call has then ended.
     bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);
@@ -207,7 +206,7 @@ private:
     [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].primary.has_value(); }
     void transmit(Call& call);
     void defer_from(Slot first);
-    bool absorbs_refusal(Slot slot, RequestId id, const answer::Gap* gap);
+    bool closes_gap(const Call& call, const answer::Gap& gap);
     void expire(ShardId shard);
     void retry_deferred(Queue& queue);
     void resend_if_overdue(ShardId shard);
