@@ -148,7 +148,7 @@ test("a batch that something on the way finds too large is split, and sizes coun
         await Promise.all(numbers.map(() => client.send("tally/a", "Note", { text: "語".repeat(4000) })));
         await assert.rejects(client.send("tally/a", "Note", { text: "x".repeat(proxyBytes) }), { kind: "refused" });
     });
-    assert.deepEqual(saved, numbers);
+    assert.deepEqual(saved, [...numbers, 101]); // A blank took the last number.
     assert.ok(largest <= 500_000, `${largest} bytes`);
 });
 

@@ -66,6 +66,10 @@ class Numbering:
         self.queue: list[Input] = []
         self._process = process
         self._in_flight = 0
+        self._numbered = 0
+        self._used = 0  # The highest number that the cluster is known to have used up.
+        self._sent = 0  # The highest number that may have reached a box.
+        self._adrift = 0  # The highest number of which a copy went unanswered.
         self._use(producer)
 
     def add(self, item: Input) -> None:
@@ -175,9 +179,7 @@ class Numbering:
 
     def _use(self, producer: str) -> None:
         self._start = b'{"to":%b,"producer":"%b","seq":' % (to_json(self._process), producer.encode())
-        self._used = 0  # The highest number that the cluster is known to have used up.
-        self._sent = 0  # The highest number that may have reached a box.
-        self._adrift = 0  # The highest number of which a copy went unanswered.
+        self._used = self._sent = self._adrift = 0
         self._numbered = len(self.queue)
         for seq, item in enumerate(self.queue, 1):
             item.seq = seq
