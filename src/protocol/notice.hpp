@@ -26,16 +26,17 @@ std::optional<Sealed> unseal(ByteView message) {
 
 struct Notice {
     enum class Kind : std::uint8_t {
-        refused,   // By the handler, with `text` as its reason. The input's number is used up.
-        parked,    // The input is saved, and its process is parked for the reason in `text`.
-        awaited,   // The handler will reply later. Until `until`, a gateway asks for that with request::FindReply.
-        deferred,  // The same, but the client has waited for long enough.
-        replied,   // Only within a shard: `text` is a reply that was deferred.
+        refused,    // By the handler, with `text` as its reason. The input's number is used up.
+        parked,     // The input is saved, and its process is parked for the reason in `text`.
+        awaited,    // The handler will reply later. Until `until`, a gateway asks for that with request::FindReply.
+        deferred,   // The same, but the client has waited for long enough.
+        replied,    // Only within a shard: `text` is a reply that was deferred.
+        forgotten,  // The input has run, and whatever its handler answered is no longer kept.
     };
 
     Kind kind = Kind::refused;
     ByteView text;
-    // These are for `awaited`. The first two are as in request::FindReply.
+    // These are for `awaited`. A gateway copies the first two into request::FindReply, and only the shard reads them.
     ProducerId producer{};
     std::uint64_t seq = 0;
     WallTime until;
@@ -44,6 +45,11 @@ struct Notice {
 inline std::optional<Notice> notice_in(ByteView reply, Notice::Kind kind) {
     const std::optional<Notice> notice = unseal<Notice>(reply);
     return notice && notice->kind == kind ? notice : std::nullopt;
+}
+
+inline ByteView forgotten_notice() {
+    static const std::string sealed = seal(Notice{Notice::Kind::forgotten});
+    return sealed;
 }
 
 // Empty unless the answer is Saved or Duplicate.

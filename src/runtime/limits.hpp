@@ -62,7 +62,10 @@ inline constexpr std::size_t recent_inputs = 2048;      // A shard keeps the dig
 inline constexpr std::size_t producer_names = 100'000;  // In a shard. Further producers are listed by their hashes.
 inline constexpr Duration latest_reply_age = std::chrono::minutes(10);
 inline constexpr Duration earlier_reply_age = std::chrono::seconds(15);  // Longer than a gateway keeps resending.
-inline constexpr std::size_t kept_reply_bytes = 8 * mib;                 // Of one process for one producer.
+// Of one process for one producer. Each sort has its own room, so that no flood of replies pushes a refusal out.
+inline constexpr std::size_t kept_reply_bytes = 8 * mib;
+inline constexpr std::size_t kept_deferred_reply_bytes = 32 * mib;
+inline constexpr std::size_t kept_notice_bytes = 16 * mib;
 inline constexpr std::size_t large_reply_bytes = 4 * kib;
 
 inline constexpr Duration deferred_reply_wait = std::chrono::seconds(20);  // Less than a client's patience.

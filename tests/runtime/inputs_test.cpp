@@ -1,3 +1,4 @@
+#include "protocol/notice.hpp"
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
@@ -77,7 +78,7 @@ TEST_F(Inputs, AnEarlierReplyIsKeptBrieflyAndTheLatestForMinutes) {
     rig.jump(25h);
     EXPECT_EQ(repeat("p", 1, asking), first);
     rig.serve(9min);
-    EXPECT_EQ(repeat("p", 1, asking), "");
+    EXPECT_EQ(repeat("p", 1, asking), forgotten_notice());
     EXPECT_EQ(repeat("p", 2, asking), second);
     rig.serve(2min);
     EXPECT_EQ(repeat("p", 2, asking), "");
@@ -90,11 +91,13 @@ TEST_F(Inputs, AReplyGoesOnceItsClientHasIt) {
     EXPECT_LT(bytes_of_producers(), 200);
 }
 
-TEST_F(Inputs, OnlyTheReplyOfTheLastEventOutlivesAnExit) {
+TEST_F(Inputs, RepliesOutliveAnExitForTheirUsualTime) {
     submit("export", 1, asking);
     submit("closer", 1, {{reply}, {exit}});
-    EXPECT_EQ(repeat("export", 1, asking), "");
+    EXPECT_EQ(decode_message<Report>(repeat("export", 1, asking)), (Report{1, ""}));
     EXPECT_NE(repeat("closer", 1, {{reply}, {exit}}), "");
+    rig.serve(11min);
+    EXPECT_EQ(repeat("export", 1, asking), "");
 }
 
 TEST_F(Inputs, NoLargeReplyIsPushedOutWhileItsGatewayMayLackIt) {

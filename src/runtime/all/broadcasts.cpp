@@ -44,7 +44,7 @@ std::vector<Receiver> receivers_of(const ProcessTable& processes, const letter::
 
 void deliver_if_alive(Turn& turn, const letter::Message& message) {
     const Process* const process = turn.shard.processes.find_to_read(message.to);
-    if (process != nullptr && process->is_alive()) receive_message(turn, message);
+    if (process != nullptr && process->is_alive()) receive_broadcast(turn, message);
 }
 
 void hand_to(Turn& turn, const Pending& broadcast, Receiver& receiver) {

@@ -147,7 +147,7 @@ void Image::write_scanned(const Process& process, Buffer& out) {
     if (process.instance && process.name.starts_with(contents_.prefix)) write_state(process, out);
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {
-        if (mail.cause == Cause::message) write_mail({mail.sender, process.name, opened(mail.message)}, out);
+        if (mail.is_from_process()) write_mail({mail.sender, process.name, opened(mail.message)}, out);
     });
     process.ties->unsent.for_each([&](const Unsent& unsent) { write_letters(unsent.frame, out); });
 }

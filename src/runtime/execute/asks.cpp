@@ -9,10 +9,14 @@ abi::Asker Call::defer() {
     if (event_.cause != Cause::input) return {};
     digest("defer");
     if (Buffer& reply = turn_.workspace.reply; reply.empty()) {
-        reply.append(seal(Notice{Notice::Kind::awaited, process_.name, event_.producer, event_.seq,
+        reply.append(seal(Notice{Notice::Kind::awaited, process_.name, event_.producer, ticket(),
                                  shard_.now + limits::deferred_reply_wait}));
     }
-    return {to_abi(process_.name), true, static_cast<std::uint64_t>(event_.producer), event_.seq};
+    return {to_abi(process_.name), true, static_cast<std::uint64_t>(event_.producer), ticket()};
+}
+
+std::uint64_t Call::ticket() const {
+    return make_ticket(shard_, event_.seq, fresh_id());
 }
 
 abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
@@ -20,12 +24,12 @@ abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
     if (!asker.is_client) return reply_to_process(name, asker.number, message);
     if (name != process_.name) return refuse("only the process that a client asked can reply to it");
     const ProducerId producer{asker.producer};
-    if (event_.cause == Cause::input && event_.producer == producer && event_.seq == asker.number) {
+    if (event_.cause == Cause::input && event_.producer == producer && ticket() == asker.number) {
         return reply(message);
     }
     if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
     digest_number(asker.producer + asker.number);
-    perform<&Call::do_reply_later>(producer, asker.number, message);
+    perform<&Call::do_reply_later>(Claim{producer, asker.number}, message);
     return nullptr;
 }
 
@@ -68,8 +72,8 @@ abi::Refusal Call::answer(ByteView to, std::uint64_t asked, ByteView message) {
     return nullptr;
 }
 
-void Call::do_reply_later(ProducerId producer, std::uint64_t seq, ByteView message) {
-    keep_deferred_reply(turn_, process_, producer, seq, message);
+void Call::do_reply_later(Claim claim, ByteView message) {
+    keep_deferred_reply(turn_, process_, claim, message);
     observe(Effect::replied, "", message);
 }
 

@@ -199,9 +199,10 @@ private:
         return asked == 0 ? send(to, message) : answer(to, asked, message);
     }
 
-    // These four are in asks.cpp too.
+    // These five are in asks.cpp too.
+    [[nodiscard]] std::uint64_t ticket() const;
     abi::Refusal answer(ByteView to, std::uint64_t asked, ByteView message);
-    void do_reply_later(ProducerId producer, std::uint64_t seq, ByteView message);
+    void do_reply_later(Claim claim, ByteView message);
     void do_turn_down(ByteView why);
     void do_log(ByteView line);
 

@@ -74,13 +74,16 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     forget_deadlines(turn.shard, process);
     process.timers.reset();
     turn.shard.has_expiring |= process.output != nullptr || process.has_log();
-    process.producers.drop_replies(/*keeps_notices=*/true);
+    if (turn.shard.protocol < protocol_of_true_answers) process.producers.drop_replies(/*keeps_notices=*/true);
     process.events = 0;
     ++turn.lives_ended;
     process.rate = {};
     process.audited_size = 0;
     process.audit_shift = 0;
-    if (process.ties) process.ties->slice = process.ties->slice_used = 0;
+    if (process.ties) {
+        process.ties->slice = process.ties->slice_used = 0;
+        process.ties->claims.clear();
+    }
     end_watches(turn, process);
 }
 
@@ -214,9 +217,34 @@ void run_or_park(Turn& turn, Process& process, const Event& event) {
     if (!run(turn, process, event)) park_on(turn, process, event, "the message cannot be decoded");
 }
 
-[[gnu::always_inline]] inline void receive(Turn& turn, const letter::Message& letter) {
+// False if it is malformed, and then it has no effect.
+bool run_input(Turn& turn, Process& process, const Event& input) {
+    const bool was_running = static_cast<bool>(process.instance);
+    if (run(turn, process, input)) return true;
+    if (!was_running && turn.shard.protocol >= protocol_of_true_answers) {
+        --turn.shard.tallies[process.tally].processes;
+        process.instance.reset();
+    }
+    return false;
+}
+
+// Mail can outlast the life that it was kept for. False if this piece ended with that life.
+bool admit_mail(Turn& turn, Process& process, Mail& mail) {
+    if (mail.cause == Cause::input || mail.cause == Cause::message) return true;
+    if (mail.cause == Cause::exit && mail.seq != 0) {
+        return accept_exit(turn, process, mail.sender, std::exchange(mail.seq, 0));
+    }
+    if (mail.cause == Cause::broadcast) mail.cause = Cause::message;
+    return process.instance || turn.shard.protocol < protocol_of_true_answers;
+}
+
+[[gnu::always_inline]] inline Process& receiver_of(Turn& turn, const letter::Message& letter) {
     if (turn.shard.prepared != nullptr) switch_if_sender_has(turn, letter);
-    Process& process = turn.shard.processes.find_or_add(letter.to);
+    return turn.shard.processes.find_or_add(letter.to);
+}
+
+[[gnu::always_inline]] inline void receive(Turn& turn, const letter::Message& letter) {
+    Process& process = receiver_of(turn, letter);
     deliver(turn, process, {Cause::message, letter.from, letter.message});
     turn.shard.processes.tidy(process);
 }
@@ -286,18 +314,22 @@ bool receive_lone_message(Turn& turn) {
 }  // namespace
 
 bool deliver(Turn& turn, Process& process, const Event& event) {
-    if (process.must_keep(event.cause)) [[unlikely]] {
+    if (process.must_keep(event.cause, turn.shard.protocol)) [[unlikely]] {
         keep_mail(turn, process, event, MailEnd::back);
     } else if (event.cause == Cause::input) {
-        return run(turn, process, event);
+        return run_input(turn, process, event);
     } else {
         run_or_park(turn, process, event);
     }
     return true;
 }
 
-void receive_message(Turn& turn, const letter::Message& message) {
-    receive(turn, message);
+void receive_broadcast(Turn& turn, const letter::Message& message) {
+    Process& process = receiver_of(turn, message);
+    const Protocol protocol = turn.shard.protocol;
+    const bool is_marked = protocol >= protocol_of_true_answers && process.must_keep(Cause::broadcast, protocol);
+    deliver(turn, process, {is_marked ? Cause::broadcast : Cause::message, message.from, message.message});
+    turn.shard.processes.tidy(process);
 }
 
 void receive_parcel(Turn& turn, ByteView parcel) {
@@ -344,9 +376,9 @@ void fire_earliest_timer(Turn& turn, Process& process) {
 }
 
 void handle_first_mail(Turn& turn, Process& process) {
-    const Mail mail = take_mail(process);
+    Mail mail = take_mail(process);
     turn.workspace.reply.clear();
-    run_or_park(turn, process, {mail.cause, mail.sender, mail.message, mail.producer, mail.seq});
+    if (admit_mail(turn, process, mail)) run_or_park(turn, process, mail.view());
     // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
     const ByteView reply = turn.workspace.reply.view();
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.producer, mail.seq, reply);
@@ -357,7 +389,7 @@ void end_process(Turn& turn, Process& process) {
     if (process.instance) --turn.shard.tallies[process.tally].processes;
     process.instance.reset();
     turn.killed = true;
-    process.producers.drop_replies();
+    if (turn.shard.protocol < protocol_of_true_answers) process.producers.drop_replies();
     forget_instance(turn, process);
 }
 

@@ -10,7 +10,8 @@ namespace tandem::runtime {
 // A reply to an input is left in the workspace. The caller tidies the process afterwards.
 bool deliver(Turn& turn, Process& process, const Event& event);
 
-void receive_message(Turn& turn, const letter::Message& message);
+// For one of its receivers.
+void receive_broadcast(Turn& turn, const letter::Message& message);
 // Each letter is a run.
 void receive_parcel(Turn& turn, ByteView parcel);
 // Acts on the first of the shard's local letters.
@@ -22,7 +23,7 @@ void deliver_local_letters(Turn& turn);
 void fire_earliest_timer(Turn& turn, Process& process);
 void handle_first_mail(Turn& turn, Process& process);
 
-// As exit() does. Mail is kept, and starts a new process.
+// As exit() does. Mail is kept, and an input or a message in it starts a new life.
 void end_process(Turn& turn, Process& process);
 
 }  // namespace tandem::runtime

@@ -7,7 +7,9 @@
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/format_2.hpp"
+#include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
+#include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/serving.hpp"
 #include "runtime/snapshot/audit.hpp"
@@ -134,10 +136,22 @@ void expire_ended_log(ShardState& shard, const Process& ended) {
     shard.processes.tidy(process);
 }
 
+// Only a running process has these, so its record stays.
+void expire_ties(ShardState& shard, Process& process) {
+    shard.has_expiring = true;
+    expire_claims(shard, process);
+    expire_told_of(*process.ties);
+    if (process.instance) shard.processes.tidy(process);
+}
+
 // It asks for a process to change only if it must, or every sweep would put all of them into the next snapshot.
 void expire(ShardState& shard, const Process& process) {
-    if (process.producers.has_replies()) shard.processes.at(process.place).producers.expire_replies(shard.served());
+    if (process.producers.has_replies())
+        shard.processes.at(process.place).producers.expire_replies(shard.served(), shard.protocol);
     shard.has_expiring |= process.producers.has_replies();
+    if (process.ties && !(process.ties->claims.empty() && process.ties->told_of.empty())) {
+        expire_ties(shard, shard.processes.at(process.place));
+    }
     if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);
     if (!process.output) return;
     const ProcessType* const type = shard.type_of(process.name);

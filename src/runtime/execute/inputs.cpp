@@ -58,14 +58,13 @@ public:
         if (!notes_.outdated.empty()) return answer(answer::Refused{notes_.outdated});
         if (!shard_.in_format_2 && !finds_room()) return;
         if (input_.message.empty() && input_.seq != 0) return take_blank();
-        if ((process_ != nullptr && process_->pressed) || must_await_switch(shard_, input_)) {
+        if ((process_ != nullptr && process_->pressed) || has_inputs_ahead() || must_await_switch(shard_, input_)) {
             return answer(answer::Busy{});
         }
         if (!is_ready_for(process_, input_.message)) {
             if (shard_.consumers && has_full_backlog_for(turn_, input_.process)) return answer(answer::Busy{});
             if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
-            const bool is_alive = process_ != nullptr && process_->is_alive();
-            if (!is_alive && !starts_on(turn_, *shard_.type_of(input_.process), input_.message)) {
+            if (!finds_it_running() && !starts_on(turn_, *shard_.type_of(input_.process), input_.message)) {
                 return answer(answer::NotFound{});
             }
             process_ = &shard_.processes.find_or_add(input_.process);
@@ -75,6 +74,23 @@ public:
 
 private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    // Whether an input runs before it is acknowledged, unless its process is parked. Earlier it could join any mail.
+    [[nodiscard]] bool runs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
+
+    // No new input joins them, so the wait ends however many messages the process gets.
+    [[nodiscard]] bool has_inputs_ahead() const {
+        return process_ != nullptr && process_->is_working_off_inputs() && runs_at_once();
+    }
+
+    [[nodiscard]] bool finds_it_running() const {
+        return process_ != nullptr && (runs_at_once() ? process_->is_running() : process_->is_alive());
+    }
+
+    // With no reply kept, it may be among the inputs that have yet to run.
+    void acknowledge_repeat(ByteView reply) {
+        reply.empty() && has_inputs_ahead() ? answer(answer::Withheld{}) : acknowledge(answer::Duplicate{reply});
+    }
 
     // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
     void acknowledge(auto acknowledgement) {
@@ -91,7 +107,7 @@ private:
         const Keys::Use* use = shard_.keys.find(input_.process, key_);
         if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
         if (use == nullptr) return true;
-        use->had_other_input(digest_) ? answer(answer::Reused{}) : acknowledge(answer::Duplicate{use->reply});
+        use->had_other_input(digest_) ? answer(answer::Reused{}) : acknowledge_repeat(use->reply);
         return false;
     }
 
@@ -114,7 +130,7 @@ private:
             answer(answer::Reused{numbering.seq + 1});
         } else {
             producers.set_disputed(input_.producer, false);
-            acknowledge(answer::Duplicate{producers.reply(input_.producer, input_.seq)});
+            acknowledge_repeat(producers.reply(input_.producer, input_.seq));
         }
         return false;
     }
@@ -138,11 +154,11 @@ private:
             answer(answer::Full{"the process knows too many producers: delete some with DELETE /v1/producers/NAME"});
             return false;
         }
-        if (!process_->producers.is_full_of_replies(input_.producer)) return true;
+        if (!process_->producers.is_full_of_replies(input_.producer, shard_.protocol)) return true;
         if (notes_.follows) {
             answer(answer::Busy{});
         } else {
-            process_->producers.drop_replies(input_.producer, input_.seq);  // The gateway has had them all.
+            process_->producers.make_room(input_.producer, shard_.protocol);  // The gateway has had them all.
         }
         return !notes_.follows;
     }
@@ -163,6 +179,7 @@ private:
     void apply() {
         turn_.workspace.reply.clear();
         if (!deliver(turn_, *process_, {Cause::input, {}, input_.message, key_.low, input_.seq})) {
+            if (!process_->instance) shard_.processes.tidy(*process_);
             return answer(answer::Refused{check_input(turn_, input_).value_or(unloadable)});
         }
         const ByteView reply = turn_.workspace.reply.view();
@@ -170,8 +187,9 @@ private:
             shard_.keys.add(input_.process, key_, digest_, reply, shard_.served());
         } else {
             use_up_number();
-            if (!reply.empty()) keep_reply(turn_, *process_, input_.producer, input_.seq, reply);
         }
+        if (input_.seq == 0 ? is_sealed(reply) : !reply.empty())
+            keep_reply(turn_, *process_, key_.low, input_.seq, reply);
         acknowledge(answer::Saved{reply});
         shard_.processes.tidy(*process_);
     }

@@ -12,47 +12,127 @@ namespace {
 
 using Kind = Notice::Kind;
 
-ByteView kept_reply(const ShardState& shard, const Process* process, const request::FindReply& find) {
-    if (find.seq == 0) return shard.keys.reply(find.process, find.producer);
-    return process == nullptr ? ByteView{} : process->producers.reply(find.producer, find.seq);
+// Below these two flags, a ticket has 30 random bits and the low half of the number.
+constexpr std::uint64_t ticket_flag = std::uint64_t{1} << 63U;
+constexpr std::uint64_t key_flag = std::uint64_t{1} << 62U;
+
+bool is_bare_number(std::uint64_t ticket) {
+    return (ticket & ticket_flag) == 0;
+}
+
+// Zero for a key.
+std::uint64_t seq_of(const Process* process, Claim claim) {
+    if (is_bare_number(claim.ticket)) return claim.ticket;
+    if ((claim.ticket & key_flag) != 0 || process == nullptr) return 0;
+    const std::uint64_t latest = process->producers.numbering(claim.producer).seq;
+    return latest - static_cast<std::uint32_t>(latest - claim.ticket);
+}
+
+// `process` is the one with that name, or null.
+ByteView kept_reply(const ShardState& shard, ByteView name, const Process* process, Claim claim) {
+    const std::uint64_t seq = seq_of(process, claim);
+    ByteView kept;
+    if (seq == 0) {
+        kept = shard.keys.reply(name, claim.producer);
+    } else if (process != nullptr) {
+        kept = process->producers.reply(claim.producer, seq);
+    }
+    if (is_bare_number(claim.ticket)) return kept;
+    const std::optional<Notice> notice = unseal<Notice>(kept);
+    return notice && notice->seq == claim.ticket ? kept : forgotten_notice();
+}
+
+bool is_awaited(const ShardState& shard, const Process& process, Claim claim) {
+    const std::optional<Notice> notice = notice_in(kept_reply(shard, process.name, &process, claim), Kind::awaited);
+    return notice && notice->seq == claim.ticket;
+}
+
+bool owes(const Process& process, Claim claim) {
+    return is_bare_number(claim.ticket) || (process.ties && process.ties->claims.contains(claim));
+}
+
+void disown_mail(Turn& turn, std::string_view name, ProducerId producer) {
+    const Process* const process = turn.shard.processes.find_to_read(name);
+    if (process == nullptr || !process->ties || process->ties->inputs_in_mail == 0) return;
+    if (process->producers.numbering(producer).seq == 0) return;
+    Spool<Event>& mail = turn.shard.processes.at(process->place).ties->mail;
+    std::exchange(mail, {}).for_each([&](Event event) {
+        if (event.seq != 0 && event.producer == producer) event.producer = {};
+        mail.push_back(turn.workspace.spill, event);
+    });
 }
 
 }  // namespace
 
 void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
+    if (const std::optional<Notice> notice = notice_in(reply, Kind::awaited)) [[unlikely]] {
+        if (process.instance && !is_bare_number(notice->seq))
+            ensure(process.ties).claims.insert({producer, notice->seq});
+    }
     if (seq == 0) return turn.shard.keys.set_reply(process.name, producer, reply);
-    process.producers.keep_reply(producer, seq, reply, turn.shard.served());
+    process.producers.keep_reply(producer, seq, reply, turn.shard.served(), turn.shard.protocol);
     turn.shard.has_expiring = true;
 }
 
-void keep_deferred_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
-    if (!notice_in(kept_reply(turn.shard, &process, {process.name, producer, seq}), Kind::awaited)) return;
-    const std::string replied = seal(Notice{Kind::replied, reply});
-    if (seq == 0) return turn.shard.keys.set_reply(process.name, producer, replied);
-    process.producers.replace_reply(producer, seq, replied, turn.shard.served());
+void note_dropped(Turn& turn, Process& process, const Event& mail) {
+    if (mail.cause != Cause::input || turn.shard.protocol < protocol_of_true_answers) return;
+    keep_reply(turn, process, mail.producer, mail.seq,
+               seal(Notice{Kind::refused, "the input waited at a parked process, and an operator dropped it"}));
+}
+
+void forget_producer(Turn& turn, ProducerId producer) {
+    ShardState& shard = turn.shard;
+    if (shard.protocol >= protocol_of_true_answers) {
+        for (const Names* const with_mail : {&shard.parked, &shard.awaiting_tick}) {
+            for (const std::string& name : *with_mail) disown_mail(turn, name, producer);
+        }
+    }
+    shard.processes.forget_producer(producer);
+    shard.producer_names.forget(producer);
+}
+
+std::uint64_t make_ticket(const ShardState& shard, std::uint64_t seq, std::uint64_t random) {
+    if (shard.protocol < protocol_of_true_answers) return seq;
+    return ticket_flag | (seq == 0 ? key_flag : 0) | ((random << 32U) & (key_flag - 1)) |
+           static_cast<std::uint32_t>(seq);
+}
+
+void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView reply) {
+    if (!owes(process, claim) || !is_awaited(turn.shard, process, claim)) return;
+    if (process.ties) process.ties->claims.erase(claim);
+    const std::string replied = seal(Notice{Kind::replied, reply, {}, is_bare_number(claim.ticket) ? 0 : claim.ticket});
+    const std::uint64_t seq = seq_of(&process, claim);
+    if (seq == 0) return turn.shard.keys.set_reply(process.name, claim.producer, replied);
+    process.producers.replace_reply(claim.producer, seq, replied, turn.shard.served());
+}
+
+void expire_claims(const ShardState& shard, Process& process) {
+    std::erase_if(process.ties->claims, [&](Claim claim) { return !is_awaited(shard, process, claim); });
 }
 
 ByteView reply_to_tell(Turn& turn, const Process* process, ByteView kept) {
     const std::optional<Notice> notice = unseal<Notice>(kept);
     if (notice && notice->kind == Kind::replied) return notice->text;
-    const bool is_awaited = notice && notice->kind == Kind::awaited;
-    if (!kept.empty() && !is_awaited) return kept;
+    const bool is_deferred = notice && notice->kind == Kind::awaited;
+    if (!kept.empty() && !is_deferred) return kept;
     if (process == nullptr || !process->is_alive()) return {};
+    if (is_deferred && !owes(*process, {notice->producer, notice->seq})) return {};  // That life has ended.
     if (const Ties* const ties = process->ties.get(); ties != nullptr && ties->parked) {
         // One that waits for a quota goes on by itself.
-        if (!is_awaited || ties->parked->why != Parked::Why::quota) {
+        if (!is_deferred || ties->parked->why != Parked::Why::quota) {
             const std::string_view reason = ties->parked->reason;
             return turn.workspace.notice = seal(Notice{Kind::parked, reason.substr(0, reason.find('\n'))});
         }
     }
-    if (!is_awaited || turn.shard.now < notice->until) return kept;
+    if (!is_deferred || turn.shard.now < notice->until) return kept;
     return turn.workspace.notice = seal(Notice{Kind::deferred});
 }
 
 void serve_reply(Turn& turn, Subscriber client, const request::FindReply& find) {
     if (turn.outputs == nullptr) return;
     const Process* const process = turn.shard.processes.find_to_read(find.process);
-    const ByteView reply = reply_to_tell(turn, process, kept_reply(turn.shard, process, find));
+    const ByteView reply =
+        reply_to_tell(turn, process, kept_reply(turn.shard, find.process, process, {find.producer, find.seq}));
     const bool must_wait = reply.size() >= limits::large_reply_bytes && turn.outputs->size() > limits::burst_bytes;
     must_wait ? turn.answer(client, answer::Withheld{}) : turn.answer(client, answer::Saved{reply});
 }

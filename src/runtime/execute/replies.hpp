@@ -7,8 +7,18 @@ namespace tandem::runtime {
 
 // Lets a repeat of an input that has been taken get this reply. `producer` and `seq` are as in its Event.
 void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply);
-// Does nothing unless that input's handler deferred its reply, and none has been given since.
-void keep_deferred_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply);
+// For mail that an operator drops, so that a repeat of an input is not told that it was applied.
+void note_dropped(Turn& turn, Process& process, const Event& mail);
+// The producer's numbers start again, so what its old inputs still answer must not reach the new ones.
+void forget_producer(Turn& turn, ProducerId producer);
+
+// A *ticket* stands for an input's number in an Asker, a Notice and a request::FindReply. It has random bits too, which
+// tell the input from a later one under the same number or key. Before protocol 8 it was the bare number.
+[[nodiscard]] std::uint64_t make_ticket(const ShardState& shard, std::uint64_t seq, std::uint64_t random);
+// Does nothing unless this life of the process deferred that reply, and has given none since.
+void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView reply);
+// For a sweep. The process must have ties.
+void expire_claims(const ShardState& shard, Process& process);
 
 // The reply or Notice for a client whose input has that reply kept, or none. `process` may be null. The result lasts
 // until the next call.

@@ -77,6 +77,19 @@ void keep_unsent(Turn& turn, Process& author, const letter::Any& letter) {
     ties.unsent.push_back(turn.workspace.spill, {frame.view()});
 }
 
+void drop_messages_to_itself(Turn& turn, Process& author) {
+    Ties& ties = *author.ties;
+    std::exchange(ties.unsent, {}).for_each([&](const Unsent& unsent) {
+        const letter::Any letter = unsent.letter();
+        if (const auto* message = std::get_if<letter::Message>(&letter);
+            message != nullptr && message->to == author.name) {
+            ties.debt.bytes -= static_cast<std::int64_t>(weight_of(*message));
+        } else {
+            ties.unsent.push_back(turn.workspace.spill, unsent);
+        }
+    });
+}
+
 void finish_long_run(Turn& turn, std::string_view process) {
     if (turn.shard.in_format_2) return format_2::follow_up(turn);
     deliver_local_letters(turn);

@@ -53,6 +53,8 @@ template <class Letter>
 }
 
 [[gnu::cold]] void keep_unsent(Turn& turn, Process& author, const letter::Any& letter);
+// From among its unsent letters. The process must have ties.
+void drop_messages_to_itself(Turn& turn, Process& author);
 
 // Sends the letter now, or keeps it for a later run. If `author` then has ties, the caller must `reconsider` it.
 template <class Letter>

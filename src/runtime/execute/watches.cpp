@@ -18,6 +18,17 @@ void tell_watcher(Turn& turn, Process& ended, std::string_view watcher, std::uin
     send_letter(turn, ended, letter::Exited{watcher, ended.name, watch});
 }
 
+bool is_watching(const Process& watcher, std::string_view watched, std::uint64_t id) {
+    if (!watcher.ties) return false;
+    const auto watch = watcher.ties->watching.find(watched);
+    return watch != watcher.ties->watching.end() && id >= watch->second.first && id <= watch->second.latest;
+}
+
+// Mail that an exit has left over may start no life, and nothing would then end the watch.
+bool has_life_to_watch(const Turn& turn, const Process& process) {
+    return turn.shard.protocol >= protocol_of_true_answers ? process.is_running() : process.is_alive();
+}
+
 }  // namespace
 
 // A repeat is sent too: only the watched process knows whether it is still the same life.
@@ -28,6 +39,7 @@ void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::ui
         return;
     }
     if (is_new) watch->second = {fresh_id, fresh_id};
+    watcher.ties->told_of.erase(watch->first);
     const std::uint64_t id = ++watch->second.latest;
     send_letter(turn, watcher, letter::Watch{watched, watcher.name, id, starts_it ? Life::coming : Life::latest});
 }
@@ -44,6 +56,8 @@ void end_watches(Turn& turn, Process& process) {
             send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
         }
     }
+    for (const auto& [watched, sweeps] : std::exchange(process.ties->told_of, {}))
+        send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
 }
 
 void on_watch(Turn& turn, const letter::Watch& letter) {
@@ -53,7 +67,7 @@ void on_watch(Turn& turn, const letter::Watch& letter) {
     if (letter.life == Life::none) {
         watchers.erase(watcher);
         turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
-    } else if (letter.life == Life::latest && !process.is_alive() && !watchers.contains(watcher) &&
+    } else if (letter.life == Life::latest && !has_life_to_watch(turn, process) && !watchers.contains(watcher) &&
                turn.shard.endings.is_news(process.name, watcher)) {
         TANDEM_RARE("a watch on a process that has just ended");
         tell_watcher(turn, process, watcher, letter.id);
@@ -68,13 +82,31 @@ void on_watch(Turn& turn, const letter::Watch& letter) {
 // told.
 void on_exited(Turn& turn, const letter::Exited& letter) {
     Process* const watcher = turn.shard.processes.find(letter.to);
-    if (watcher == nullptr || !watcher->ties) return;
-    auto& watching = watcher->ties->watching;
-    const auto watch = watching.find(letter.from);
-    if (watch == watching.end() || letter.id < watch->second.first || letter.id > watch->second.latest) return;
-    if (letter.id == watch->second.latest) watching.erase(watch);
-    deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from)});
+    if (watcher == nullptr || !is_watching(*watcher, letter.from, letter.id)) return;
+    const Protocol protocol = turn.shard.protocol;
+    const bool waits =
+        protocol >= protocol_of_true_answers && letter.id != 0 && watcher->must_keep(Cause::exit, protocol);
+    if (!waits) accept_exit(turn, *watcher, letter.from, letter.id);
+    deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from), {}, waits ? letter.id : 0});
     turn.shard.processes.tidy(*watcher);
+}
+
+bool accept_exit(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t id) {
+    if (!is_watching(watcher, watched, id)) return false;
+    const auto watch = watcher.ties->watching.find(watched);
+    if (id != watch->second.latest) return true;
+    watcher.ties->watching.erase(watch);
+    if (turn.shard.protocol >= protocol_of_true_answers) {
+        watcher.ties->told_of.emplace(watched, 0);
+        turn.shard.has_expiring = true;
+    }
+    return true;
+}
+
+void expire_told_of(Ties& watcher) {
+    for (auto& [watched, sweeps] : watcher.told_of) ++sweeps;
+    // One more, since the other shard sweeps at other times.
+    std::erase_if(watcher.told_of, [](const auto& told) { return told.second > Endings::sweeps_kept + 1; });
 }
 
 std::string exited_message(std::string_view process) {

@@ -14,6 +14,10 @@ void end_watches(Turn& turn, Process& process);
 
 void on_watch(Turn& turn, const letter::Watch& letter);
 void on_exited(Turn& turn, const letter::Exited& letter);
+// Whether this life of the watcher asked for the Exited with that id. If so, the caller must now have it handled.
+bool accept_exit(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t id);
+// For a sweep.
+void expire_told_of(Ties& watcher);
 
 // A tandem::Exited for that process.
 std::string exited_message(std::string_view process);

@@ -111,7 +111,7 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
         ties.mail.push_back(turn.workspace.spill, event);
     }
     reconsider(turn, process);
-    if (event.cause == Cause::message) press_feeder(turn, process, event.sender);
+    if (event.is_from_process()) press_feeder(turn, process, event.sender);
 }
 
 Mail take_mail(Process& process) {

@@ -3,6 +3,8 @@
 #include "base/rare.hpp"
 #include "runtime/consume/consumers.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/replies.hpp"
+#include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 
 namespace tandem::runtime {
@@ -34,7 +36,11 @@ bool erase_record(Turn& turn, std::string_view name) {
 void kill_process(Turn& turn, Process& process) {
     end_process(turn, process);
     if (!process.ties) return;
+    if (process.ties->inputs_in_mail != 0) {
+        process.ties->mail.for_each([&](const Event& mail) { note_dropped(turn, process, mail); });
+    }
     drop_mail(*process.ties);
+    if (turn.shard.protocol >= protocol_of_true_answers) drop_messages_to_itself(turn, process);
     unpark(turn, process);
 }
 

@@ -47,7 +47,7 @@ ProcessSummary measure(const Turn& turn, const Process& process, const CpuSample
 ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail, const CpuSamples::Shares& cpu) {
     ProcessSummary summary = measure(turn, process, cpu);
     summary.name = process.name;
-    summary.records = process.latest_record();
+    summary.records = process.output ? process.latest_record() : turn.shard.last_records.find(process.name);
     summary.timers = process.timers ? process.timers->size() : 0;
     summary.pressed = process.pressed;
     if (const Ties* const ties = process.ties.get(); ties != nullptr && ties->parked) {
@@ -70,7 +70,7 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
     answer::Processes page;
     std::vector<Candidate> candidates;
     turn.shard.processes.peek_at_each([&](const Process& process) {
-        if (!process.is_alive() || !process.name.starts_with(list.prefix)) return;
+        if (!process.is_running() || !process.name.starts_with(list.prefix)) return;
         if (list.parked_only && !process.is_parked()) return;
         ++page.matching;
         if (process.name <= list.after) return;

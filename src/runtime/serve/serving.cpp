@@ -56,8 +56,7 @@ public:
     }
 
     void operator()(const request::ForgetProducer& forget) {
-        shard_.processes.forget_producer(forget.producer);
-        shard_.producer_names.forget(forget.producer);
+        forget_producer(turn_, forget.producer);
         answer(answer::Done{});
     }
 
@@ -72,7 +71,7 @@ public:
         if (turn_.outputs == nullptr) return;
         const Process* const process = shard_.processes.find_to_read(read.process);
         if (process != nullptr && process->has_log()) return answer(answer::Log{process->ties->log.lines});
-        if (find_alive(read.process) != nullptr) answer(answer::Log{});
+        if (find_running(read.process) != nullptr) answer(answer::Log{});
     }
 
     void operator()(const request::FindNumbers& query) {
@@ -104,7 +103,8 @@ public:
             if (process.instance) {
                 if (schema::Problem problem = upgrade(turn_, process)) return problem;
             }
-            if (resume.skip && parked->why == Parked::Why::event) take_mail(process);
+            if (resume.skip && parked->why == Parked::Why::event)
+                note_dropped(turn_, process, take_mail(process).view());
             unpark(turn_, process);
             return std::nullopt;
         });
@@ -141,7 +141,7 @@ private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
 
     void answer_read(const request::Read& read, std::size_t most_bytes) {
-        const Process* const process = find_alive(read.process);
+        const Process* const process = find_running(read.process);
         if (process == nullptr) return;
         if (read.with_state && turn_.outputs->size() > limits::answer_bytes) return answer(answer::Busy{});
         Buffer state;
@@ -168,9 +168,9 @@ private:
     }
 
     // Returns null once it has answered.
-    const Process* find_alive(std::string_view name) {
+    const Process* find_running(std::string_view name) {
         const Process* const process = shard_.processes.find_to_read(name);
-        if (process != nullptr && process->is_alive()) return process;
+        if (process != nullptr && process->is_running()) return process;
         answer(answer::NotFound{});
         return nullptr;
     }

@@ -59,6 +59,18 @@ struct LaterTies {
     LogLines log;
 };
 
+// What protocol 8 added.
+struct LatestTies {
+    struct Told {
+        ByteView of;
+        std::uint32_t sweeps = 0;
+        friend bool operator==(const Told&, const Told&) = default;
+    };
+    std::vector<Told> told;
+    std::vector<Claim> claims;
+    friend bool operator==(const LatestTies&, const LatestTies&) = default;
+};
+
 struct Life {
     std::uint32_t module = 0;  // A place in its layer's modules.
     std::uint64_t events = 0;
@@ -121,6 +133,9 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
+    wire::Tail<LatestTies> latest{{{}, {ties.claims.begin(), ties.claims.end()}}};
+    for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
+    wire::put(out, latest);
 }
 
 void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format, Spill& spill) {
@@ -142,6 +157,9 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     ties.watchers = map_of(saved.watchers, later.watcher_ids);
     ties.watching = map_of(saved.watching, later.watching_ids);
     if (format != 2) ties.unsent.load(spill, in);
+    const auto latest = format == 2 ? wire::Tail<LatestTies>{} : in.get<wire::Tail<LatestTies>>();
+    for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
+    ties.claims = {latest.claims.begin(), latest.claims.end()};
     process.pressed = saved.pressed;
     if (ties.parked) shard.parked.insert(process.name);
     if (ties.has_backlog() && (!shard.in_format_2 || ties.has_used_slice())) shard.awaiting_tick.insert(process.name);

@@ -8,8 +8,6 @@
 namespace tandem::runtime {
 namespace {
 
-constexpr std::uint8_t sweeps_kept = 2;
-
 std::uint64_t key_of(std::string_view process, std::string_view watcher) {
     return hash64(watcher, hash64(process));
 }

@@ -9,6 +9,8 @@ namespace tandem::runtime {
 
 class Endings {
 public:
+    static constexpr std::uint8_t sweeps_kept = 2;
+
     void note_ended(std::string_view process);
     void note_told(std::string_view process, std::string_view watcher);
     void forget_told(std::string_view process, std::string_view watcher);

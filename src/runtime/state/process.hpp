@@ -79,18 +79,23 @@ struct Process {
     [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
     // New events must wait behind the mail.
     [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
-    [[nodiscard]] bool must_keep(Cause cause) const {
+    [[nodiscard]] bool must_keep(Cause cause, Protocol protocol) const {
         if (!ties) return false;
+        // An input overtakes waiting messages, since its answer must tell what its handler did.
+        if (cause == Cause::input && protocol >= protocol_of_true_answers) return is_parked();
         if (ties->slice == 0 || ties->parked) return is_behind();
-        // An input overtakes messages that wait only for a slice, since its client may be waiting for the reply.
         return cause == Cause::input ? ties->inputs_in_mail != 0 : is_behind() || ties->has_used_slice();
     }
+    // It has been resumed, and has not yet run all the inputs that it took while it was parked.
+    [[nodiscard]] bool is_working_off_inputs() const { return ties && ties->inputs_in_mail != 0 && !ties->parked; }
     [[nodiscard]] bool has_timer_to_fire(WallTime now) const {
         const std::optional<TimerKey> earliest = timers ? timers->earliest() : std::nullopt;
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
     [[nodiscard]] bool has_deadlines() const { return timers && timers->has_deadlines(); }
+    [[nodiscard]] bool is_running() const { return instance || is_parked(); }
+    // It is running, or has ended with mail left over, which may start it again.
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
 };

@@ -1,6 +1,7 @@
 #include "runtime/state/producers.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bounded_time.hpp"
 #include "base/planted.hpp"
@@ -9,17 +10,56 @@
 
 namespace tandem::runtime {
 
+Producers::Sort Producers::Reply::sort() const {
+    if (!is_sealed(message)) return plain;
+    return notice_in(message, Notice::Kind::replied) ? deferred : notice;
+}
+
+bool Producers::Reply::is_large() const {
+    return message.size() >= limits::large_reply_bytes && !is_sealed(message);
+}
+
 void Producers::Other::add(Reply reply) {
-    reply_bytes += sizeof reply + reply.message.size();
+    count(reply, 1);
     replies.push_back(std::move(reply));
 }
 
-void Producers::Other::drop_while(const auto& is_unwanted) {
+void Producers::Other::count(const Reply& reply, int times) {
+    bytes[reply.sort()] += times * static_cast<std::int64_t>(sizeof reply + reply.message.size());
+    if (reply.is_large()) large_replies += times;
+}
+
+std::size_t Producers::Other::all_bytes() const {
+    return static_cast<std::size_t>(bytes[plain] + bytes[deferred] + bytes[notice]);
+}
+
+void Producers::Other::note_forgotten(const Reply& reply) {
+    forgotten_made = forgotten_through == 0 ? reply.made : std::max(forgotten_made, reply.made);
+    forgotten_through = std::max(forgotten_through, reply.seq);
+}
+
+void Producers::Other::drop_while(bool tells_repeats, const auto& is_unwanted) {
     while (!replies.empty() && is_unwanted(replies.front())) {
         const Reply dropped = std::move(replies.front());  // A Fifo would hold on to its memory.
-        reply_bytes -= sizeof dropped + dropped.message.size();
+        count(dropped, -1);
+        if (tells_repeats) note_forgotten(dropped);
         replies.pop_front();
     }
+}
+
+void Producers::Other::forget_if(const auto& is_unwanted) {
+    for (Fifo<Reply> all = std::exchange(replies, {}); !all.empty(); all.pop_front()) {
+        if (is_unwanted(all.front())) {
+            count(all.front(), -1);
+            note_forgotten(all.front());
+        } else {
+            replies.push_back(std::move(all.front()));
+        }
+    }
+}
+
+void Producers::Other::forget_oldest(Sort sort, std::size_t down_to_bytes) {
+    forget_if([&](const Reply& old) { return std::cmp_greater(bytes[sort], down_to_bytes) && old.sort() == sort; });
 }
 
 bool Producers::Other::has_expired(const Reply& reply, WallTime now) const {
@@ -27,14 +67,22 @@ bool Producers::Other::has_expired(const Reply& reply, WallTime now) const {
     return now - reply.made > (lasts ? limits::latest_reply_age : limits::earlier_reply_age);
 }
 
-bool Producers::is_full(const Other* other) {
-    return other != nullptr && other->reply_bytes >= limits::kept_reply_bytes &&
-           other->replies.back().message.size() >= limits::large_reply_bytes;
+bool Producers::is_full(const Other* other, Protocol protocol) {
+    if (other == nullptr || other->all_bytes() < limits::kept_reply_bytes) return false;
+    if (protocol < protocol_of_true_answers) return other->replies.back().message.size() >= limits::large_reply_bytes;
+    return other->large_replies != 0 && std::cmp_greater_equal(other->bytes[plain], limits::kept_reply_bytes);
+}
+
+void Producers::make_room(ProducerId producer, Protocol protocol) {
+    Other& other = move_to_others(producer);
+    if (protocol < protocol_of_true_answers) return drop_replies(producer, other.numbering.seq);
+    other.forget_if([](const Reply& old) { return old.is_large(); });
+    other.forget_oldest(plain, limits::kept_reply_bytes / 2);  // Or the next large one would fill it again.
 }
 
 std::size_t Producers::bytes_of(const Other& other) {
     constexpr std::size_t tree_node = 48;
-    return tree_node + sizeof other + other.reply_bytes;
+    return tree_node + sizeof other + other.all_bytes();
 }
 
 Producers::Other& Producers::move_to_others(ProducerId producer) {
@@ -57,7 +105,7 @@ void Producers::advance_other(ProducerId producer, InputDigest digest) {
 void Producers::return_to_usual_case() {
     if (!others_ || size() != 1) return;
     const auto& [producer, other] = *others_->begin();
-    if (!other.disputed && other.replies.empty()) *this = Producers(producer, other.numbering);
+    if (!other.disputed && !other.has_replies()) *this = Producers(producer, other.numbering);
 }
 
 void Producers::forget(ProducerId producer) {
@@ -73,16 +121,24 @@ ByteView Producers::reply(ProducerId producer, std::uint64_t seq) const {
     const Other* const other = find(producer);
     if (other == nullptr) return {};
     const auto found = std::ranges::lower_bound(other->replies, seq, {}, &Reply::seq);
-    return found != other->replies.end() && found->seq == seq ? found->message : ByteView{};
+    if (found != other->replies.end() && found->seq == seq) return found->message;
+    return seq <= other->forgotten_through ? forgotten_notice() : ByteView{};
 }
 
-void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
+void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol) {
+    constexpr std::array room{limits::kept_reply_bytes, limits::kept_deferred_reply_bytes, limits::kept_notice_bytes};
     if (seq > numbering(producer).seq) return;
     Other& other = move_to_others(producer);
     if (!other.replies.empty() && other.replies.back().seq >= seq) return;
-    other.drop_while(
-        [&](const Reply& old) { return other.has_expired(old, now) || other.reply_bytes >= limits::kept_reply_bytes; });
+    const bool by_sort = protocol >= protocol_of_true_answers;
+    other.drop_while(/*tells_repeats=*/by_sort, [&](const Reply& old) {
+        return other.has_expired(old, now) || (!by_sort && other.all_bytes() >= limits::kept_reply_bytes);
+    });
     other.add({seq, now, std::string(reply)});
+    // Forgetting passes over them all, so it waits until there is much to forget.
+    const Sort sort = other.replies.back().sort();
+    if (by_sort && std::cmp_greater(other.bytes[sort], room[sort] + room[sort] / 4))
+        other.forget_oldest(sort, room[sort]);
 }
 
 void Producers::replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
@@ -90,30 +146,35 @@ void Producers::replace_reply(ProducerId producer, std::uint64_t seq, ByteView r
     if (other == nullptr) return;
     const auto found = std::ranges::lower_bound(other->replies, seq, {}, &Reply::seq);
     if (found == other->replies.end() || found->seq != seq) return;
-    other->reply_bytes += reply.size() - found->message.size();
+    other->count(*found, -1);
     other->replies[static_cast<std::size_t>(found - other->replies.begin())] = {seq, now, std::string(reply)};
+    other->count(*found, 1);
 }
 
 void Producers::drop_replies(ProducerId producer, std::uint64_t through) {
-    if (Other* const other = find(producer)) other->drop_while([&](const Reply& old) { return old.seq <= through; });
+    Other* const other = find(producer);
+    if (other == nullptr) return;
+    other->drop_while(/*tells_repeats=*/false, [&](const Reply& old) { return old.seq <= through; });
 }
 
 void Producers::drop_replies(bool keeps_notices) {
     if (!others_) return;
     for (auto& [producer, other] : *others_) {
-        other.reply_bytes = 0;
-        for (const Reply& reply : std::exchange(other.replies, {})) {
+        const Other before = std::exchange(other, {other.numbering, other.disputed});
+        for (const Reply& reply : before.replies) {
             if (keeps_notices && is_sealed(reply.message)) other.add(reply);
         }
     }
     return_to_usual_case();
 }
 
-void Producers::expire_replies(WallTime now) {
+void Producers::expire_replies(WallTime now, Protocol protocol) {
     if (!others_) return;
     for (auto& entry : *others_) {
         Other& other = entry.second;
-        other.drop_while([&](const Reply& old) { return other.has_expired(old, now); });
+        other.drop_while(/*tells_repeats=*/protocol >= protocol_of_true_answers,
+                         [&](const Reply& old) { return other.has_expired(old, now); });
+        if (now - other.forgotten_made > limits::latest_reply_age) other.forgotten_through = 0;
         if (other.replies.empty()) other.replies = {};
     }
     return_to_usual_case();
@@ -123,11 +184,12 @@ void Producers::postpone(Duration by) {
     if (!others_) return;
     for (auto& [producer, other] : *others_) {
         for (std::size_t reply = 0; reply < other.replies.size(); ++reply) postpone_time(other.replies[reply].made, by);
+        postpone_time(other.forgotten_made, by);
     }
 }
 
 bool Producers::has_replies() const {
-    return others_ && std::ranges::any_of(*others_, [](const auto& entry) { return !entry.second.replies.empty(); });
+    return others_ && std::ranges::any_of(*others_, [](const auto& entry) { return entry.second.has_replies(); });
 }
 
 void Producers::save(Buffer& out) const {
@@ -136,7 +198,10 @@ void Producers::save(Buffer& out) const {
     wire::put(out, others_ ? others_->size() : 0);
     if (!others_) return;
     for (const auto& [producer, other] : *others_) {
-        wire::put(out, producer, other.numbering, other.disputed, other.replies.size());
+        wire::put(out, producer, other.numbering, other.disputed,
+                  other.replies.size() + (other.forgotten_through != 0 ? 1 : 0));
+        if (other.forgotten_through != 0)
+            wire::put(out, other.forgotten_through, other.forgotten_made, forgotten_notice());
         for (const Reply& reply : other.replies) wire::put(out, reply);
     }
 }
@@ -148,7 +213,8 @@ void Producers::load(wire::Reader& in) {
         Other& other = move_to_others(in.get<ProducerId>());
         in.read(other.numbering);
         in.read(other.disputed);
-        for (Reply& reply : in.get<std::vector<Reply>>()) other.add(std::move(reply));
+        for (Reply& reply : in.get<std::vector<Reply>>())
+            reply.message == forgotten_notice() ? other.note_forgotten(reply) : other.add(std::move(reply));
     }
     if (TANDEM_PLANTED("producers-not-in-snapshot")) *this = {};
 }

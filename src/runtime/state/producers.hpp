@@ -1,12 +1,14 @@
 // What makes numbered inputs exactly-once: how far each producer has come, and the replies that it may yet ask for.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "base/fifo.hpp"
+#include "base/version.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
@@ -59,18 +61,21 @@ public:
     }
     void set_disputed(ProducerId producer, bool disputed);
 
-    // Empty if there was none, or it is no longer kept.
+    // Empty if there was none, or the input is too old to tell. Notice::forgotten if there may have been one.
     [[nodiscard]] ByteView reply(ProducerId producer, std::uint64_t seq) const;
     // Does nothing unless `seq` is used up, and above that of every reply kept.
-    void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
+    void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol);
     // Does nothing unless one is kept for that number.
     void replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
-    // One more large reply would push out one that may still be on its way.
-    [[nodiscard]] bool is_full_of_replies(ProducerId producer) const { return others_ && is_full(find(producer)); }
+    // One more reply could push out a large one that its gateway has yet to fetch.
+    [[nodiscard]] bool is_full_of_replies(ProducerId producer, Protocol protocol) const {
+        return others_ && is_full(find(producer), protocol);
+    }
+    // For a producer that is so full, once its gateway has had them all.
+    void make_room(ProducerId producer, Protocol protocol);
     void drop_replies(ProducerId producer, std::uint64_t through);
-    // A client may not yet have fetched a deferred reply or heard a refusal, so an exit keeps notices.
     void drop_replies(bool keeps_notices = false);
-    void expire_replies(WallTime now);
+    void expire_replies(WallTime now, Protocol protocol);
     // Counts every reply as made that much later.
     void postpone(Duration by);
     [[nodiscard]] bool has_replies() const;
@@ -93,20 +98,35 @@ public:
     void load_format_2(wire::Reader& in, WallTime now);
 
 private:
+    enum Sort : std::uint8_t { plain, deferred, notice };
+
     struct Reply {
         std::uint64_t seq = 0;
         WallTime made;
         std::string message;
+
+        [[nodiscard]] Sort sort() const;
+        [[nodiscard]] bool is_large() const;
     };
 
     struct Other {
         Numbering numbering;
         bool disputed = false;
-        Fifo<Reply> replies;  // By number.
-        std::size_t reply_bytes = 0;
+        std::int32_t large_replies = 0;       // Of the plain sort.
+        Fifo<Reply> replies;                  // By number.
+        std::array<std::int64_t, 3> bytes{};  // Of each sort.
+        // The highest number and the latest time among the replies that have gone although a client may yet ask.
+        std::uint64_t forgotten_through = 0;
+        WallTime forgotten_made;
 
         void add(Reply reply);
-        void drop_while(const auto& is_unwanted);
+        void count(const Reply& reply, int times);
+        void note_forgotten(const Reply& reply);
+        void drop_while(bool tells_repeats, const auto& is_unwanted);
+        void forget_if(const auto& is_unwanted);
+        void forget_oldest(Sort sort, std::size_t down_to_bytes);
+        [[nodiscard]] std::size_t all_bytes() const;
+        [[nodiscard]] bool has_replies() const { return !replies.empty() || forgotten_through != 0; }
         [[nodiscard]] bool has_expired(const Reply& reply, WallTime now) const;
     };
 
@@ -116,7 +136,7 @@ private:
         const auto found = others_->find(producer);
         return found == others_->end() ? nullptr : &found->second;
     }
-    static bool is_full(const Other* other);
+    static bool is_full(const Other* other, Protocol protocol);
     static std::size_t bytes_of(const Other& other);
     Other& move_to_others(ProducerId producer);
     void advance_other(ProducerId producer, InputDigest digest);

@@ -15,7 +15,8 @@
 
 namespace tandem::runtime {
 
-enum class Cause : std::uint8_t { input, message, timer, exit };
+// Only mail is a `broadcast`. When its turn comes, it is handled as a message or dropped.
+enum class Cause : std::uint8_t { input, message, timer, exit, broadcast };
 
 // Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them when taken from the mail.
 template <class Text>
@@ -24,7 +25,10 @@ struct BasicEvent {
     Text sender;
     Text message;
     ProducerId producer{};  // This and `seq` are for an input.
-    std::uint64_t seq = 0;
+    std::uint64_t seq = 0;  // In the mail, an exit that no watch has accepted yet has the id of its letter here.
+
+    [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
+    [[nodiscard]] bool is_from_process() const { return cause == Cause::message || cause == Cause::broadcast; }
 };
 using Event = BasicEvent<ByteView>;
 using Mail = BasicEvent<std::string>;
@@ -55,6 +59,13 @@ struct WatchIds {
     std::uint64_t latest = 0;
 };
 
+// A client that waits for a deferred reply. execute/replies.hpp says what a ticket is.
+struct Claim {
+    ProducerId producer{};
+    std::uint64_t ticket = 0;
+    friend auto operator<=>(const Claim&, const Claim&) = default;
+};
+
 struct Ties {
     std::optional<Parked> parked;
     Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
@@ -74,6 +85,9 @@ struct Ties {
 
     std::map<std::string, std::uint64_t, std::less<>> watchers;  // Each with the id of its latest watch.
     std::map<std::string, WatchIds, std::less<>> watching;
+    // Those whose end this life has lately been told of, each with the sweeps since. They remember that by name.
+    std::map<std::string, std::uint32_t, std::less<>> told_of;
+    std::set<Claim> claims;  // The replies that this life owes.
 
     LogLines log;
 
@@ -102,7 +116,8 @@ struct Ties {
 
     [[nodiscard]] bool empty() const {
         return !parked && slice == 0 && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
-               holds.empty() && feeders.empty() && watchers.empty() && watching.empty() && log.lines.empty();
+               holds.empty() && feeders.empty() && watchers.empty() && watching.empty() && told_of.empty() &&
+               claims.empty() && log.lines.empty();
     }
 };
 

@@ -1,0 +1,108 @@
+// What was meant for one life of a process neither starts nor reaches the next.
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class Lives : public Story {
+protected:
+    // Whatever comes before `resume` waits as mail, behind a message on which the process exits.
+    void hold_before_exit(const std::string& process) {
+        rig.run(c, {{send, 0, process}, {fail}});
+        rig.run(c, {{send, 0, process}, {exit}});
+    }
+    void resume(std::string_view process) {
+        restart_from_snapshots();
+        rig.ask(request::Resume{process, true, rig.fresh_key()});
+    }
+    bool runs(std::string_view process) { return !is<answer::NotFound>(rig.ask(request::Read{process})); }
+
+    const std::string job = name_on(0, 0, "job");
+};
+
+TEST_F(Lives, ABroadcastThatWaitsBehindAnExitStartsNothing) {
+    hold_before_exit(job);
+    rig.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
+    rig.work_off();
+    resume(job);
+    EXPECT_FALSE(runs(job));
+    EXPECT_THAT(rig.records(job), IsEmpty());
+}
+
+TEST_F(Lives, ItReachesALifeThatItsSenderHadStartedBeforeIt) {
+    hold_before_exit(job);
+    rig.run(c, {{send, 0, job}, {add, 1}});
+    rig.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
+    rig.work_off();
+    resume(job);
+    EXPECT_THAT(rig.records(job), ElementsAre(Report{1, ""}));
+}
+
+TEST_F(Lives, AnExitedThatWaitsBehindAnExitNeitherStartsNorReachesTheNextLife) {
+    for (const std::string& watcher : {a, beside_a}) {
+        rig.run(watcher, {{watch, 0, b}});
+        hold_before_exit(watcher);
+    }
+    rig.run(c, {{send, 0, beside_a}});
+    rig.run(b, {{exit}});
+    resume(a);
+    resume(beside_a);
+    EXPECT_FALSE(runs(a));
+    EXPECT_TRUE(runs(beside_a));
+    EXPECT_THAT(rig.records(beside_a), IsEmpty());
+}
+
+TEST_F(Lives, AnExitedThatWaitsAsMailReachesItsOwnLifeOnce) {
+    rig.run(a, {{watch, 0, b}});
+    rig.run(c, {{send, 0, a}, {fail}});
+    rig.run(c, {{send, 0, a}, {watch, 0, b}});
+    rig.run(b, {{exit}});
+    resume(a);
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{0, b}));
+    rig.run(b, {{exit}});
+    EXPECT_THAT(rig.records(a), SizeIs(2));
+}
+
+TEST_F(Lives, MailThatAnExitLeavesOverIsNoLife) {
+    hold_before_exit(job);
+    rig.run(c, std::vector<Action>(500, {send_random, 0, job}));
+    resume(job);
+    rig.run(b, {{watch, 0, job}});
+    EXPECT_FALSE(runs(job));
+    EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
+    rig.work_off();
+    EXPECT_THAT(rig.records(b), ElementsAre(Report{0, job}));
+}
+
+TEST_F(Lives, AWatchersNextLifeIsToldOfAnEndThatItsLastOneHeardOf) {
+    rig.run(a, {{watch, 0, b}});
+    rig.run(b, {{exit}});
+    rig.pass(50s, 1s);
+    restart_from_snapshots();
+    rig.run(a, {{exit}});
+    for (int round = 0; round < 2; ++round) rig.run(a, {{watch, 0, b}});
+    EXPECT_THAT(rig.records(a), SizeIs(2));
+}
+
+TEST_F(Lives, AKillStopsAProcessThatSendsToItselfAndNoRollCall) {
+    rig.run(b, {{spin, 1}});
+    rig.run(a, {{deadline, 1}, {emit, 1}});
+    rig.jump(1ms);
+    rig.tick(0);
+    rig.ask(request::Kill{b, rig.fresh_key()});
+    rig.pass(500ms);
+    EXPECT_FALSE(runs(b));
+    EXPECT_THAT(rig.records(a), SizeIs(1));
+}
+
+TEST_F(Lives, AnInputThatTheModuleCannotDecodeStartsNone) {
+    EXPECT_THAT(refusal(rig.input(job, AddEven{{1}})), HasSubstr("SavedAs"));
+    EXPECT_FALSE(runs(job));
+    EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
+    rig.pass(2s);
+    for (const auto& type : rig.shards[0].census) EXPECT_EQ(type.processes, 0);
+    EXPECT_TRUE(is<answer::Saved>(rig.input(job, AddEven{{2}})));
+}
+
+}  // namespace
+}  // namespace tandem::rig
