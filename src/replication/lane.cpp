@@ -164,7 +164,8 @@ void Lane::on_map(MapPtr map) {
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
     lane_.has_election = true;
     for (Membership* membership : memberships_) {
-        if (membership->primary) touch(membership->replica.shard())->primary->on_map();
+        membership->on_map();
+        if (membership->primary) touch(membership->replica.shard());
     }
     for (const auto& [from, frames] : std::exchange(awaiting_map_, {})) {
         if (is_known(from)) dispatch(from, frames.view());
@@ -286,7 +287,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             to_primary(frame.shard, from, frame);
         } else if constexpr (is_one_of<Frame, Message, ChannelProbe>) {
             // What a replaced primary still sends is committed, but its successor sends that too.
-            if (frame.from < lane_.routes.size() && lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
+            if (lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
         } else if constexpr (is_one_of<Frame, Confirm, Resend>) {
             to_primary(frame.from, from, frame);
         } else if constexpr (is_one_of<Frame, Answer, Busy>) {
@@ -314,10 +315,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
 }
 
 void Lane::on_gateway_frames(ByteView frames) {
-    wire::for_each_frame<from_gateway::Any>(frames, [&](const from_gateway::Request& request) {
-        if (request.shard >= lane_.routes.size()) return;
-        lane_.send_to_primary(request.shard, request);
-    });
+    wire::for_each_frame<from_gateway::Any>(
+        frames, [&](const from_gateway::Request& request) { lane_.send_to_primary(request.shard, request); });
 }
 
 ByteView Lane::on_node_frames(ByteView frames) {

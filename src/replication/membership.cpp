@@ -117,8 +117,14 @@ void Membership::on(BoxId from, const peer::Resign& resign) {
     lane_.has_election = true;
 }
 
+// At once, since a promise in the same turn could win the claim, whose term would then commit on another line-up.
+void Membership::on_map() {
+    if (claim_ && epoch_of(claim_->term()) != plan().epoch) end_claim();
+    if (primary) primary->on_map();
+}
+
 bool Membership::tend_role() {
-    if (claim_ && (epoch_of(claim_->term()) != plan().epoch || (!primary && !voter_.misses_primary()))) end_claim();
+    if (claim_ && !primary && !voter_.misses_primary()) end_claim();
     if (primary) tend_primary();
     if (!primary && !claim_) {
         if (!is_member() || !voter_.misses_primary()) {

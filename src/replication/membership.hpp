@@ -24,6 +24,7 @@ public:
     void on(BoxId from, const peer::Refusal& refusal);
     void on(BoxId from, const peer::Resign& resign);
     void on(BoxId from, const peer::Chunk& chunk);
+    void on_map();
     void on_synced(WriteNumber through);
 
     // Claims, hands over or steps down, as is due. True while the shard has no settled primary, as this box sees it.

@@ -32,7 +32,8 @@ public:
 
     [[nodiscard]] const Layout& layout() const { return layout_; }
     [[nodiscard]] std::size_t size() const { return primaries_.size(); }
-    [[nodiscard]] Endpoint operator[](ShardId shard) const { return primaries_[shard]; }
+    // A log, a peer or a gateway may know of a shard that this lane's map lacks.
+    [[nodiscard]] Endpoint operator[](ShardId shard) const { return shard < size() ? primaries_[shard] : nowhere; }
     // The shards to which all that is unanswered must be sent again.
     std::vector<ShardId> take_changed() { return std::exchange(changed_, {}); }
     [[nodiscard]] bool has_changed() const { return !changed_.empty(); }

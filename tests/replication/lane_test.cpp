@@ -234,6 +234,31 @@ TEST(TakeOver, APrimaryWhoseNodeDiesOrStallsHandsOver) {
     }
 }
 
+TEST(TakeOver, AClaimEndsWithItsEpochThoughThePromisesComeInTheSameTurn) {
+    for (const bool stays : {true, false}) {
+        Shard shard;
+        answers_to(shard, "a");
+        shard.plan().home = 1;
+        shard.publish();
+        shard.cut_off = {0};
+        const auto has_a_promise = [&] {
+            bool found = false;
+            for (const auto& [from, packet] : shard.boxes[1].inbox) {
+                wire::for_each_frame<peer::Any>(
+                    packet, wire::Overloaded{[&](const peer::Promise&) { found = true; }, [](const auto&) {}});
+            }
+            return found;
+        };
+        for (int turn = 0; turn < 200 && !has_a_promise(); ++turn) shard.run(5);
+        ASSERT_TRUE(has_a_promise());
+        shard.line_up({stays ? BoxId{1} : BoxId{0}, 2, 3, outsider});
+        shard.run(5);
+        EXPECT_FALSE(shard.leads(1));
+        shard.run();
+        EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab"));
+    }
+}
+
 TEST(Repair, AfterTwoDeathsRecordsFlowAtOnceButAcknowledgementsWaitForTheCopy) {
     Shard shard;
     answers_to(shard, "a");
@@ -338,6 +363,22 @@ TEST(Blackout, ThreeEmptiedDisksStopTheShardThoughTheFourthLooksWhole) {
     shard.cut_off = {};
     for (const BoxId box : {0, 1, 2}) shard.boxes[box].disk = {};
     black_out(shard, {0, 1, 2, 3});
+    EXPECT_TRUE(is_lost(shard));
+    EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
+}
+
+TEST(Blackout, AnEmptiedDiskStillCountsAsLostAfterItHasClaimed) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.grant_petitions();
+    shard.cut_off = {3};
+    EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab"));
+    shard.cut_off = {};
+    for (const BoxId box : {0, 1, 2}) shard.boxes[box].disk = {};
+    // Box 3 is no member now, so it leaves the claims to the others.
+    black_out(shard, {0, 1, 2});
+    EXPECT_TRUE(is_lost(shard));
+    black_out(shard, {0, 1, 2});
     EXPECT_TRUE(is_lost(shard));
     EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
 }

@@ -117,6 +117,25 @@ TEST(Splits, AChildServesWhileItsParentOwesAStoppedShard) {
     EXPECT_EQ(cluster.map().shard_count(), 12);
 }
 
+// The log tells the new primary's node of the child, while its box has yet to hear that there is such a shard.
+TEST(Splits, APrimaryWhoseMapLagsKeepsWhatItSendsToTheChild) {
+    const ExpectRarePath rare_path("a send waits for the map that has its receiver");
+    for (BoxId slow = 0; slow < 5; ++slow) {
+        for (const BoxId step : {1, 2}) {
+            Options options = with_boxes(5);
+            options.shards = 5;
+            Story story(options, {.cells = 40, .gap = 1ms});
+            story.workload.start();
+            story.cluster.host(slow)->slow_maps_down(420ms);
+            ask_for(story, 6);
+            await_first_round(story.cluster);
+            story.cluster.run_for(20ms);
+            story.cluster.pause((slow + step) % 5, 120ms);
+            story.cluster.run_for(500ms);
+        }
+    }
+}
+
 TEST(Splits, OutlastABlackoutAtAnyMoment) {
     for (Duration delay = 0ms; delay < 60ms; delay += 4ms) {
         Story story(one_shard_on(5), busy);

@@ -7,7 +7,8 @@
 namespace tandem {
 
 void Channels::send(const output::Send& send) {
-    if (send.to >= lane_.routes.size()) return;
+    // The log can have a split before this box's map does. The child is then like any shard with no known primary.
+    if (send.to >= lane_.routes.size()) TANDEM_RARE("a send waits for the map that has its receiver");
     last_number_ = std::max(last_number_, send.number);
     const auto [place, fresh] = channels_.try_emplace(send.to);
     Channel& channel = place->second;

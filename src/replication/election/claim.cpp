@@ -32,6 +32,8 @@ void Claim::withdraw() {
 void Claim::on(BoxId from, const peer::Promise& promise) {
     if (promise.term != term_ || std::ranges::count(votes_, from, &Vote::box) > 0) return;
     votes_.push_back({from, promise.first_epoch, promise.reach, promise.has_lost_entries});
+    // With a late member's entries, an emptied disk would pass for a sound one in the next claim. It splices instead.
+    if (has_bad_disk(lane_.plan_of(replica_.shard()), votes_.front())) return;
     // These are what the old primary sent to that box and not to this one. They are taken as if they had come late.
     for_each_entry(promise.entries, [&](const Entry& entry, ByteView bytes) {
         if (Position{entry.previous_term, entry.position.index - 1} != replica_.log().last_position()) return;

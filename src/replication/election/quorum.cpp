@@ -11,6 +11,10 @@ struct Count {
     std::size_t bad_disks = 0;
 };
 
+bool lacks_what_it_held(const Member& member, const Vote& vote) {
+    return vote.has_lost_entries || (member.has_held && vote.reach == Position{});
+}
+
 Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const Vote> votes) {
     Count count;
     for (const Member& member : line_up.members) {
@@ -19,7 +23,7 @@ Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const V
             ++(map.boxes[member.box].state == BoxState::removed ? count.bad_disks : count.silent);
         } else if (vote->first_epoch <= std::max(from, line_up.since) || TANDEM_PLANTED("restarted-box-vouches")) {
             ++count.vouching;
-        } else if (vote->has_lost_entries || (member.has_held && vote->reach == Position{})) {
+        } else if (lacks_what_it_held(member, *vote)) {
             ++count.bad_disks;
         }
     }
@@ -45,6 +49,14 @@ Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<co
         if (bad_disks >= copies_per_shard) quorum = Quorum::unsound;
     }
     return quorum;
+}
+
+bool has_bad_disk(const ShardPlan& plan, const Vote& vote) {
+    return std::ranges::any_of(plan.line_ups, [&](const LineUp& line_up) {
+        const Member* member = line_up.find(vote.box);
+        return member != nullptr && vote.first_epoch > std::max(epoch_of(vote.reach.term), line_up.since) &&
+               lacks_what_it_held(*member, vote);
+    });
 }
 
 bool has_heard_all(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes) {

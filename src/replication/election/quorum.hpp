@@ -27,6 +27,9 @@ enum class Quorum : std::uint8_t {
 // an unbroken log up to an entry of that epoch, whose primary asked those.
 Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes);
 
+// Whether that box is known to have lost entries which some line-up may have committed.
+bool has_bad_disk(const ShardPlan& plan, const Vote& vote);
+
 // Whether no further answer can come.
 bool has_heard_all(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes);
 

@@ -178,6 +178,7 @@ void Cluster::end_faults() {
         start(box);
         hosts_[box]->set_disk_stuck(false);
         hosts_[box]->slow_disk_down({});
+        hosts_[box]->slow_maps_down({});
         hosts_[box]->slow_nodes_down({});
     }
 }

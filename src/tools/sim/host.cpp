@@ -96,8 +96,9 @@ void Host::try_swap(std::uint64_t expected, std::uint64_t /*version*/, Blob byte
 
 void Host::journal(Blob bytes) {
     journaling_ = std::move(bytes);
-    if (disk_slowness_ > Duration{}) journal_slow_until_ = world().now() + disk_slowness_;
-    const Duration takes = disk_slowness_ + world().random().between({}, site_.options.sync_delay);
+    const Duration slowness = disk_slowness_ + map_slowness_;
+    if (slowness > Duration{}) journal_slow_until_ = world().now() + slowness;
+    const Duration takes = slowness + world().random().between({}, site_.options.sync_delay);
     post(world().now() + takes, [this] { finish_journal(); });
 }
 

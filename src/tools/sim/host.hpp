@@ -27,6 +27,8 @@ public:
     void overwork_until(Instant end);
     void set_disk_stuck(bool stuck);
     void slow_disk_down(Duration per_sync);
+    // Only the writing of maps, so that the lanes act on an old one.
+    void slow_maps_down(Duration per_map) { map_slowness_ = per_map; }
     void slow_nodes_down(Duration per_turn);
 
     [[nodiscard]] bool frozen() const { return world().now() < frozen_until_; }
@@ -54,6 +56,7 @@ private:
     std::map<std::uint64_t, ChangeDone> changes_;
     Blob journaling_;
     Duration disk_slowness_{};
+    Duration map_slowness_{};
     Instant journal_slow_until_;
     bool disk_stuck_ = false;
     Instant frozen_until_;
