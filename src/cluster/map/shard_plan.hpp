@@ -49,7 +49,7 @@ struct ShardPlan {
     bool may_lose = false;      // An operator has accepted such a loss, should there be no other way.
     WallTime changed;           // When the members last did.
     Birth birth = Birth::whole;
-    std::optional<SplitWish> wish;
+    std::optional<SplitWish> wish;  // A standby's is the point at which its range will begin, with edition zero.
 
     [[nodiscard]] const Members& members() const {
         static const Members none;

@@ -45,6 +45,23 @@ std::optional<Point> wish_of(const Map& map, const Layout& layout, ShardId shard
     return wish->at;
 }
 
+// Shards that have asked go first, and then the widest, which are halved.
+void choose_points(Map& map) {
+    const Layout layout = map.layout();
+    std::vector<ShardId> parents(layout.size());
+    std::iota(parents.begin(), parents.end(), 0);
+    std::ranges::stable_sort(parents, std::greater(), [&](ShardId shard) {
+        return std::pair(wish_of(map, layout, shard).has_value(), layout.range_of(shard).width());
+    });
+    for (std::uint32_t place = 0; place < map.standbys; ++place) {
+        const Range range = layout.range_of(parents[place]);
+        const Point at = wish_of(map, layout, parents[place]).value_or(range.from + range.width() / 2);
+        map.shards[layout.size() + place].wish = SplitWish{.at = at};
+    }
+}
+
+// A split can be in the logs while one disk has its map, and a founding without that disk must make the same split
+// again. So the choice is made here: the round goes on only once the standbys' members have this map on their disks.
 void add_standbys(Draft& draft) {
     const Map& map = draft.map();
     const std::uint32_t count = map.shard_count();
@@ -61,24 +78,20 @@ void add_standbys(Draft& draft) {
     Map& next = draft.edit();
     next.standbys = children;
     next.shards.resize(count + children, {.birth = Birth::awaited});
+    choose_points(next);
 }
 
-// Those that have asked go first, and then the widest, which are halved.
 void split_onto_standbys(Draft& draft) {
     Map& map = draft.edit();
+    if (!map.shards.back().wish) choose_points(map);  // Version 0.5.0 added these standbys.
     const Layout layout = map.layout();
-    std::vector<ShardId> parents(layout.size());
-    std::iota(parents.begin(), parents.end(), 0);
-    std::ranges::stable_sort(parents, std::greater(), [&](ShardId shard) {
-        return std::pair(wish_of(map, layout, shard).has_value(), layout.range_of(shard).width());
-    });
-    parents.resize(std::exchange(map.standbys, 0));
-    for (const ShardId parent : parents) {
-        const Range range = layout.range_of(parent);
-        map.splits.push_back({parent, wish_of(map, layout, parent).value_or(range.from + range.width() / 2)});
-        map.shards[parent].wish.reset();
+    const std::uint32_t children = std::exchange(map.standbys, 0);
+    for (ShardPlan& child : std::span(map.shards).last(children)) {
+        const Point at = std::exchange(child.wish, std::nullopt).value_or(SplitWish{}).at;
+        map.splits.push_back({layout.shard_at(at), at});
+        map.shards[layout.shard_at(at)].wish.reset();
     }
-    draft.note(fmt::format("{} shards split, which makes {}", parents.size(), map.shard_count()));
+    draft.note(fmt::format("{} shards split, which makes {}", children, map.shard_count()));
 }
 
 }  // namespace
