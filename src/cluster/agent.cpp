@@ -155,7 +155,8 @@ private:
                                  .disk_stall = maps_.journal_stall(now)};
         for (const BoxId box : neighbours()) {
             const Instant deadline = detector_.deadline(box);
-            if (deadline <= now) {
+            // A box on trial names all that keep it out, even one that it has never heard.
+            if (deadline <= now || (must_probe() && misses(box, now))) {
                 seen.accused.push_back(box);
             } else {
                 wake_ = std::min(wake_, deadline);
@@ -178,12 +179,13 @@ private:
         return late > (heard > 2 ? 1U : 0U);  // One may be the fault of its other end.
     }
 
+    bool misses(BoxId box, Instant now) {
+        return box != config_.self && maps_.newest()->boxes[box].serves() && roster_.hears_of(box, now) &&
+               !detector_.answers(box, now);
+    }
+
     bool reaches_all(Instant now) {
-        return std::ranges::all_of(roster_.boxes(), [&](BoxId box) {
-            const bool expected =
-                box != config_.self && maps_.newest()->boxes[box].serves() && roster_.hears_of(box, now);
-            return !expected || detector_.answers(box, now);
-        });
+        return std::ranges::none_of(roster_.boxes(), [&](BoxId box) { return misses(box, now); });
     }
 
     bool take_map(MapPtr map, ByteView bytes, Instant now) {

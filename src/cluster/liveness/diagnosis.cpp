@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/box_ids.hpp"
+#include "base/rare.hpp"
+#include "cluster/liveness/exchange.hpp"
 #include "cluster/liveness/reporter.hpp"
 #include "cluster/liveness/ring.hpp"
 
@@ -41,6 +43,12 @@ bool is_relied_on(const Map& map, BoxId box) {
     });
 }
 
+std::string evidence_of(const Trouble& trouble, const Map& map) {
+    const std::string pair =
+        fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
+    return fmt::format(" ({}for {} ms)", trouble.is_own() ? "" : pair, trouble.length / std::chrono::milliseconds(1));
+}
+
 bool has_returned(const Box& before, const Box& after) {
     const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
     return restarted || (after.serves() && !before.serves() && after.strikes > 0);
@@ -69,6 +77,7 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
+    if (report.ready) witness.was_ready = now;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
     if (report.lane_stall >= witness.longest_lately || now - witness.longest_at >= stalls_remembered)
         std::tie(witness.longest_lately, witness.longest_at) = std::pair(report.lane_stall, now);
@@ -132,7 +141,7 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         witness.was_silent = now;
         conditions[box].fault = BoxFault::silent;
     }
-    judge_stalls(map, conditions, now);
+    try_exchange(map, conditions, judge_stalls(map, conditions, now), now);
     for (const BoxId box : roster_.boxes()) {
         Condition& condition = conditions[box];
         const agent_frame::Report* report = condition.report;
@@ -142,7 +151,7 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         const Duration limit = map.boxes[box].fault == BoxFault::stuck_disk ? tuning_.stall : stall_limit_;
         // A report from before the fault may be the last words of a host that has since been replaced.
         condition.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
-                         report->ready && own_stall(*report) < limit;
+                         (report->ready || condition.is_let_in) && own_stall(*report) < limit;
         witness.well_since = condition.well ? std::min(witness.well_since, now) : far_ahead;
         // Only up to its last word, or a box that has died since would end its probation.
         condition.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
@@ -273,7 +282,7 @@ void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, In
     }
 }
 
-void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
+Diagnosis::Unmended Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
     std::vector<Trouble> troubles = find_troubles(map, conditions, now);
     learn_stall_limit(troubles, now);
     excuse_takers(map, troubles, now);
@@ -283,24 +292,53 @@ void Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions,
         const auto worst = std::ranges::max_element(troubles, {}, [&](const Trouble& each) {
             return std::tuple(excess(each) >= Duration{}, each.is_own(), each.length);
         });
-        if (worst == troubles.end() || excess(*worst) < Duration{}) return;
+        if (worst == troubles.end() || excess(*worst) < Duration{}) break;
         const Trouble trouble = *worst;
         const BoxId culprit = likelier_culprit(trouble, troubles, map);
         // A slow box is better than too few.
-        if (boxes_at_hand(map, conditions, trouble.fault, culprit) <= copies_per_shard) return;
+        if (boxes_at_hand(map, conditions, trouble.fault, culprit) <= copies_per_shard) {
+            std::erase_if(troubles, [&](const Trouble& each) { return !each.involves(culprit); });
+            return Unmended{culprit, trouble.fault, evidence_of(trouble, map), std::move(troubles)};
+        }
         const BoxId other = culprit == trouble.waiting ? trouble.awaited : trouble.waiting;
         const auto involves_a_third = [&](const Trouble& each) {
             return each.involves(culprit) && !each.involves(other);
         };
         const bool is_in_doubt = !trouble.is_own() && std::ranges::none_of(troubles, involves_a_third);
         witnesses_[culprit].other_end = is_in_doubt ? std::optional(other) : std::nullopt;
-        const std::string pair =
-            fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
         conditions[culprit].fault = trouble.fault;
-        conditions[culprit].evidence =
-            fmt::format(" ({}for {} ms)", trouble.is_own() ? "" : pair, trouble.length / std::chrono::milliseconds(1));
+        conditions[culprit].evidence = evidence_of(trouble, map);
         forget_troubles_of(culprit, troubles);
     }
+    return {};
+}
+
+// In one map, or the box that has left would be needed, and let back, before the other had found itself ready.
+void Diagnosis::try_exchange(const Map& map, std::vector<Condition>& conditions, const Unmended& unmended,
+                             Instant now) {
+    std::vector<BoxId> serving;
+    std::vector<KeptOut> kept_out;
+    for (const BoxId box : roster_.boxes()) {
+        const Box& listed = map.boxes[box];
+        const agent_frame::Report* report = conditions[box].report;
+        if (conditions[box].fault != BoxFault::none) continue;
+        if (listed.serves()) serving.insert(box == unmended.culprit ? serving.begin() : serving.end(), box);
+        // One that misses a box only now and then loses packets, and is no cure.
+        const bool is_cut_off = now - witnesses_[box].was_ready >= stalls_remembered;
+        if (listed.state == BoxState::down && listed.fault == BoxFault::unreachable && report != nullptr &&
+            is_cut_off && !report->accused.empty() && report->in_touch && own_stall(*report) < stall_limit_)
+            kept_out.push_back({box, report->accused});
+    }
+    if (kept_out.empty() || (!unmended.culprit && serving.size() >= copies_per_shard)) return;
+    const std::optional<Exchange> exchange = find_exchange(unmended.troubles, std::move(serving), kept_out);
+    if (!exchange) return;
+    TANDEM_RARE("map: a box gives way to one that it has kept out");
+    for (const BoxId box : exchange->leaving) {
+        witnesses_[box].other_end.reset();
+        conditions[box].fault = box == unmended.culprit ? unmended.fault : BoxFault::unreachable;
+        conditions[box].evidence = unmended.evidence;
+    }
+    for (const BoxId box : exchange->returning) conditions[box].is_let_in = true;
 }
 
 }  // namespace tandem

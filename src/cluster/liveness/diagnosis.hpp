@@ -20,6 +20,7 @@ struct Condition {
     BoxFault fault = BoxFault::none;              // Why it should stop serving.
     std::string evidence;                         // Of a stall, for the log.
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
+    bool is_let_in = false;                       // It takes the place of the boxes that it cannot reach.
     Duration well_for{};                          // How long that had been so at its last report.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until another is taken.
 };
@@ -46,6 +47,7 @@ private:
         agent_frame::Report report;
         Instant received = long_ago;
         Instant well_since = far_ahead;
+        Instant was_ready = long_ago;
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
@@ -60,6 +62,14 @@ private:
         std::optional<BoxId> other_end;  // Of the link for which it was last blamed, if no other link was stalled.
     };
 
+    // A box that would be taken down if enough were left, and the troubles in which it has a part.
+    struct Unmended {
+        std::optional<BoxId> culprit;
+        BoxFault fault = BoxFault::none;
+        std::string evidence;
+        std::vector<Trouble> troubles;
+    };
+
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool has_reported_lately(const Witness& witness, Instant now) const;
     [[nodiscard]] bool is_overloaded(const Map& map, Instant now) const;
@@ -72,7 +82,8 @@ private:
     [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions, BoxFault to_cure,
                                             BoxId culprit) const;
     void excuse_takers(const Map& map, std::vector<Trouble>& troubles, Instant now);
-    void judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
+    Unmended judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
+    void try_exchange(const Map& map, std::vector<Condition>& conditions, const Unmended& unmended, Instant now);
 
     ClusterTuning tuning_;
     const Roster& roster_;

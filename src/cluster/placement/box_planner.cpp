@@ -110,6 +110,9 @@ private:
 void plan_boxes(Draft& draft, const std::vector<Condition>& conditions, const ClusterTuning& tuning, WallTime time) {
     BoxPlanner planner(draft, tuning, time);
     for (const BoxId box : box_ids(conditions.size())) planner.note_faults(box, conditions[box]);
+    for (const BoxId box : box_ids(conditions.size())) {
+        if (conditions[box].is_let_in) planner.note_recovery(box, conditions[box]);  // Before any other seems needed.
+    }
     for (const BoxId box : box_ids(conditions.size())) planner.note_recovery(box, conditions[box]);
 }
 
