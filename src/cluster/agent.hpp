@@ -55,6 +55,8 @@ struct AgentConfig {
 struct SeenMap {
     std::uint64_t version = 0;
     Instant at;
+    // Among fewer than five boxes, two disks will do for such a change, or a stuck third could never be replaced.
+    bool replaces_boxes = false;
 };
 
 class Agent {
@@ -83,7 +85,7 @@ public:
 
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
-    // Whether a version that `newest` has had is on three disks, or as near to that as a small cluster allows.
+    // Whether a version that `newest` has had is on three disks that a founding would wait for.
     [[nodiscard]] bool is_saved(SeenMap seen, Instant now) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;

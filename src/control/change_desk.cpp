@@ -74,7 +74,7 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         return map && box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
     };
     if (recovery.founding && std::ranges::all_of(recovery.gone, is_removed)) {
-        recovery.made_in = recovery.made_in.value_or(SeenMap{map->version, now});
+        recovery.made_in = recovery.made_in.value_or(SeenMap{map->version, now, true});
         const bool is_saved = agent_.is_saved(*recovery.made_in, now);
         if (!is_saved && now < recovery.began + recovery_limit) return false;
         recovery.done(is_saved ? ChangeResult{.map = map} : unknown("the recovery is made, but not yet on disk"));

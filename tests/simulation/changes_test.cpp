@@ -1,5 +1,6 @@
 // An operator's change that was confirmed is as safe as an acknowledged input.
 #include "base/box_ids.hpp"
+#include "cluster/map/map_codec.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -36,10 +37,10 @@ TEST(ConfirmedChange, SurvivesABlackoutAtOnceAndTheLossOfAnyTwoDisks) {
 }
 
 TEST(ConfirmedChange, WaitsForNoDeadBoxAndNoStuckDiskThatItCanSpare) {
-    for (const BoxId boxes : {3, 5, 40}) {
+    for (const BoxId boxes : {4, 5, 40}) {
         Story story(with_boxes(boxes));
         story.cluster.power_off(1);
-        if (boxes > 3) story.cluster.set_disk_stuck(0, true);
+        if (boxes > 4) story.cluster.set_disk_stuck(0, true);
         EXPECT_EQ(story.cluster.change(add_token), std::nullopt) << boxes << " boxes";
     }
 }
@@ -54,13 +55,48 @@ TEST(ConfirmedChange, SurvivesTwoStuckDisksAndTheLossOfTwoOthers) {
     }
 }
 
-TEST(ConfirmedChange, AmongThreeBoxesWithAStuckDiskIsOnBothOthers) {
+TEST(ConfirmedChange, AmongThreeBoxesWithAStuckDiskIsOnBothOthersButOnlyUnknown) {
     for (const BoxId wiped : {0, 1}) {
         Story story(with_boxes(3));
         story.cluster.set_disk_stuck(2, true);
-        ASSERT_EQ(story.cluster.change(add_token), std::nullopt);
+        EXPECT_THAT(story.cluster.change(add_token), Optional(HasSubstr("unknown: the change is made")));
         black_out(story, {wiped});
         EXPECT_EQ(story.cluster.map().tokens.size(), 1);
+    }
+}
+
+// Boxes 2, 3 and 4 must be slow to write the map. A founding may go on without box 5, and the disks of 0 and 1.
+void expect_a_slow_disk_to_be_awaited(Cluster& cluster) {
+    ASSERT_EQ(cluster.change(add_token), std::nullopt);
+    const auto leads_to_token = [&](BoxId box) {
+        const MapPtr map = decode_map(*cluster.machine(box).disk.map);
+        return !map->tokens.empty() || map->boxes[5].serves();
+    };
+    EXPECT_TRUE(leads_to_token(2) || leads_to_token(3) || leads_to_token(4));
+}
+
+void slow_three_maps_down(Cluster& cluster) {
+    for (const BoxId box : {2, 3, 4}) cluster.host(box)->slow_maps_down(240ms);
+}
+
+TEST(ConfirmedChange, DoesNotRestOnADrainedBox) {
+    Story story(with_boxes(6));
+    Cluster& cluster = story.cluster;
+    ASSERT_EQ(cluster.change(change::DrainBox{"b5"}), std::nullopt);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[5].state == BoxState::drained; }));
+    slow_three_maps_down(cluster);
+    expect_a_slow_disk_to_be_awaited(cluster);
+}
+
+TEST(ConfirmedChange, DoesNotRestOnABoxThatIsDownOrThatOtherDisksTakeForDown) {
+    for (const bool returns : {false, true}) {
+        Story story(with_boxes(6));
+        Cluster& cluster = story.cluster;
+        cluster.host(5)->lane(0).pause_until(cluster.world().now() + 4s);
+        cluster.run_for(2s);
+        slow_three_maps_down(cluster);
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[5].serves() == returns; }));
+        expect_a_slow_disk_to_be_awaited(cluster);
     }
 }
 

@@ -9,13 +9,21 @@ constexpr std::chrono::seconds patience{8};
 constexpr const char* unmade = "unknown: the map could not be changed in time; see `tandem status`";
 constexpr const char* unsaved = "unknown: the change is made, but too few disks have it yet; see `tandem status`";
 
+bool replaces_boxes(const change::Any& change) {
+    return std::holds_alternative<change::AddBox>(change) || std::holds_alternative<change::RemoveBox>(change) ||
+           std::holds_alternative<change::Recover>(change);
+}
+
 }  // namespace
 
 std::uint64_t Requester::request(const change::Any& change, Instant now, IsWanted is_wanted) {
     Buffer bytes;
     std::visit([&](const auto& wanted) { wire::put_frame<change::Any>(bytes, wanted); }, change);
     const std::uint64_t id = mix(config_.incarnation, ++count_);
-    pending_[id] = {.change = std::string(bytes.view()), .is_wanted = std::move(is_wanted), .began = now};
+    pending_[id] = {.change = std::string(bytes.view()),
+                    .is_wanted = std::move(is_wanted),
+                    .began = now,
+                    .replaces_boxes = replaces_boxes(change)};
     return id;
 }
 
@@ -32,7 +40,7 @@ void Requester::on_new_map(const Map* before, const Map& map, Instant now) {
         // A founding may start from a map that is older than the change.
         if (before != nullptr && before->founding != map.founding) pending.made_in.reset();
         if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0)
-            pending.made_in = SeenMap{map.version, now};
+            pending.made_in = SeenMap{map.version, now, pending.replaces_boxes};
     }
 }
 

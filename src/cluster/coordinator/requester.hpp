@@ -24,6 +24,7 @@ private:
         std::string change;
         IsWanted is_wanted;
         Instant began;
+        bool replaces_boxes = false;
         Instant sent = long_ago;
         std::uint64_t map_version = 0;
         std::optional<SeenMap> made_in;  // The first version that was seen to have it.

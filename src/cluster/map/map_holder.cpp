@@ -1,5 +1,8 @@
 #include "cluster/map/map_holder.hpp"
 
+#include <utility>
+
+#include "base/box_ids.hpp"
 #include "base/check.hpp"
 
 namespace tandem {
@@ -11,6 +14,7 @@ constexpr std::chrono::seconds longest_sync{3};
 
 bool MapHolder::offer(MapPtr map, ByteView bytes, Instant now) {
     if (map->version <= version() || map->founding < founding_) return false;
+    note_awaited_boxes(*map);
     newest_ = std::move(map);
     bytes_ = std::make_shared<const std::string>(bytes);
     fetched_ = long_ago;
@@ -37,15 +41,43 @@ void MapHolder::on_journaled(Instant now) {
     if (map != newest_) journal_newest(now);
 }
 
+void MapHolder::note_awaited_boxes(const Map& map) {
+    // Only among more can a founding go on without a box that is down.
+    const bool awaits_all_counted =
+        std::cmp_less_equal(std::ranges::count_if(map.boxes, &Box::counts), 2 * faulty_at_once + 1);
+    for (const BoxId id : box_ids(map.boxes.size())) {
+        const Box& box = map.boxes[id];
+        if (box.serves() || (box.counts() && awaits_all_counted)) {
+            awaited_since_.try_emplace(id, newest_ ? map.version : 0);
+        } else {
+            awaited_since_.erase(id);
+        }
+    }
+}
+
+std::uint64_t MapHolder::journaled_at(BoxId box) const {
+    if (box == config_.self) return journaled_;
+    return journaled_at_.contains(box) ? journaled_at_.at(box) : 0;
+}
+
+// A founding starts from the maps that it finds. By an old one, it would go on without a box that has since come up.
+bool MapHolder::is_awaited(BoxId box, const std::vector<BoxId>& neighbours) const {
+    return awaited_since_.contains(box) && std::ranges::none_of(neighbours, [&](BoxId other) {
+               return newest_->boxes[other].serves() && journaled_at(other) < awaited_since_.at(box);
+           });
+}
+
 bool MapHolder::is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const {
     // A map that this box has yet to see may be of a new founding, which need not descend from that version.
-    const auto has_it = [&](std::uint64_t journaled) { return journaled >= seen.version && journaled <= version(); };
-    std::size_t disks = has_it(journaled_) ? 1 : 0;
-    for (const BoxId box : neighbours) disks += journaled_at_.contains(box) && has_it(journaled_at_.at(box)) ? 1 : 0;
-    const auto has_run = [](const Box& box) { return box.incarnation != 0 && box.state != BoxState::removed; };
+    const auto keeps_it = [&](BoxId box) {
+        return journaled_at(box) >= seen.version && journaled_at(box) <= version() && is_awaited(box, neighbours);
+    };
+    const auto disks = (keeps_it(config_.self) ? 1 : 0) + std::ranges::count_if(neighbours, keeps_it);
+    const auto has_run = [](const Box& box) { return box.incarnation != 0 && box.counts(); };
     const auto boxes = std::max<std::size_t>(1, std::ranges::count_if(newest_->boxes, has_run));
-    const bool may_skip_one = boxes < copies_per_shard + faulty_at_once && now - seen.at > longest_sync;
-    return disks >= std::min(boxes, may_skip_one ? copies_per_shard - 1 : copies_per_shard);
+    const bool may_skip_one =
+        seen.replaces_boxes && boxes < copies_per_shard + faulty_at_once && now - seen.at > longest_sync;
+    return std::cmp_greater_equal(disks, std::min(boxes, may_skip_one ? copies_per_shard - 1 : copies_per_shard));
 }
 
 void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {

@@ -16,8 +16,7 @@ public:
     [[nodiscard]] std::uint64_t version() const { return newest_ ? newest_->version : 0; }
     [[nodiscard]] std::uint64_t journaled_version() const { return journaled_; }
     // Whether that version, or a later one, is on three disks among this box and its neighbours. The map store does not
-    // count, since a blackout founds it anew from the disks. Among fewer than five boxes, two will do after a few
-    // seconds, or no box could be added in place of a stuck one.
+    // count, since a blackout founds it anew from the disks, and neither does a box that a founding may leave out.
     [[nodiscard]] bool is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const;
     // A trial write alone holds nothing up.
     [[nodiscard]] Duration journal_stall(Instant now) const {
@@ -43,6 +42,9 @@ public:
 private:
     [[nodiscard]] Duration write_age(Instant now) const { return journaling_ ? now - journal_began_ : Duration{}; }
     void journal_newest(Instant now);
+    void note_awaited_boxes(const Map& map);
+    [[nodiscard]] std::uint64_t journaled_at(BoxId box) const;
+    [[nodiscard]] bool is_awaited(BoxId box, const std::vector<BoxId>& neighbours) const;
 
     AgentConfig config_;
     Post& post_;
@@ -52,6 +54,8 @@ private:
     MapPtr journaling_;
     std::uint64_t journaled_ = 0;
     boost::container::flat_map<BoxId, std::uint64_t> journaled_at_;  // By the other boxes' heartbeats.
+    // The boxes that a founding waits for, and the version from which every map seen has said so.
+    boost::container::flat_map<BoxId, std::uint64_t> awaited_since_;
     Instant journal_began_;
     Duration last_write_took_{};
     Instant fetched_ = long_ago;
