@@ -44,6 +44,11 @@ public:
           port_(io_, services_),
           wait_watch_(std::make_shared<gateway::WaitWatch>(
               services_.calls(), [&control, lane](const ClientWaits& waits) { control.report(lane, waits); })) {
+        services_.calls().set_describable([&catalog = services_.catalog](ByteView message) {
+            if (catalog.schema_of(message) != nullptr) return true;
+            catalog.complete();
+            return catalog.schema_of(message) != nullptr;
+        });
         watch_waits();
         thread_ = std::thread([this] { run(); });
     }

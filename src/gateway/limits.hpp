@@ -23,6 +23,7 @@ constexpr std::size_t connections = 50'000;
 constexpr std::size_t listings = 32;          // At once. Each asks every shard.
 constexpr std::size_t consumer_streams = 64;  // Each polls every shard.
 constexpr std::size_t arriving_body_bytes = std::size_t{512} << 20U;
+constexpr std::size_t large_answer_bytes = std::size_t{128} << 20U;  // Beyond this, no large state is sent.
 
 // A gateway converts about this much to or from JSON before it turns to its other clients.
 constexpr std::size_t turn_bytes = std::size_t{128} << 10U;

@@ -8,6 +8,7 @@
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
 #include "gateway/dispatch/deployer.hpp"
+#include "gateway/limits.hpp"
 
 namespace tandem::gateway {
 
@@ -38,6 +39,7 @@ struct Services {
                           control.change(change, back_here<ChangeResult>(std::move(done)), std::move(is_wanted));
                       }};
     std::size_t arriving_body_bytes = 0;
+    std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;
 
     Calls& calls() { return dispatcher.calls(); }
@@ -46,6 +48,10 @@ struct Services {
     // Only while there is one, as there is when the gateway is serving.
     [[nodiscard]] const Map& map() const { return *dispatcher.map(); }
     [[nodiscard]] bool is_serving() const { return dispatcher.map() && control.in_touch(); }
+
+    [[nodiscard]] bool has_room_for_answer(std::size_t bytes) const {
+        return bytes <= limits::unsent_bytes || large_answer_bytes < limits::large_answer_bytes;
+    }
 
     [[nodiscard]] std::uint64_t history() const { return dispatcher.map() ? map().history : 0; }
     // Throws a Refusal if the client has seen a later one.

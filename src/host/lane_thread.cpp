@@ -223,7 +223,9 @@ void LaneThread::adopt_maps() {
     gateway_.set_map(map);
 }
 
-void LaneThread::on_link_fault(Endpoint peer, net::LinkFault /*fault*/) {
+void LaneThread::on_link_fault(Endpoint peer, net::LinkFault fault) {
+    // Sending everything again at once would overflow the link again. Timeouts find what was dropped.
+    if (fault == net::LinkFault::overflowed) return;
     wire::put_frame<to_gateway::Any>(to_gateway_, to_gateway::LinkBroke{peer.box});
 }
 

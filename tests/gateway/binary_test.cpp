@@ -114,6 +114,33 @@ TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
     EXPECT_EQ(client.next<to_client::Reset>().after, 1);
 }
 
+TEST_F(Binary, RefusesAReaderOfABadNameAndKeepsTheConnection) {
+    EXPECT_TRUE(support::eventually([&] {
+        try {
+            Speaker client(connect(), admin_token());
+            client.say(from_client::History{0}, from_client::SubscribeInEra{{7, "tally"}});
+            return client.next<to_client::Failed>().id == 7;
+        } catch (const std::runtime_error&) {
+            return false;
+        }
+    }));
+}
+
+TEST_F(Binary, NoMoreLargeStatesAreSentWhileManyAreUnread) {
+    const std::string body = fmt::format(R"({{"note":"{}"}})", std::string(1'000'000, 'x'));
+    ASSERT_TRUE(support::eventually([&] { return add(1, body).ok(); }));
+    std::deque<Speaker> deaf;
+    EXPECT_TRUE(support::eventually([&] {
+        std::string reads;
+        for (CallId id = 0; id < 12; ++id) reads += frames_of(from_client::Read{id, "tally/a"});
+        if (deaf.size() == 30) deaf.pop_front();
+        deaf.emplace_back(connect(), admin_token()).socket().send(batch_of(reads));
+        return get("/v1/processes/tally/a").body.find("too many large answers") != std::string::npos;
+    }));
+    deaf.clear();
+    EXPECT_TRUE(support::eventually([&] { return get("/v1/processes/tally/a").ok(); }));
+}
+
 TEST_F(Binary, TurnsAwayAClientThatHasSeenALaterRecovery) {
     Speaker client(connect(), admin_token());
     client.say(from_client::History{0}, from_client::History{1});

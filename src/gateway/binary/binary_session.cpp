@@ -74,6 +74,7 @@ public:
     }
 
     void on_all_sent() override {
+        services_.large_answer_bytes -= std::exchange(state_bytes_, 0);
         if (!std::exchange(was_full_, false)) return;
         for (auto& [id, subscription] : subscriptions_) services_.feeds().resume(subscription);
         consumers_.resume();
@@ -116,14 +117,17 @@ public:
     // Copied on this thread it could hold up the heartbeats, and the client would leave to ask elsewhere, for ever.
     void on_large_state(std::uint64_t id, const std::shared_ptr<const answer::State>& state) override {
         const Schema* schema = services_.catalog.find(state->module);
-        if (schema == nullptr) return on_failure(id, Failure::busy);
+        const std::size_t bytes = state->state.size();
+        if (schema == nullptr || !services_.has_room_for_answer(bytes)) return on_failure(id, Failure::busy);
+        services_.large_answer_bytes += bytes;
         const to_client::State frame{id, describe(*schema), state->state};
-        services_.offload([&services = services_, weak = weak_from_this(), state, frame] {
+        services_.offload([&services = services_, weak = weak_from_this(), state, frame, bytes] {
             Buffer frames;
             wire::put_frame<to_client::Any>(frames, frame);
             const auto batch = std::make_shared<Buffer>();
             put_batch(*batch, frames.view());
-            services.post([weak, batch] {
+            services.post([&services, weak, batch, bytes] {
+                services.large_answer_bytes -= bytes;
                 if (const auto session = weak.lock()) session->send_batch(*batch);
             });
         });
@@ -234,13 +238,17 @@ private:
         if (token_.has_value() == std::is_same_v<Frame, from_client::Hello>) {
             throw Refusal("Hello must be the first frame, and come only once");
         }
-        if constexpr (requires { frame.id; }) note_use();
+        if constexpr (
+            requires { frame.id; } || requires { frame.subscribe.id; })
+            note_use();
         try {
             on_frame(frame);
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
             if constexpr (requires { frame.id; }) {
                 refuse(frame.id, refusal);
+            } else if constexpr (requires { frame.subscribe.id; }) {
+                refuse(frame.subscribe.id, refusal);
             } else {
                 throw;
             }
@@ -398,6 +406,7 @@ private:
         leave_if_unread();
         before_write();  // The description of its type must go first.
         if (leaving_) return;
+        count_unsent_state(batch.size());
         Buffer& output = connection().output();
         output.empty() ? output.swap(batch) : output.append(batch.view());
     }
@@ -415,8 +424,16 @@ private:
 
     void send_state(CallId id, const answer::State& state) {
         const Schema* schema = services_.catalog.find(state.module);
-        if (schema == nullptr) return on_failure(id, Failure::busy);
+        const std::size_t bytes = state.state.size();
+        if (schema == nullptr || !services_.has_room_for_answer(bytes)) return on_failure(id, Failure::busy);
+        count_unsent_state(bytes);
         send(to_client::State{id, describe(*schema), state.state});
+    }
+
+    void count_unsent_state(std::size_t bytes) {
+        if (!attached() || bytes <= limits::unsent_bytes) return;
+        state_bytes_ += bytes;
+        services_.large_answer_bytes += bytes;
     }
 
     void describe_type_of(ByteView message) override {
@@ -457,6 +474,7 @@ private:
         subscriptions_.clear();
         consumers_.stop_all();
         set_arriving_bytes(0);
+        services_.large_answer_bytes -= std::exchange(state_bytes_, 0);
     }
 
     Services& services_;
@@ -464,6 +482,7 @@ private:
     std::optional<ProducerId> producer_;
     std::string producer_name_;
     std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.
+    std::size_t state_bytes_ = 0;     // Its share of Services::large_answer_bytes.
     std::deque<Schema> clients_schemas_;
     boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
     std::size_t described_bytes_ = 0;

@@ -96,7 +96,9 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     call.series = series;
     call.seq = input.seq;
     join_series(slot);
-    if (!has_room_in_window || (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred)) {
+    if (shards_[shard].awaits_link || !has_room_on_link(shards_[shard], call)) {
+        await_link(slot);
+    } else if (!has_room_in_window || (call.in_series.earlier != no_slot && slots_[call.in_series.earlier].deferred)) {
         defer_from(slot);
     } else {
         transmit(call);
@@ -126,6 +128,7 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.in_series = {};
     call.attempts = {};
     call.deferred = false;
+    call.awaits_link = false;
     call.series = 0;
     call.seq = 0;
     call.made = now_;
@@ -149,7 +152,8 @@ void Calls::join_queue(Slot slot) {
     if (!std::exchange(queue.listed, true)) waiting_shards_.push_back(call.shard);
 }
 
-void Calls::leave_queue(const Call& call) {
+void Calls::leave_queue(Call& call) {
+    set_on_link(call, false);
     Queue& queue = shards_[call.shard];
     const auto [earlier, later] = call.in_shard;
     (earlier == no_slot ? queue.oldest : slots_[earlier].in_shard.later) = later;
@@ -198,6 +202,8 @@ void Calls::transmit(Call& call) {
     call.sent = now_;
     if (std::exchange(call.deferred, false)) --shards_[call.shard].deferred;
     if (!has_primary(call.shard)) return;
+    call.awaits_link = false;
+    set_on_link(call, call.series != 0);
     call.attempts.add();
     const RequestId id = call.number << attempt_bits | (call.series != 0 ? call.attempts.latest() : 0U);
     ByteView payload(call.payload.data(), call.payload.size());
@@ -223,8 +229,15 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     if (queue.window < open_window) ++queue.window;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
-    if (const ByteView reply = reply_in(answer); is_sealed(reply)) [[unlikely]] {
-        if (awaits_reply(slot, reply, duplicate != nullptr && !call.attempts.has_open_besides(id))) return true;
+    if (const ByteView reply = reply_in(answer); !reply.empty()) {
+        const bool is_repeat = duplicate != nullptr && !call.attempts.has_open_besides(id);
+        if (is_sealed(reply)) [[unlikely]] {
+            if (awaits_reply(slot, reply, is_repeat)) return true;
+        } else if (!can_describe(reply)) {
+            bytes_ += reply.size();
+            undescribed_.push_back({release(slot), tag, std::string(reply), is_repeat, now_});
+            return true;
+        }
     }
     if (duplicate != nullptr && call.attempts.has_open_besides(id)) {
         // It repeats our own earlier attempt, whose answer was lost. The client sent it only once.
@@ -325,6 +338,7 @@ void Calls::defer_from(Slot first) {
     if (queue.deferred == 0) queue.retry_at = now_ + retry_interval;
     for (Slot slot = first; slot != no_slot && !slots_[slot].deferred; slot = slots_[slot].in_series.later) {
         slots_[slot].deferred = true;
+        set_on_link(slots_[slot], false);
         ++queue.deferred;
     }
 }
@@ -335,6 +349,10 @@ void Calls::resend_all(ShardId shard) {
         Call& call = slots_[slot];
         if (call.series != 0 && room == 0) {
             defer_from(slot);
+            continue;
+        }
+        if (!has_room_on_link(shards_[shard], call)) {
+            await_link(slot);
             continue;
         }
         if (call.series != 0) --room;
@@ -362,6 +380,7 @@ void Calls::tick() {
         slots_.trim();
     }
     ask_for_replies();
+    pass_on_described_replies();
     // By index, because a caller that is told of a failure may make new calls.
     for (std::size_t place = 0; place < waiting_shards_.size(); ++place) {  // NOLINT(modernize-loop-convert)
         const ShardId shard = waiting_shards_[place];
@@ -386,10 +405,10 @@ void Calls::expire(ShardId shard) {
         // Large replies come a few at a time, so the inputs behind them are not given up while more keep coming.
         const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
         const Duration waited = now_ - (setbacks == nullptr ? call.made : std::max(call.made, setbacks->withheld_at));
-        if (waited >= (call.deferred && !call.attempts.has_open() ? limits_.busy_patience : limits_.patience)) {
+        const bool had_no_effect = call.deferred && !call.attempts.has_open();
+        if (waited >= (had_no_effect && !call.awaits_link ? limits_.busy_patience : limits_.patience)) {
             const std::uint64_t tag = call.tag;
-            const Failure failure = call.deferred && !call.attempts.has_open() ? Failure::busy : Failure::unknown;
-            release(slot)->on_failure(tag, failure);
+            release(slot)->on_failure(tag, had_no_effect ? Failure::busy : Failure::unknown);
         } else if (!call.deferred) {
             return;  // Scanning past it would cost a stopped shard's whole queue on every tick.
         }
@@ -418,10 +437,15 @@ void Calls::retry_deferred(Queue& queue) {
                                     largest_retry_window);
     queue.retry_at = now_ + retry_interval;
     if (queue.room_in_window() < queue.deferred) queue.overloaded_until = now_ + 2 * retry_interval;
+    queue.awaits_link = false;
     std::uint32_t left = std::min({queue.retry_window, queue.room_in_window(), queue.deferred});
     for (Slot slot = queue.oldest; left > 0 && slot != no_slot; slot = slots_[slot].in_shard.later) {
         if (!slots_[slot].deferred || slots_[slot].caller->is_full()) continue;
         --left;
+        if (!has_room_on_link(queue, slots_[slot])) {
+            queue.awaits_link = true;
+            continue;
+        }
         ++resends_;
         transmit(slots_[slot]);
     }

@@ -4,6 +4,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -75,6 +76,8 @@ struct CallLimits {
     // An overloaded shard is offered no new inputs while this many wait to be sent again, the oldest for this long.
     std::uint32_t standing_calls = 256;
     Duration standing_wait = std::chrono::milliseconds(500);
+    // Of the inputs that are on their way to one box, of which one shard may take half. A link drops what overflows it.
+    std::size_t link_bytes = std::size_t{16} << 20U;
     std::size_t awaited_replies = 100'000;  // Beyond this, no caller is kept waiting for a deferred one.
 };
 
@@ -87,7 +90,7 @@ public:
     [[nodiscard]] ShardId shard_of(ByteView process) const { return layout_.shard_of(process); }
     [[nodiscard]] std::uint32_t shard_count() const { return layout_.size(); }
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
-    [[nodiscard]] bool awaits_replies() const { return !awaited_.empty(); }
+    [[nodiscard]] bool awaits_replies() const { return !awaited_.empty() || !undescribed_.empty(); }
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
@@ -122,6 +125,9 @@ public:
     bool on_answer(RequestId id, const answer::Any& answer);
     void on_busy(RequestId id);
     void set_map(MapPtr map);
+    // Shards can run a module before this box has heard of it. Its replies and records wait until the test passes.
+    void set_describable(std::function<bool(ByteView message)> test) { is_describable_ = std::move(test); }
+    [[nodiscard]] bool can_describe(ByteView message) const { return !is_describable_ || is_describable_(message); }
     void set_primary(ShardId shard, BoxId box);
     // Whatever was on its way to or from the shard may be lost.
     void resend_all(ShardId shard);
@@ -137,7 +143,7 @@ public:
 private:
     class AwaitedReply;
     using Slot = CallSlot;
-    using Payload = boost::container::small_vector<char, 80>;
+    using Payload = boost::container::small_vector<char, 72>;
 
     static constexpr std::uint32_t open_window = 1U << 17U;
 
@@ -157,6 +163,8 @@ private:
         ShardId shard = 0;
         Attempts attempts;      // Only an input's have ids of their own.
         bool deferred = false;  // Waiting for its shard's next retry.
+        bool is_on_link = false;
+        bool awaits_link = false;  // It was deferred for want of room there.
         Instant made;
         Instant sent;
         std::shared_ptr<Caller> caller;
@@ -170,10 +178,12 @@ private:
         std::uint32_t calls = 0;
         std::uint32_t deferred = 0;
         std::size_t bytes = 0;
+        std::size_t bytes_on_link = 0;
         Instant answered;
         std::uint8_t timeouts = 0;  // Since the shard last answered.
         std::optional<BoxId> primary;
-        bool listed = false;  // In `waiting_shards_`.
+        bool awaits_link = false;  // Some call does, and new inputs wait behind it.
+        bool listed = false;       // In `waiting_shards_`.
         // Retries for pressed processes are paced apart from the window, so that they hold up no other input.
         bool turned_away = false;  // Since the last retry.
         std::uint32_t retry_window = 4096;
@@ -188,7 +198,18 @@ private:
         [[nodiscard]] std::uint32_t room_in_window() const { return window - std::min(window, calls - deferred); }
     };
 
+    // An acknowledgement whose call has ended.
+    struct UndescribedReply {
+        std::shared_ptr<Caller> caller;
+        std::uint64_t tag = 0;
+        std::string reply;
+        bool is_repeat = false;
+        Instant since;
+    };
+
     [[nodiscard]] bool has_room(Queue& queue);
+    [[nodiscard]] bool has_room_on_link(const Queue& queue, const Call& call);
+    void set_on_link(Call& call, bool is_on_link);
     [[nodiscard]] bool admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
     [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
     void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
@@ -196,9 +217,10 @@ private:
     // False unless the reply is deferred. The call has then ended.
     bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);
     void ask_for_replies();
+    void pass_on_described_replies();
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
     void join_queue(Slot slot);
-    void leave_queue(const Call& call);
+    void leave_queue(Call& call);
     bool follows_split(Slot slot);
     void join_series(Slot slot);
     void leave_series(const Call& call);
@@ -206,6 +228,7 @@ private:
     [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].primary.has_value(); }
     void transmit(Call& call);
     void defer_from(Slot first);
+    void await_link(Slot slot);
     bool closes_gap(const Call& call, const answer::Gap& gap);
     void expire(ShardId shard);
     void retry_deferred(Queue& queue);
@@ -221,6 +244,9 @@ private:
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;
     std::multimap<Instant, std::shared_ptr<AwaitedReply>> awaited_;  // By when to ask again.
+    std::vector<UndescribedReply> undescribed_;
+    std::function<bool(ByteView)> is_describable_;
+    boost::unordered_flat_map<BoxId, std::size_t> bytes_on_link_;
     std::size_t bytes_ = 0;
     std::uint64_t resends_ = 0;
     std::pair<Instant, Instant> longest_wait_;

@@ -69,6 +69,22 @@ bool Calls::awaits_reply(Slot slot, ByteView reply, bool is_repeat) {
     return true;
 }
 
+void Calls::pass_on_described_replies() {
+    for (UndescribedReply& held : std::exchange(undescribed_, {})) {
+        const ByteView reply = held.reply;
+        if (can_describe(reply)) {
+            held.caller->on_answer(held.tag,
+                                   held.is_repeat ? answer::Any(answer::Duplicate{reply}) : answer::Saved{reply});
+        } else if (now_ - held.since >= limits_.patience) {
+            held.caller->on_failure(held.tag, Failure::unknown);
+        } else {
+            undescribed_.push_back(std::move(held));
+            continue;
+        }
+        bytes_ -= reply.size();
+    }
+}
+
 void Calls::ask_for_replies() {
     while (!awaited_.empty() && awaited_.begin()->first <= now_) awaited_.extract(awaited_.begin()).mapped()->ask();
 }

@@ -7,7 +7,10 @@ namespace tandem {
 // A lane may hear of a child's primary before its gateway has the map.
 void Calls::set_primary(ShardId shard, BoxId box) {
     if (shard >= shards_.size()) shards_.resize(shard + 1);
-    shards_[shard].primary = box;
+    Queue& queue = shards_[shard];
+    if (queue.primary) bytes_on_link_[*queue.primary] -= queue.bytes_on_link;
+    bytes_on_link_[box] += queue.bytes_on_link;
+    queue.primary = box;
 }
 
 void Calls::set_map(MapPtr map) {

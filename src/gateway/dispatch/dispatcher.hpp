@@ -22,7 +22,10 @@ public:
     [[nodiscard]] std::size_t backlog_readers() const { return backlog_readers_.size(); }
     [[nodiscard]] const MapPtr& map() const { return map_; }  // Null until the first.
     // Frames of from_gateway::Any. The owner takes them and clears the buffer.
-    Buffer& outbox() { return calls_.outbox(); }
+    Buffer& outbox() {
+        feeds_.grant_turns();
+        return calls_.outbox();
+    }
 
     // Before anything else in each turn.
     void set_time(Instant now) { calls_.set_time(now); }

@@ -9,6 +9,10 @@ namespace tandem {
 namespace {
 
 constexpr Duration renewal_check_interval = std::chrono::milliseconds(250);
+// How many pages may be on their way, for all shards together and for each.
+constexpr std::size_t pages_of_all_shards = 512;
+constexpr std::size_t fewest_pages = 2;
+constexpr std::size_t most_pages = 64;
 
 Era latest_era(const answer::Subscribed& subscribed) {
     return subscribed.eras.empty() ? 0 : subscribed.eras.back().era;
@@ -28,9 +32,10 @@ public:
     }
     void on_failure(std::uint64_t tag, Failure /*failure*/) override {
         Feed& feed = owner_.feeds_.at(tag);
+        owner_.end_turn(feed);
         if (feed.readers.empty()) return owner_.close(feed);
         owner_.unsubscribe(feed);
-        owner_.subscribe(feed);
+        owner_.join_line(feed);
     }
 
 private:
@@ -72,11 +77,12 @@ void Feeds::add(FeedReader& reader, std::string process, std::optional<RecordNum
 }
 
 void Feeds::resume(FeedReader& reader) {
-    if (!reader.feed_ && reader.started_) open(reader);
+    if (reader.is_paused_) open(reader);
 }
 
 void Feeds::remove(FeedReader& reader) {
     reader.started_ = false;
+    reader.is_paused_ = false;
     if (!reader.feed_) return;
     Feed& feed = feeds_.at(*reader.feed_);
     reader.feed_.reset();
@@ -88,6 +94,7 @@ bool Feeds::in_touch(const FeedReader& reader) const {
     const ShardId shard = calls_.shard_of(reader.process_);
     const std::optional<BoxId> primary = calls_.primary(shard);
     if (!reader.started_ || !primary || !calls_.in_touch(shard)) return false;
+    if (reader.feed_ && awaiting_modules_.contains(*reader.feed_)) return false;
     const auto box = box_answered_.find(*primary);
     const Instant answered = std::max(calls_.last_answer(shard), box == box_answered_.end() ? Instant() : box->second);
     return calls_.now() - answered < longest_quiet;
@@ -103,8 +110,37 @@ void Feeds::open(FeedReader& reader) {
     feed.era = reader.era_;
     feed.readers.push_back(&reader);
     reader.feed_ = key;
+    reader.is_paused_ = false;
     list_under_shard(feed);
-    subscribe(feed);
+    feed.position ? join_line(feed, std::exchange(reader.ticket_, std::nullopt)) : subscribe(feed);
+}
+
+void Feeds::join_line(const Feed& feed, std::optional<std::uint64_t> ticket) {
+    lines_[feed.shard].waiting.emplace(ticket.value_or(next_ticket_++), feed.key);
+    changed_lines_.insert(feed.shard);
+}
+
+void Feeds::end_turn(Feed& feed) {
+    if (const std::optional<ShardId> shard = std::exchange(feed.turn_at, std::nullopt)) {
+        --lines_[*shard].pages;
+        changed_lines_.insert(*shard);
+    }
+}
+
+void Feeds::grant_turns() {
+    const std::size_t allowed = std::clamp(pages_of_all_shards / (shards_.size() + 1), fewest_pages, most_pages);
+    for (const ShardId shard : std::exchange(changed_lines_, {})) {
+        for (Line& line = lines_[shard]; line.pages < allowed && !line.waiting.empty();) {
+            const auto next = line.waiting.extract(line.waiting.begin());
+            Feed& feed = feeds_.at(next.mapped());
+            // Otherwise the first readers of a full connection could keep its last from ever having a turn.
+            if (feed.readers.size() == 1 && feed.readers[0]->is_full()) feed.readers[0]->ticket_ = next.key();
+            if (!pause_full_readers(feed)) continue;
+            ++line.pages;
+            feed.turn_at = shard;
+            subscribe(feed);
+        }
+    }
 }
 
 void Feeds::list_under_shard(Feed& feed) {
@@ -123,8 +159,9 @@ void Feeds::unlist(const Feed& feed) {
 }
 
 void Feeds::close(Feed& feed) {
-    unsubscribe(feed);
+    if (feed.live || feed.subscription != 0) unsubscribe(feed);
     unlist(feed);
+    awaiting_modules_.erase(feed.key);
     feeds_.erase(FeedKey{feed.key});
 }
 
@@ -150,6 +187,8 @@ void Feeds::unsubscribe(Feed& feed) {
 }
 
 void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
+    end_turn(feed);
+    awaiting_modules_.erase(feed.key);
     const RecordNumber asked = feed.position.value_or(subscribed.after);
     const std::optional<RecordNumber> fork = find_fork(subscribed.eras, subscribed.after, asked, feed.era);
     feed.position = fork.value_or(subscribed.after);
@@ -161,10 +200,10 @@ void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
         reader->on_reset(*feed.position);
     }
     enter(feed, latest_era(subscribed));
-    if (fork) return subscribe(feed);
+    if (fork) return join_line(feed);
     pass_on(feed, subscribed.after + 1, subscribed.records);
     if (!pause_full_readers(feed)) return;
-    if (subscribed.more) return subscribe(feed);
+    if (subscribed.more && !awaiting_modules_.contains(feed.key)) return join_line(feed);
     feed.live = true;
     live_.emplace(feed.subscription, &feed);
     merge_if_level(feed);
@@ -174,6 +213,7 @@ void Feeds::on_answer(RequestId id, const answer::Any& answer) {
     const auto found = live_.find(id);
     if (found == live_.end()) return;
     Feed& feed = *found->second;
+    if (awaiting_modules_.contains(feed.key)) return;
     if (const auto* records = std::get_if<answer::Records>(&answer)) {
         on_records(feed, *records);
     } else if (const auto* reminder = std::get_if<answer::Reminder>(&answer)) {
@@ -210,6 +250,11 @@ void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records) {
     for (RecordNumber number = first; !list.done(); ++number) {
         const auto message = list.get<ByteView>();
         if (!list.ok() || number <= feed.position) continue;
+        if (!calls_.can_describe(message)) {
+            feed.undescribed = message.substr(0, sizeof(std::uint32_t));
+            awaiting_modules_.insert(feed.key);
+            return;
+        }
         feed.position = number;
         for (FeedReader* reader : feed.readers) reader->on_record(number, message);
     }
@@ -221,6 +266,7 @@ bool Feeds::pause_full_readers(Feed& feed) {
         if (!reader->is_full()) return false;
         reader->position_ = feed.position;
         reader->feed_.reset();
+        reader->is_paused_ = true;
         return true;
     });
     if (!feed.readers.empty()) return true;
@@ -255,6 +301,9 @@ void Feeds::resubscribe_all(ShardId shard) {
 }
 
 void Feeds::tick() {
+    for (const FeedKey key : awaiting_modules_) {
+        if (Feed& feed = feeds_.at(key); feed.live && calls_.can_describe(feed.undescribed)) subscribe(feed);
+    }
     if (calls_.now() < next_renewal_check_) return;
     next_renewal_check_ = calls_.now() + renewal_check_interval;
     for (auto& [id, shard] : shards_) {

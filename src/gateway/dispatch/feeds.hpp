@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,10 @@ public:
     virtual void on_reset(RecordNumber after) = 0;
     // The reader's position, and each later one, belongs with this era.
     virtual void on_era(Era /*era*/) {}
-    // Asked after each answer's records. If true, the reader gets no more until Feeds::resume.
+    // Asked after each answer's records, and before catching up. If true, the reader gets no more until Feeds::resume.
     [[nodiscard]] virtual bool is_full() const = 0;
+
+    [[nodiscard]] const std::string& process() const { return process_; }
 
 private:
     friend class Feeds;
@@ -36,6 +39,8 @@ private:
     std::optional<RecordNumber> position_;  // Kept up only while the reader has no feed.
     Era era_ = 0;
     bool started_ = false;
+    bool is_paused_ = false;
+    std::optional<std::uint64_t> ticket_;  // Its place in the line, if it was paused when its turn came.
     std::optional<std::uint64_t> feed_;
 };
 
@@ -67,6 +72,8 @@ public:
     void resubscribe_all(ShardId shard);
     // After the calls have.
     void follow_splits();
+    // Lets the readers whose turn it is ask for a page of their backlogs. Call it before the outbox is taken.
+    void grant_turns();
     // Renews leases. Call it four times a second while there are subscriptions.
     void tick();
 
@@ -84,6 +91,14 @@ private:
         std::optional<RecordNumber> position;
         Era era = 0;
         std::vector<FeedReader*> readers;
+        std::optional<ShardId> turn_at;  // While its Subscribe counts among that shard's pages.
+        std::string undescribed;         // The next record's fingerprint, while it is in `awaiting_modules_`.
+    };
+
+    // A page can be large, and comes whether its reader has room or not. So feeds that may be behind take turns.
+    struct Line {
+        std::size_t pages = 0;                     // Asked for.
+        std::map<std::uint64_t, FeedKey> waiting;  // By ticket.
     };
 
     struct Shard {
@@ -99,6 +114,8 @@ private:
     void close(Feed& feed);
     void list_under_shard(Feed& feed);
     void unlist(const Feed& feed);
+    void join_line(const Feed& feed, std::optional<std::uint64_t> ticket = std::nullopt);
+    void end_turn(Feed& feed);
     void subscribe(Feed& feed);
     void unsubscribe(Feed& feed);
     void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);
@@ -107,7 +124,7 @@ private:
     void probe_quiet_boxes();
     void on_renewed(ShardId shard, const answer::Renewed& renewed);
     static void enter(Feed& feed, Era era);
-    static void pass_on(Feed& feed, RecordNumber first, ByteView records);
+    void pass_on(Feed& feed, RecordNumber first, ByteView records);
     [[nodiscard]] bool pause_full_readers(Feed& feed);
     void merge_if_level(Feed& feed);
     [[nodiscard]] std::vector<FeedKey> live_feeds(ShardId shard) const;
@@ -117,6 +134,10 @@ private:
     std::map<FeedKey, Feed> feeds_;
     boost::unordered_flat_map<RequestId, Feed*> live_;
     std::map<ShardId, Shard> shards_;
+    std::map<ShardId, Line> lines_;
+    std::set<ShardId> changed_lines_;
+    std::uint64_t next_ticket_ = 0;
+    std::set<FeedKey> awaiting_modules_;
     std::map<BoxId, Instant> box_answered_;  // For any shard that has feeds. As of the last check.
     Instant next_renewal_check_;
     std::shared_ptr<Caller> subscribe_caller_;

@@ -54,6 +54,7 @@ public:
     }
 
     void on_all_sent() override {
+        set_answer_bytes(0);
         if (stage_ == Stage::answered) stage_ = Stage::idle;
     }
 
@@ -89,6 +90,7 @@ public:
         if (keep_alive && is_http_1_0()) out.append("Connection: keep-alive\r\n");
         out.append("\r\n");
         if (parser_->get().method() != http::verb::head) out.append(response.body);
+        if (out.size() > limits::unsent_bytes) set_answer_bytes(out.size());
 
         stage_ = Stage::answered;
         connection().abandon_commands();
@@ -267,7 +269,13 @@ private:
 
     [[nodiscard]] bool is_http_1_0() const { return parser_->get().version() == 10; }
     Reply reply() { return Reply(weak_from_this()); }
-    void on_detach() override { release_body(); }
+    void set_answer_bytes(std::size_t bytes) {
+        services_.large_answer_bytes += bytes - std::exchange(answer_bytes_, bytes);
+    }
+    void on_detach() override {
+        release_body();
+        set_answer_bytes(0);
+    }
 
     Services& services_;
     Stage stage_ = Stage::idle;
@@ -277,7 +285,8 @@ private:
     const Route* route_ = nullptr;
     Token token_;
     bool unframed_ = false;
-    std::size_t body_bytes_ = 0;  // This request's share of Services::arriving_body_bytes.
+    std::size_t body_bytes_ = 0;    // This request's share of Services::arriving_body_bytes.
+    std::size_t answer_bytes_ = 0;  // Its share of Services::large_answer_bytes.
 };
 
 }  // namespace

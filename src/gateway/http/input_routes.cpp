@@ -71,6 +71,8 @@ bool append_applied(const Catalog& catalog, const answer::Any& answer, Buffer& o
             catalog.append_reply(reply, out);
         } else if (notice->kind == Notice::Kind::parked) {
             out.append(fmt::format(R"(,"parked":{})", json_string(notice->text)));
+        } else if (notice->kind == Notice::Kind::forgotten) {
+            out.append(R"(,"forgotten":true)");
         } else {
             out.append(R"(,"deferred":true)");
         }

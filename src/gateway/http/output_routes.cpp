@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "gateway/dispatch/touch_check.hpp"
 #include "gateway/http/event_stream.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
@@ -155,13 +156,7 @@ private:
         }
     }
 
-    // One reader for each keepalive, in turn, and none is passed over.
-    bool is_in_touch() override {
-        if (readers_.empty()) return true;
-        if (!services().feeds().in_touch(readers_[next_checked_])) return false;
-        next_checked_ = (next_checked_ + 1) % readers_.size();
-        return true;
-    }
+    bool is_in_touch() override { return touch_check_.passes(services().dispatcher, readers_); }
 
     void announce(std::string_view event, std::size_t reader, std::string_view members) {
         events().append(fmt::format("event: {}\ndata: {{\"reader\":{},{}}}\n\n", event, reader, members));
@@ -173,7 +168,7 @@ private:
 
     std::vector<Position> positions_;  // Until the start.
     std::deque<Reader> readers_;
-    std::size_t next_checked_ = 0;
+    TouchCheck touch_check_;
     bool was_full_ = false;
 };
 

@@ -53,14 +53,21 @@ void reply_with_state(Services& services, const Reply& reply, const answer::Stat
         return reply.problem(Status::service_unavailable,
                              "this box has not yet heard of the process's module: try again");
     }
+    if (!services.has_room_for_answer(state.state.size())) {
+        return reply.problem(Status::too_many_requests, "too many large answers are waiting to be read: try again");
+    }
     inspection->state = state.state;
     if (state.state.size() <= limits::turn_bytes) {
         inspection->add_state();
         return inspection->send(reply);
     }
+    services.large_answer_bytes += inspection->state.size();
     services.offload([&services, inspection, reply] {
         inspection->add_state();
-        services.post([inspection, reply] { inspection->send(reply); });
+        services.post([&services, inspection, reply] {
+            services.large_answer_bytes -= inspection->state.size();
+            inspection->send(reply);
+        });
     });
 }
 
