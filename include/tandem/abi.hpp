@@ -122,8 +122,10 @@ struct Module {
     const ProcessType* processes;  // In the order of the description's.
     Refusal failure;               // Set if TANDEM_MODULE's body threw. Then the pointers are not valid.
     Sizes sizes;
-    const UpgradeMessage* message_upgrades;  // One for each of the description's `message_hooks`.
-    const ProcessType* tables;               // In the order of the description's. They handle nothing.
+    // One for each of the description's `message_hooks`. Then one for each `reloaded` remark, which only decodes the
+    // message and encodes it again.
+    const UpgradeMessage* message_upgrades;
+    const ProcessType* tables;  // In the order of the description's. They handle nothing.
 };
 
 inline constexpr Sizes sizes{sizeof(Module), sizeof(ProcessType), sizeof(Context), sizeof(Calls)};

@@ -42,6 +42,7 @@ public:
             note_initial_values<T>(described.parts);
         }
         if constexpr (std::is_enum_v<T>) note_enumerators<T>(id);
+        if constexpr (Time<T>) note_clock<typename T::clock>(id);
         module_.types[id] = std::move(described);
         return id;
     }
@@ -52,6 +53,15 @@ public:
         const auto same = [&](const description::Message& other) { return other.type == described.type; };
         if (std::none_of(module_.messages.begin(), module_.messages.end(), same)) module_.messages.push_back(described);
         return described;
+    }
+
+    void remark(std::string_view what, description::TypeId on, std::string_view detail = {}) {
+        remarks_.push_back({std::string(what), on, std::string(detail)});
+    }
+
+    // After the last type.
+    void append_remarks() {
+        module_.types.push_back({Kind::structure, 0, std::string(description::remarks_name), std::move(remarks_)});
     }
 
 private:
@@ -79,10 +89,21 @@ private:
             described.enumerators.push_back({std::string(name), number});
         };
         for_each_batch<T>([&](auto batch) { for_each_enumerator_in_batch<T, batch()>(note); }, Batches());
-        if (!described.enumerators.empty()) module_.enums.push_back(std::move(described));
+        if (described.enumerators.empty()) return remark(description::remark::unlisted_enum, id, described.name);
+        module_.enums.push_back(std::move(described));
+    }
+
+    // Without its namespaces, which compilers spell differently.
+    template <class Clock>
+    void note_clock(description::TypeId id) {
+        if constexpr (!std::is_same_v<Clock, std::chrono::system_clock>) {
+            const std::string_view name = qualified_name<Clock>();
+            remark(description::remark::clock, id, name.substr(name.rfind(':') + 1));
+        }
     }
 
     description::Module module_;
+    std::vector<description::Part> remarks_;
     std::map<const void*, description::TypeId> ids_;
 };
 

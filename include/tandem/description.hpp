@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tandem/fields.hpp"
@@ -99,6 +100,18 @@ struct Table {
     Message value;
 };
 TANDEM_FIELDS(Table, name, value)
+
+// A module's last type may be a struct of this name, which nothing holds. Each of its parts is a remark on the part's
+// type. Boxes and clients of 0.5.0 pass over it, whereas they would refuse one more list in Module.
+inline constexpr std::string_view remarks_name = "tandem.remarks";
+
+// The names of those parts.
+namespace remark {
+inline constexpr std::string_view clock = "clock";                  // A time of the clock `initial`, not the system's.
+inline constexpr std::string_view unlisted_enum = "unlisted enum";  // Named `initial`. No enumerator of it was found.
+inline constexpr std::string_view only_in_asks = "only in asks";  // The process `initial` has no plain handler for it.
+inline constexpr std::string_view reloaded = "reloaded";          // See abi::Module::message_upgrades.
+}  // namespace remark
 
 struct Module {
     std::uint32_t format = description::format;

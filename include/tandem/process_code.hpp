@@ -51,6 +51,14 @@ abi::Status upgrade_message(abi::Bytes body, abi::Output* later, abi::Output* er
     });
 }
 
+// Shows a node what a handler would be given, without running one.
+template <class Message>
+abi::Status reload_message(abi::Bytes body, abi::Output* same, abi::Output* error) noexcept {
+    return guarded(error, [&] {
+        return with_decoded<Message>({body.data, body.size}, [&](Message& message) { put_message(*same, message); });
+    });
+}
+
 template <class Process>
 struct ProcessCode {
     static abi::Status construct(void* place, abi::Output* error) noexcept {

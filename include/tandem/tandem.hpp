@@ -145,6 +145,7 @@ public:
                             &Code::template handle<Messages...>,
                             nullptr};
             (note_rules<Process, Messages>(defined.rules), ...);
+            (remark_on<Process, Messages>(name), ...);
             return ProcessOptions<Process, Messages...>(describer_, defined);
         }
     }
@@ -175,6 +176,14 @@ private:
         if (detail::IsPurpose<Process, Message>) rules.purposes.push_back(fingerprint_of<Message>);
     }
 
+    template <class Process, class Message>
+    void remark_on(std::string_view process) {
+        const description::TypeId type = describer_.type<Message>();
+        if (!detail::Handles<Process, Message>) describer_.remark(description::remark::only_in_asks, type, process);
+        describer_.remark(description::remark::reloaded, type);
+        reloads_.push_back(&detail::reload_message<Message>);
+    }
+
     template <class Process>
     static constexpr bool has_own_exited_handler =
         detail::Handles<Process, Exited> && !detail::Handles<Process, detail::Unrelated>;
@@ -182,6 +191,7 @@ private:
     detail::Describer describer_;
     std::deque<detail::DefinedProcess> processes_;  // A deque, because ProcessOptions refer to its items.
     std::vector<abi::UpgradeMessage> message_upgrades_;
+    std::vector<abi::UpgradeMessage> reloads_;
     std::vector<abi::ProcessType> tables_;
 };
 
@@ -221,6 +231,8 @@ private:
             process.code.upgrades = process.upgrades.data();
             code_.push_back(process.code);
         }
+        describer.append_remarks();
+        for (const abi::UpgradeMessage reload : types_.reloads_) types_.message_upgrades_.push_back(reload);
         description_ = encode_value(describer.module());
         module_.description = {description_.data(), description_.size()};
         module_.processes = code_.data();

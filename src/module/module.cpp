@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "module/schema/comparison.hpp"
+
 namespace tandem {
 namespace {
 
@@ -44,7 +46,8 @@ schema::Problem run_upgrade(const auto& call) {
         status = call(&error);
     }
     if (status == abi::Status::ok) return std::nullopt;
-    return status == abi::Status::threw ? fmt::format("the upgrade threw: {}", reason.view()) : "its bytes are damaged";
+    return status == abi::Status::threw ? fmt::format("the upgrade threw: {}", reason.view())
+                                        : std::string(unloadable_value);
 }
 
 schema::Problem run_load(abi::Load load, void* object, ByteView state) {
@@ -65,6 +68,10 @@ Module::Module(Library library, abi::Entry entry)
     : library_(std::move(library)), exports_(exports_of(entry)), schema_(from_abi(exports_.description)) {
     for (std::size_t place = 0; place < schema_.processes().size(); ++place)
         code_.push_back(code_at(exports_.processes, place, exports_.sizes));
+    std::size_t place = schema_.message_hooks().size();
+    for (const description::Part& remark : schema_.remarks()) {
+        if (remark.name == description::remark::reloaded) reloads_[remark.type] = exports_.message_upgrades[place++];
+    }
 }
 
 abi::ProcessType Module::table_code(std::size_t place) const {
@@ -83,14 +90,46 @@ std::shared_ptr<const Module> Module::linked(abi::Entry entry) {
 schema::Problem Module::load_earlier_state(const schema::Process& process, void* object, const schema::Schema& from,
                                            const schema::Process& saved_as, ByteView state,
                                            const schema::Conversion& rules) const {
-    if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process)) {
+    if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process, rules.edition)) {
         return run_load(code(process).upgrades[*hook], object, state);
     }
-    if (auto problem = schema::check_rollback(from, saved_as, schema_, process, rules.drops)) return problem;
-    Buffer converted;
-    if (auto problem = schema::transcode(from, saved_as.state, state, schema_, process.state, converted, rules))
+    if (auto problem = schema::check_rollback(from, saved_as, schema_, process, rules.drops, rules.edition))
         return problem;
-    return run_load(code(process).load, object, converted.view());
+    const bool is_current = rules.edition == schema::Edition::current;
+    Buffer converted;
+    // Converting takes many times as long as loading, and the shard's other processes wait meanwhile.
+    if (!is_current || !schema::identical(from, saved_as.state, schema_, process.state, rules.edition)) {
+        if (auto problem = schema::transcode(from, saved_as.state, state, schema_, process.state, converted, rules))
+            return problem;
+        state = converted.view();
+    }
+    if (auto problem = run_load(code(process).load, object, state)) return problem;
+    return is_current ? check_loaded(code(process), object, process.state, state, rules.drops) : std::nullopt;
+}
+
+schema::Problem Module::check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
+                                     ByteView loaded, schema::Drops drops) const {
+    if (!schema::holds_map_or_set(schema_, type)) return std::nullopt;
+    Buffer saved;
+    {
+        BufferOutput output(saved);
+        code.save(object, &output);
+    }
+    return schema::check_entries_kept(schema_, type, loaded, saved.view(), drops);
+}
+
+schema::Problem Module::reload_message(ByteView message, Buffer& out) const {
+    const auto reload = reloads_.find(schema_.find_message(schema::fingerprint_in(message))->type);
+    if (reload == reloads_.end()) {
+        out.append(message);
+        return std::nullopt;
+    }
+    Buffer reason;
+    BufferOutput error(reason);
+    BufferOutput same(out);
+    if (reload->second(to_abi(message.substr(schema::fingerprint_size)), &same, &error) == abi::Status::ok)
+        return std::nullopt;
+    return std::string(unloadable_value);
 }
 
 schema::Problem Module::upgrade_message(std::size_t hook, ByteView message, Buffer& out) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <tandem/abi.hpp>
 
@@ -34,6 +35,9 @@ inline ByteView from_abi(abi::Bytes bytes) {
     return {bytes.data, bytes.size};
 }
 
+// Why a module cannot load bytes that fit its description.
+inline constexpr std::string_view unloadable_value = "the module refuses a value in it: its SavedAs::load threw";
+
 // Must outlive every process that it constructed.
 class Module {
 public:
@@ -59,6 +63,12 @@ public:
                                                      ByteView state, const schema::Conversion& rules = {}) const;
     // Appends what the hook at that place in schema().message_hooks() makes of the earlier message.
     [[nodiscard]] schema::Problem upgrade_message(std::size_t hook, ByteView message, Buffer& out) const;
+    // Appends one of this module's messages as a handler would be given it. A module that was built before 0.5.1
+    // cannot show that, and the message is then appended as it is.
+    [[nodiscard]] schema::Problem reload_message(ByteView message, Buffer& out) const;
+    // Whether a state or a table, which has just been `loaded`, holds all that it was given.
+    [[nodiscard]] schema::Problem check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
+                                               ByteView loaded, schema::Drops drops) const;
 
 private:
     Module(Library library, abi::Entry entry);
@@ -67,6 +77,7 @@ private:
     abi::Module exports_;
     schema::Schema schema_;
     std::vector<abi::ProcessType> code_;
+    std::map<schema::TypeId, abi::UpgradeMessage> reloads_;
 };
 
 }  // namespace tandem

@@ -6,6 +6,8 @@
 
 namespace tandem {
 
+[[nodiscard]] bool stores_enums(const schema::Schema& schema);
+
 // A module that was built with 0.4.0 describes none. `file_content` is that module, and `other` the module on the
 // other side of the deploy.
 [[nodiscard]] schema::Problem check_enums_of_0_4(ByteView file_content, const schema::Schema& other);
@@ -15,7 +17,8 @@ struct DescribedFile {
     const schema::Schema& schema;
 };
 
-// Any other describes all but those beyond the numbers that the compiler tries (tandem/names.hpp).
+// Any other describes all but those beyond the numbers that the compiler tries (tandem/names.hpp), and all but the
+// first name of a number.
 [[nodiscard]] schema::Problem check_far_enumerators(DescribedFile running, DescribedFile next, schema::Drops drops);
 
 }  // namespace tandem

@@ -1,6 +1,6 @@
 tandem_test(deploys tandem_module tandem_test_cluster)
 
-foreach(version RANGE 1 8)
+foreach(version RANGE 1 9)
     tandem_add_module(switchgear${version} switchgear.cpp)
     target_compile_definitions(switchgear${version} PRIVATE VERSION=${version})
     target_compile_definitions(deploys_test PRIVATE SWITCHGEAR${version}="$<TARGET_FILE:switchgear${version}>")

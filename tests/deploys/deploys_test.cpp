@@ -61,6 +61,17 @@ TEST_F(Deploys, AnEnumeratorWithALargeNumberMustKeepIt) {
     EXPECT_THAT(cluster.tandem({"rollback"}), fails_with("--drop Cause.earth_fault"));
 }
 
+TEST(UndescribedEnumerators, ChangeTheirMeaningOnlyOnRequest) {
+    const auto problem_with = [](const std::vector<std::string>& drops) {
+        return check_far_enumerators({os::read_file(SWITCHGEAR1), Module::load(SWITCHGEAR1)->schema()},
+                                     {os::read_file(SWITCHGEAR9), Module::load(SWITCHGEAR9)->schema()}, drops)
+            .value_or("");
+    };
+    EXPECT_THAT(problem_with({"Mode.manual"}), testing::HasSubstr("Alarm::trip would no longer be 4001"));
+    EXPECT_THAT(problem_with({"Alarm.trip"}), testing::HasSubstr("--drop Mode.manual"));
+    EXPECT_EQ(problem_with({"Alarm.trip", "Mode.manual"}), "");
+}
+
 TEST(EnumsOfAnOldModule, MayCrossADeployByNumberOnlyIfTheirMeaningStays) {
     const std::string old_file = os::read_file(SWITCHGEAR1);
     EXPECT_EQ(check_enums_of_0_4(old_file, Module::load(SWITCHGEAR4)->schema()), std::nullopt);

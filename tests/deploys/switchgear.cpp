@@ -4,6 +4,7 @@
 //   3   puts an enumerator before the others     6   does the same, with a hook
 //   4   adds a field, and mends a handler        7   no longer accepts Test
 //   8   renumbers an enumerator beyond those that the compiler tries
+//   9   renumbers an enum that has only such ones, and parts an alias from the first name of its number
 #include <stdexcept>
 #include <tandem/tandem.hpp>
 
@@ -28,6 +29,14 @@ enum class Cause : std::int16_t {
 #endif
     overheating
 };
+
+#if VERSION == 9
+enum class Alarm : std::uint16_t { test = 4001, trip };
+enum class Mode : std::uint8_t { first, test = first, manual, remote, locked, last = locked };
+#else
+enum class Alarm : std::uint16_t { trip = 4001 };
+enum class Mode : std::uint8_t { first, manual = first, remote, last = remote };
+#endif
 
 struct Move {
     Position position{};
@@ -66,6 +75,8 @@ struct Switch {
     std::int64_t total = 0;
     Position position{};
     Cause cause = Cause::overheating;
+    Alarm alarm = Alarm::trip;
+    Mode mode = Mode::manual;
 #if VERSION == 4
     std::int64_t tests = 0;
 #endif
@@ -91,9 +102,9 @@ struct Switch {
 #endif
 };
 #if VERSION == 4
-TANDEM_FIELDS(Switch, total, position, cause, tests)
+TANDEM_FIELDS(Switch, total, position, cause, alarm, mode, tests)
 #else
-TANDEM_FIELDS(Switch, total, position, cause)
+TANDEM_FIELDS(Switch, total, position, cause, alarm, mode)
 #endif
 
 TANDEM_MODULE(types) {

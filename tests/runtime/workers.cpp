@@ -120,6 +120,11 @@ void define_workers(Types& types) {
     types.process<Worker, Script, Report, AddEven, Due>("job").starts_on<Script, AddEven>();
 }
 
+std::map<ModuleHash, abi::Entry>& added_modules() {
+    static std::map<ModuleHash, abi::Entry> added;
+    return added;
+}
+
 void define_first(Types& types) {
     define_workers(types);
     types.process<v1::Account, v1::Pay, v1::PayLater>("account");
@@ -157,7 +162,12 @@ std::shared_ptr<const Module> test_module(ModuleHash hash) {
     if (hash == first_version) return Module::linked(&module_entry<&define_first>);
     if (hash == second_version) return Module::linked(&module_entry<&define_second>);
     if (hash == third_version) return Module::linked(&module_entry<&define_third>);
+    if (added_modules().contains(hash)) return Module::linked(added_modules().at(hash));
     throw std::runtime_error("no such module");
+}
+
+ModuleHash add_test_module(abi::Entry entry) {
+    return added_modules().emplace(ModuleHash{1000 + added_modules().size()}, entry).first->first;
 }
 
 }  // namespace tandem::rig

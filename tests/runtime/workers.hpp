@@ -161,6 +161,7 @@ inline constexpr ModuleHash first_version{1};
 inline constexpr ModuleHash second_version{2};
 inline constexpr ModuleHash third_version{3};
 std::shared_ptr<const Module> test_module(ModuleHash hash);
+ModuleHash add_test_module(abi::Entry entry);
 
 // Moves only when a worker toils.
 Instant handler_clock();

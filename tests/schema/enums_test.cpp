@@ -1,3 +1,5 @@
+#include "module/schema/enums.hpp"
+
 #include "schema/samples.hpp"
 
 namespace samples {
@@ -65,6 +67,36 @@ TEST(Enums, FlagsAreMatchedOneByOne) {
 TEST(Enums, ANumberWithNoNameIsNeverGivenOne) {
     EXPECT_EQ(converted<Three>(Switch<Two>{Two{9}}), encode_value(Switch<Three>{Three{9}}));
     EXPECT_THAT(converted<Three>(Switch<Two>{Two{2}}), HasSubstr("it holds 2"));
+}
+
+TEST(Enums, AnOperatorForEveryEnumDoesNotTurnAPlainOneIntoFlags) {
+    const auto with_or = [](std::vector<description::Enumerator> all) { return Enum{0, "Mode", std::move(all), true}; };
+    const Enum modes = with_or({{"manual", 0}, {"remote", 1}, {"local", 2}, {"locked", 3}});
+    const Enum shifted = with_or({{"test", 0}, {"manual", 1}, {"remote", 2}, {"local", 3}, {"locked", 4}});
+    EXPECT_EQ(renumber(modes, shifted, 0), 1);
+    EXPECT_EQ(renumber(modes, shifted, 3), 4);
+    EXPECT_EQ(renumber(shifted, modes, 3), 2);
+    EXPECT_EQ(renumber(shifted, modes, 0), std::nullopt);
+    EXPECT_EQ(renumber(modes, shifted, 3, Edition::of_0_5_0), 3);
+
+    const Enum rights = with_or({{"none", 0}, {"read", 1}, {"write", 2}, {"all", 3}});
+    EXPECT_EQ(renumber(rights, with_or({{"none", 0}, {"read", 1}, {"write", 2}, {"run", 4}, {"all", 7}}), 3), 3);
+}
+
+TEST(Enums, AUnionOfFlagsDoesNotKeepItsNumberWhileTheyMove) {
+    const Enum masked{0, "Mode", {{"manual", 1}, {"remote", 2}, {"local", 4}, {"by_hand", 5}}};
+    const Enum moved{0, "Mode", {{"test", 1}, {"manual", 2}, {"remote", 4}, {"local", 8}, {"by_hand", 10}}};
+    const Enum grown{0, "Mode", {{"manual", 1}, {"remote", 2}, {"local", 4}, {"by_hand", 5}, {"test", 8}}};
+    EXPECT_EQ(renumber(masked, moved, 6), std::nullopt);
+    EXPECT_EQ(renumber(masked, grown, 6), 6);
+}
+
+TEST(Enums, AHookThatMissesByItsEnumIsNotPassedByInSilence) {
+    const Schema next = schema_of<Switch<Three>>([](detail::Describer& describer, Process& process) {
+        describer.module().enums[0].name = detail::qualified_name<Two>();
+        process.upgrades_from.push_back(process.state);
+    });
+    EXPECT_THAT(check_upgrade(schema_of<Switch<Two>>(), next).value_or(""), HasSubstr("the hook would not run"));
 }
 
 TEST(Enums, InputsTakeNamesAndRefuseUnknownNumbers) {

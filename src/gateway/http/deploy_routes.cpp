@@ -35,7 +35,7 @@ Status status_of(DeployResult::Kind kind) {
 DeployResult check_enums(const StoredModule& running, const StoredModule& next, schema::Drops drops) {
     const schema::Schema from(running.description);
     const schema::Schema to(next.description);
-    if (from.enums().empty() && to.enums().empty()) return {};
+    if (!stores_enums(from) && !stores_enums(to)) return {};
     const std::optional<std::string> earlier = read_stored_module(running.file.parent_path(), running.name);
     const std::optional<std::string> later = read_stored_module(next.file.parent_path(), next.name);
     if (!earlier || !later) {

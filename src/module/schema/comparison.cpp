@@ -13,14 +13,19 @@ using Effect = Difference::Effect;
 // Each pair of types is visited once, since a type may hold itself.
 class Comparison {
 public:
-    Comparison(const Schema& from, const Schema& to, Drops drops = {}) : from_(from), to_(to), drops_(drops) {}
+    Comparison(const Schema& from, const Schema& to, Edition edition, Drops drops = {})
+        : from_(from), to_(to), edition_(edition), drops_(drops) {}
+
+    bool knows_enums_by_name = false;
 
     bool identical(TypeId from_id, TypeId to_id) {
         if (!visited_.emplace(from_id, to_id).second) return true;
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
         if (from.kind != to.kind || from.size != to.size || (is_number(from) && from.name != to.name)) return false;
-        if (have_other_enumerators(from_.enum_of(from_id), to_.enum_of(to_id))) return false;
+        if (retyping(from_id, to_id)) return false;
+        if (have_other_enumerators(from_.enum_of(from_id), to_.enum_of(to_id)))
+            return knows_enums_by_name && from_.enum_of(from_id)->name == to_.enum_of(to_id)->name;
         return std::ranges::equal(from.parts, to.parts, [&](const auto& earlier, const auto& later) {
             return earlier.name == later.name && identical(earlier.type, later.type);
         });
@@ -37,6 +42,11 @@ private:
         std::string field;
     };
 
+    [[nodiscard]] Problem retyping(TypeId from_id, TypeId to_id) const {
+        if (edition_ == Edition::of_0_5_0 || !is_number(to_.type(to_id))) return std::nullopt;
+        return explain_retyping(from_, from_id, to_, to_id);
+    }
+
     void note(Effect effect, const Place& place, std::string_view what) {
         found_.push_back({effect, fmt::format("{} {}", place.path, what), place.field});
     }
@@ -45,6 +55,7 @@ private:
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
         if (!converts(from, to)) return note(Effect::unreadable, place, explain_change(from, to));
+        if (const Problem change = retyping(from_id, to_id)) return note(Effect::unreadable, place, *change);
         if (from.kind != to.kind || from.size != to.size) note(Effect::none, place, explain_change(from, to));
         if (is_integer(to)) return compare_enums(from_.enum_of(from_id), to_.enum_of(to_id), place);
         if (to.kind == Kind::optional) {
@@ -95,7 +106,7 @@ private:
         }
         if (!have_other_enumerators(from, to)) return;
         for (const auto& [name, number] : from->enumerators) {
-            const auto later = renumber(*from, *to, static_cast<std::uint64_t>(number));
+            const auto later = renumber(*from, *to, static_cast<std::uint64_t>(number), edition_);
             if (!later) {
                 note(Effect::loss, place, fmt::format("can no longer be {}", name));
             } else if (const auto now = static_cast<std::int64_t>(*later); now != number) {
@@ -106,6 +117,7 @@ private:
 
     const Schema& from_;
     const Schema& to_;
+    Edition edition_;
     Drops drops_;
     std::set<std::pair<TypeId, TypeId>> visited_;
     std::vector<Difference> found_;
@@ -113,12 +125,19 @@ private:
 
 }  // namespace
 
-bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id) {
-    return Comparison(from, to).identical(from_id, to_id);
+bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Edition edition) {
+    return Comparison(from, to, edition).identical(from_id, to_id);
 }
 
-std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops) {
-    return Comparison(from, to, drops).differences(from_id, to_id);
+bool differ_in_enumerators_only(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id) {
+    Comparison comparison(from, to, Edition::current);
+    comparison.knows_enums_by_name = true;
+    return comparison.identical(from_id, to_id) && !identical(from, from_id, to, to_id, Edition::current);
+}
+
+std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops,
+                                    Edition edition) {
+    return Comparison(from, to, edition, drops).differences(from_id, to_id);
 }
 
 }  // namespace tandem::schema

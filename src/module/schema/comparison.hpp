@@ -8,7 +8,9 @@
 namespace tandem::schema {
 
 // The same fields, units and enumerators, in the same order. Structs may have other names.
-bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
+bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Edition edition);
+// Whether they differ only in the enumerators of enums that have kept their names.
+bool differ_in_enumerators_only(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
 
 struct Difference {
     enum class Effect : std::uint8_t {
@@ -22,6 +24,7 @@ struct Difference {
 };
 
 // What matching by name meets on the way from one type to the other. It passes over the fields in `drops`.
-std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops);
+std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops,
+                                    Edition edition);
 
 }  // namespace tandem::schema

@@ -28,9 +28,9 @@ void for_each_shared_type(const Schema& running, const Schema& next, const auto&
 
 // Calls `visit(sent, later)` for each message that goes to `receiver` by its name, with no hook. `later` may be null.
 void for_each_unhooked_message(const Schema& running, const Process& earlier, const Schema& next,
-                               const Process& receiver, Drops drops, const auto& visit) {
+                               const Process& receiver, Drops drops, Edition edition, const auto& visit) {
     for (const Message& sent : earlier.accepts) {
-        if (is_dropped(drops, sent.name) || find_message_hook(running, sent, next, receiver)) continue;
+        if (is_dropped(drops, sent.name) || find_message_hook(running, sent, next, receiver, edition)) continue;
         visit(sent, find_accepted(receiver, sent.name));
     }
 }
@@ -55,10 +55,23 @@ void find_missed_hooks(const Type& running, const Schema& next, const Process& p
     }
 }
 
+// A hook whose struct names the module's own enum would be passed by in silence, if that enum has changed as well.
+void find_hooks_missed_by_enums(const Schema& running, const Process& earlier, const Schema& next,
+                                const Process& process, Lines& obstacles) {
+    for (const TypeId hook : process.upgrades_from) {
+        if (!differ_in_enumerators_only(running, earlier.state, next, hook)) continue;
+        obstacles.push_back(
+            fmt::format("the hook would not run, because an enum in {} has other enumerators than in "
+                        "the running state",
+                        next.type(hook).name));
+    }
+}
+
 void check_state(const Schema& running, const Process& earlier, const Schema& next, const Process& process, Drops drops,
-                 Lines& lines) {
-    if (find_upgrade_hook(running, earlier.state, next, process)) return;
-    Lines obstacles = unreadable_among(differences(running, earlier.state, next, process.state, drops));
+                 Edition edition, Lines& lines) {
+    if (find_upgrade_hook(running, earlier.state, next, process, edition)) return;
+    Lines obstacles = unreadable_among(differences(running, earlier.state, next, process.state, drops, edition));
+    if (edition == Edition::current) find_hooks_missed_by_enums(running, earlier, next, process, obstacles);
     find_missed_hooks(running.type(earlier.state), next, process, drops, obstacles);
     if (obstacles.empty()) return;
     lines.push_back(
@@ -68,16 +81,30 @@ void check_state(const Schema& running, const Process& earlier, const Schema& ne
 }
 
 // Such a message would be taken as it is, and never converted.
-void check_fingerprints(const Schema& running, const Schema& next, Lines& lines) {
+void check_fingerprints(const Schema& running, const Schema& next, Edition edition, Lines& lines) {
     for (const Message& earlier : running.messages()) {
         const Message* later = next.find_message(earlier.fingerprint);
-        if (later == nullptr || (later->name == earlier.name && identical(running, earlier.type, next, later->type))) {
+        if (later == nullptr ||
+            (later->name == earlier.name && identical(running, earlier.type, next, later->type, edition))) {
+            continue;
+        }
+        // A fingerprint covers neither a time's clock nor an enum whose enumerators were not found.
+        const Lines retyped = unreadable_among(differences(running, earlier.type, next, later->type, {}, edition));
+        if (edition == Edition::current && later->name == earlier.name && !retyped.empty()) {
+            lines.push_back(fmt::format("{}, and an old {} could not be told from a new one. Rename that field",
+                                        retyped.front(), earlier.name));
             continue;
         }
         lines.push_back(
             fmt::format("{} happens to share a fingerprint with the running module's {}. Reorder its fields",
                         later->name, earlier.name));
     }
+}
+
+// False if the module does not tell. One without remarks only lists such a message among the internal ones.
+bool has_plain_handler(const Schema& schema, const Process& process, const Message& message) {
+    return schema.has_remarks() ? !schema.is_only_for_asks(process, message)
+                                : !check_not_internal(schema, process, message);
 }
 
 void list_differences(const std::vector<Difference>& found, Lines& lines) {
@@ -87,10 +114,10 @@ void list_differences(const std::vector<Difference>& found, Lines& lines) {
 void list_message_changes(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
                           Lines& lines) {
     for (const Message& sent : earlier.accepts) {
-        if (find_message_hook(running, sent, next, process)) {
+        if (find_message_hook(running, sent, next, process, Edition::current)) {
             add_once(lines, fmt::format("{} goes through its upgrade hook", sent.name));
         } else if (const Message* later = find_accepted(process, sent.name)) {
-            list_differences(differences(running, sent.type, next, later->type, {}), lines);
+            list_differences(differences(running, sent.type, next, later->type, {}, Edition::current), lines);
         } else {
             lines.push_back(fmt::format("\"{}\" no longer accepts {}", process.name, sent.name));
         }
@@ -103,32 +130,32 @@ void list_message_changes(const Schema& running, const Process& earlier, const S
 
 }  // namespace
 
-std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to,
-                                             const Process& process) {
+std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to, const Process& process,
+                                             Edition edition) {
     for (std::size_t place = 0; place < process.upgrades_from.size(); ++place) {
-        if (identical(from, state, to, process.upgrades_from[place])) return place;
+        if (identical(from, state, to, process.upgrades_from[place], edition)) return place;
     }
     return std::nullopt;
 }
 
 std::optional<std::size_t> find_message_hook(const Schema& from, const Message& sent, const Schema& to,
-                                             const Process& receiver) {
+                                             const Process& receiver, Edition edition) {
     if (find_accepted(receiver, sent.fingerprint) != nullptr) return std::nullopt;
     for (std::size_t place = 0; place < to.message_hooks().size(); ++place) {
         const auto& [earlier, later] = to.message_hooks()[place];
         // A hook that only renames a message is not for those that have the new name already.
-        const bool is_named =
-            sent.name == later.name ? !identical(to, earlier, to, later.type) : sent.name == to.type(earlier).name;
+        const bool is_named = sent.name == later.name ? !identical(to, earlier, to, later.type, edition)
+                                                      : sent.name == to.type(earlier).name;
         const bool is_accepted = find_accepted(receiver, later.fingerprint) != nullptr;
-        if (is_named && is_accepted && identical(from, sent.type, to, earlier)) return place;
+        if (is_named && is_accepted && identical(from, sent.type, to, earlier, edition)) return place;
     }
     return std::nullopt;
 }
 
 Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
-                       Drops drops) {
-    if (find_upgrade_hook(running, earlier.state, next, process)) return std::nullopt;
-    if (!find_upgrade_hook(next, process.state, running, earlier)) return std::nullopt;
+                       Drops drops, Edition edition) {
+    if (find_upgrade_hook(running, earlier.state, next, process, edition)) return std::nullopt;
+    if (!find_upgrade_hook(next, process.state, running, earlier, edition)) return std::nullopt;
     const Type& state = next.type(process.state);
     for (const auto& field : state.parts) {
         if (find_field(running.type(earlier.state), field.name) != nullptr) continue;
@@ -138,29 +165,40 @@ Problem check_rollback(const Schema& running, const Process& earlier, const Sche
             "Give this module a hook for the way back, or allow the loss with --drop {0}.{1}",
             state.name, field.name);
     }
-    return std::nullopt;
+    // Nothing shows which fields a hook has given another meaning, so the operator must have named some loss.
+    const auto names_a_loss_in = [&](const Type& type) {
+        const auto is_named = [&](const auto& field) { return is_dropped(drops, type, field.name); };
+        return is_dropped(drops, type.name) || std::ranges::any_of(type.parts, is_named);
+    };
+    if (edition == Edition::of_0_5_0 || names_a_loss_in(state) || names_a_loss_in(running.type(earlier.state)))
+        return std::nullopt;
+    return fmt::format(
+        "the running version's upgrade hook may have changed what the fields of {0} mean. "
+        "Give this module a hook for the way back, or keep their values as they are with --drop {0}",
+        state.name);
 }
 
-Problem check_upgrade(const Schema& running, const Schema& next, Drops drops) {
+Problem check_upgrade(const Schema& running, const Schema& next, Drops drops, Edition edition) {
     Lines lines;
     for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
-        check_state(running, earlier, next, process, drops, lines);
+        check_state(running, earlier, next, process, drops, edition, lines);
         const auto check_message = [&](const Message& sent, const Message* later) {
             if (later == nullptr) return;
-            const Lines obstacles = unreadable_among(differences(running, sent.type, next, later->type, drops));
+            const Lines obstacles =
+                unreadable_among(differences(running, sent.type, next, later->type, drops, edition));
             if (obstacles.empty()) return;
             lines.push_back(
                 fmt::format("\"{}\" cannot read messages that are on their way: {}. Give {} an "
                             "upgrade_from<>() hook",
                             process.name, fmt::join(obstacles, "; "), sent.name));
         };
-        for_each_unhooked_message(running, earlier, next, process, drops, check_message);
+        for_each_unhooked_message(running, earlier, next, process, drops, edition, check_message);
     });
-    check_fingerprints(running, next, lines);
+    check_fingerprints(running, next, edition, lines);
     return problem_of(lines);
 }
 
-Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops) {
+Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops, Edition edition) {
     Lines lines;
     const auto refuse = [&](std::string_view cause, const Message& sent, std::string_view drop) {
         add_once(lines, fmt::format("{}, and the running module may still send {} or set it as a timer. Carry it over "
@@ -173,11 +211,19 @@ Problem check_sendable_messages(const Schema& running, const Schema& next, Drops
             if (later == nullptr) {
                 return refuse(fmt::format("\"{}\" no longer accepts {}", process.name, sent.name), sent, sent.name);
             }
-            for (const Difference& difference : differences(running, sent.type, next, later->type, drops)) {
+            if (edition == Edition::current && has_plain_handler(running, earlier, sent) &&
+                next.is_only_for_asks(process, *later)) {
+                add_once(lines,
+                         fmt::format("\"{0}\" now takes {1} only as part of an ask, and the running module may still "
+                                     "send it or set it as a timer. Keep its plain handler, or allow the loss "
+                                     "with --drop {1}",
+                                     process.name, sent.name));
+            }
+            for (const Difference& difference : differences(running, sent.type, next, later->type, drops, edition)) {
                 if (difference.effect == Effect::loss) refuse(difference.text, sent, difference.field);
             }
         };
-        for_each_unhooked_message(running, earlier, next, process, drops, check_message);
+        for_each_unhooked_message(running, earlier, next, process, drops, edition, check_message);
     });
     return problem_of(lines);
 }
@@ -193,10 +239,10 @@ std::vector<std::string> list_changes(const Schema& running, const Schema& next)
     list_types_only_in(next, running, "added");
     list_types_only_in(running, next, "removed");
     for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
-        if (find_upgrade_hook(running, earlier.state, next, process)) {
+        if (find_upgrade_hook(running, earlier.state, next, process, Edition::current)) {
             lines.push_back(fmt::format("the state of \"{}\" goes through its upgrade hook", process.name));
         } else {
-            list_differences(differences(running, earlier.state, next, process.state, {}), lines);
+            list_differences(differences(running, earlier.state, next, process.state, {}, Edition::current), lines);
         }
         if (process.keep_output_seconds < earlier.keep_output_seconds ||
             process.keep_output_records < earlier.keep_output_records) {

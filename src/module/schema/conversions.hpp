@@ -21,6 +21,9 @@ inline std::string explain_change(const Type& from, const Type& to) {
     return fmt::format("was {} and is now {}", describe(from), describe(to));
 }
 
+// Of two numbers that `converts` accepts: why the same value would mean something else in the second, if it would.
+Problem explain_retyping(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
+
 inline bool is_dropped(Drops drops, const Type& structure, std::string_view field) {
     return !drops.empty() && is_dropped(drops, fmt::format("{}.{}", structure.name, field));
 }

@@ -50,12 +50,51 @@ std::optional<std::uint64_t> renumber_flags(const Enum& from, const Enum& to, st
     return carried;
 }
 
+bool is_made_of_named_bits(const Enum& named, std::uint64_t bits) {
+    return (bits & ~named_bits(named)) == 0;
+}
+
+bool has_no_gaps(const Enum& named) {
+    const auto& all = named.enumerators;  // In the order of their numbers.
+    return all.empty() || bits_of(all.back()) - bits_of(all.front()) + 1 == all.size();
+}
+
+// An operator| proves nothing, since it may be a template for every enum.
+bool may_be_plain(const Enum& named) {
+    const auto is_mask = [&](const Enumerator& one) { return is_made_of_named_bits(named, bits_of(one)); };
+    return has_no_gaps(named) || !std::ranges::all_of(named.enumerators, is_mask);
+}
+
+// Whether zero stays zero, each single bit a single bit, and each mask a mask.
+bool changes_as_flags_do(const Enum& from, const Enum& to) {
+    const auto sort_of = [](std::uint64_t bits) { return std::min(std::popcount(bits), 2); };
+    return std::ranges::all_of(from.enumerators, [&](const Enumerator& one) {
+        return sort_of(find_name(to, one.name).value_or(bits_of(one))) == sort_of(bits_of(one));
+    });
+}
+
+// A mask must go bit by bit, or a value that happens to be `all` would gain each new flag. An enumerator of a plain
+// enum must go by its name. Where the two ways differ and the enums could be of either kind, there is no answer.
+std::optional<std::uint64_t> renumber_named_flags(const Enum& from, const Enum& to, const Enumerator& named) {
+    const auto by_name = find_name(to, named.name);
+    const auto by_bits = renumber_flags(from, to, bits_of(named));
+    if (by_name == by_bits) return by_name;
+    if (!is_made_of_named_bits(from, bits_of(named))) return by_name;
+    if (!may_be_plain(from) && !may_be_plain(to)) return by_bits;
+    if (!changes_as_flags_do(from, to)) return by_name;
+    return may_be_plain(from) && may_be_plain(to) ? std::nullopt : by_bits;
+}
+
 }  // namespace
 
-std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits) {
+std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits, Edition edition) {
     const Enumerator* const earlier = find_number(from, bits);
     if (earlier != nullptr && !(is_flags(from) && is_flags(to))) return find_name(to, earlier->name);
+    if (earlier != nullptr && edition == Edition::current) return renumber_named_flags(from, to, *earlier);
     if (is_flags(from) || is_flags(to)) return renumber_flags(from, to, bits);
+    // It may be a union of flags all the same, and must then not keep its number while they move.
+    if (edition == Edition::current && is_made_of_named_bits(from, bits) && renumber_flags(from, to, bits) != bits)
+        return std::nullopt;
     return find_number(to, bits) == nullptr ? std::optional(bits) : std::nullopt;
 }
 

@@ -165,8 +165,29 @@ Schema::Schema(ByteView description, std::size_t longest_list) : encoded_(descri
     for (TypeId id = 0; id < module_.types.size(); ++id) measure(module_.types, id, 0, smallest_sizes_);
     enum_places_.resize(module_.types.size());
     for (std::size_t place = 0; place < enums().size(); ++place) enum_places_[enums()[place].type] = place + 1;
+    has_remarks_ = !module_.types.empty() && module_.types.back().name == description::remarks_name;
     check_names(*this);
     check_tables(*this);
+}
+
+std::string_view Schema::clock_of(TypeId id) const {
+    for (const auto& [what, on, detail] : remarks()) {
+        if (on == id && what == description::remark::clock) return detail;
+    }
+    return {};
+}
+
+bool Schema::is_unlisted_enum(TypeId id) const {
+    return std::ranges::any_of(remarks(), [&](const description::Part& remark) {
+        return remark.type == id && remark.name == description::remark::unlisted_enum;
+    });
+}
+
+bool Schema::is_only_for_asks(const Process& process, const Message& message) const {
+    return std::ranges::any_of(remarks(), [&](const description::Part& remark) {
+        return remark.type == message.type && remark.name == description::remark::only_in_asks &&
+               remark.initial == process.name;
+    });
 }
 
 bool Schema::may_send(const Message& message) const {

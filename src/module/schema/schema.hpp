@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <tandem/description.hpp>
 #include <vector>
@@ -28,6 +29,9 @@ using Problem = std::optional<std::string>;
 
 // A client's value may nest less deeply than a module's own, and may hold no number that its enum lacks.
 enum class Origin : bool { module, client };
+
+// The rules by which values cross a deploy. Those of 0.5.0 misread some, and are kept because its logs replay by them.
+enum class Edition : bool { of_0_5_0, current };
 
 inline constexpr std::size_t max_input_depth = 64;
 inline constexpr std::size_t fingerprint_size = 4;
@@ -59,6 +63,17 @@ public:
     // Whether anything but a client can be the source of this message.
     [[nodiscard]] bool may_send(const Message& message) const;
 
+    // Only a module that was built with 0.5.1 or later makes remarks. Of any other, the next four know nothing.
+    [[nodiscard]] bool has_remarks() const { return has_remarks_; }
+    [[nodiscard]] std::span<const description::Part> remarks() const {
+        return has_remarks_ ? module_.types.back().parts : std::span<const description::Part>();
+    }
+    // Empty unless it is a time of another clock than the system's.
+    [[nodiscard]] std::string_view clock_of(TypeId id) const;
+    [[nodiscard]] bool is_unlisted_enum(TypeId id) const;
+    // Whether the process handles the message only as a reply to an ask, or as its purpose.
+    [[nodiscard]] bool is_only_for_asks(const Process& process, const Message& message) const;
+
     // Each is null if there is none.
     [[nodiscard]] const Enum* enum_of(TypeId id) const {
         return enum_places_[id] == 0 ? nullptr : &module_.enums[enum_places_[id] - 1];
@@ -75,6 +90,7 @@ private:
     description::Module module_;
     std::vector<std::size_t> smallest_sizes_;
     std::vector<std::size_t> enum_places_;  // By type, and counted from 1.
+    bool has_remarks_ = false;
 };
 
 // The message that the process accepts by that name or fingerprint, or null.

@@ -21,7 +21,7 @@ private:
     void value(Input& in, TypeId from_id, Width from_width, TypeId to_id, Width to_width) {
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
-        if (!converts(from, to)) throw BadValue(explain_change(from, to));
+        require_convertible(from_id, to_id);
         if (to.kind == Kind::optional) {
             optional(in, from_id, from_width, to);
         } else if (is_integer(to)) {
@@ -41,6 +41,22 @@ private:
         require_room(0);
     }
 
+    // Once for each pair of types, and not for each of a million values.
+    void require_convertible(TypeId from_id, TypeId to_id) {
+        if (from_id >= converts_to_.size()) converts_to_.resize(from_id + 1);
+        if (converts_to_[from_id] == to_id) return;
+        const Type& from = from_.type(from_id);
+        const Type& to = to_.type(to_id);
+        if (!converts(from, to)) throw BadValue(explain_change(from, to));
+        if (const Problem change = retyping(from_id, to_id)) throw BadValue(*change);
+        converts_to_[from_id] = to_id;
+    }
+
+    [[nodiscard]] Problem retyping(TypeId from_id, TypeId to_id) const {
+        if (!rules_.refuses_retyping || !is_number(to_.type(to_id))) return std::nullopt;
+        return explain_retyping(from_, from_id, to_, to_id);
+    }
+
     // Defaults and wider numbers can make a short value a long one.
     void require_room(std::size_t bytes) const {
         if (out_.size() - start_ + bytes <= rules_.most_bytes) return;
@@ -55,7 +71,7 @@ private:
         if (!renumbers(from_id, to_id)) return bits;
         const Enum& from = *from_.enum_of(from_id);
         const Enum& to = *to_.enum_of(to_id);
-        if (const auto number = renumber(from, to, bits)) return *number;
+        if (const auto number = renumber(from, to, bits, rules_.edition)) return *number;
         throw BadValue(fmt::format("it holds {}, but {} has only: {}", spell_enumerator(from, bits), to.name,
                                    names_in(to.enumerators)));
     }
@@ -158,7 +174,7 @@ private:
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
         return is_number(from) && is_number(to) && from.size == to.size && converts(from, to) &&
-               !renumbers(from_id, to_id);
+               !renumbers(from_id, to_id) && !retyping(from_id, to_id);
     }
 
     const Schema& from_;
@@ -167,6 +183,7 @@ private:
     Path& path_;
     Buffer& out_;
     std::size_t start_;
+    boost::container::small_vector<std::optional<TypeId>, 64> converts_to_;
 };
 
 }  // namespace

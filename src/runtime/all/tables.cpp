@@ -6,6 +6,7 @@
 
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/step.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -41,7 +42,7 @@ const Tables::Table* find_current(const ShardState& shard, ByteView name) {
 }
 
 // Into the workspace.
-schema::Problem convert(Turn& turn, const item::SharedTable& table, const Program& program, const AllowedLoss& loss) {
+schema::Problem transcode(Turn& turn, const item::SharedTable& table, const Program& program, const AllowedLoss& loss) {
     Buffer& converted = turn.workspace.converted;
     converted.clear();
     const schema::Table* const wanted = program.schema().find_table(table.name);
@@ -56,7 +57,37 @@ schema::Problem convert(Turn& turn, const item::SharedTable& table, const Progra
     converted.append({reinterpret_cast<const char*>(&wanted->value.fingerprint), schema::fingerprint_size});
     return schema::transcode(from->schema(), from->schema().find_message(fingerprint)->type,
                              table.message.substr(schema::fingerprint_size), program.schema(), wanted->value.type,
-                             converted, loss.conversion());
+                             converted, loss.conversion(edition_of(turn.shard)));
+}
+
+// A step, since SavedAs::load is user code. With `drops`, all entries of maps and sets but those must be kept as well.
+schema::Problem check_loadable(Turn& turn, const ProcessType& type, ByteView message,
+                               std::optional<schema::Drops> drops) {
+    if (turn.shard.protocol < protocol_of_true_answers) return std::nullopt;
+    if (const event::Park* const park = turn.take_park()) return park->reason;
+    const RunningStep step(turn, type.name, "being loaded");
+    const ByteView value = message.substr(schema::fingerprint_size);
+    Instance loaded;
+    loaded.keep({&type, value});
+    if (loaded.load_kept()) return std::string(unloadable_value);
+    if (!drops) return std::nullopt;
+    const schema::TypeId described = type.program->schema().find_table(type.name)->value.type;
+    return type.program->module().check_loaded(type.code, loaded.object(), described, value, *drops);
+}
+
+// Into the workspace, and only if the module can load the result.
+schema::Problem convert(Turn& turn, const item::SharedTable& table, const Program& program, const AllowedLoss& loss) {
+    if (schema::Problem problem = transcode(turn, table, program, loss)) return problem;
+    return check_loadable(turn, *program.table_named(table.name), turn.workspace.converted.view(), std::nullopt);
+}
+
+// A value as it was set may repeat a key, and then loses that entry under the running module too.
+schema::Problem check_entries(Turn& turn, const Tables::Table& table, const ProcessType& type, schema::Drops drops) {
+    schema::Problem cause = check_loadable(turn, type, turn.workspace.converted.view(), drops);
+    const TableValue& value = *table.value;
+    if (cause && value.type != nullptr && check_loadable(turn, *value.type, value.message, drops) == cause)
+        return std::nullopt;
+    return cause;
 }
 
 // In the running module's type. A value that cannot be converted is kept as it is, and handlers cannot read it.
@@ -135,6 +166,9 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
     const Tables::Table* const table = find_current(shard, set.name);
     if (is_changing_a_table(shard) || set.version != (table == nullptr ? 0 : table->version) + 1)
         return turn.answer(client, answer::NotFound{});
+    if (const schema::Problem problem =
+            check_loadable(turn, *shard.program->table_named(set.name), set.message, std::nullopt))
+        return turn.answer(client, answer::Refused{fmt::format("the table cannot be loaded: {}", *problem)});
     // Each change takes roll calls, so no two have the same id.
     const std::uint64_t id = ensure(shard.roll_call).logged.id + 1;
     ensure(shard.tables).change = {id, std::string(set.name), set.version, std::string(set.message)};
@@ -201,7 +235,8 @@ void on_table_switch(Turn& turn, const letter::TableSwitch& letter) {
 schema::Problem check_tables(Turn& turn, const Program& program, const AllowedLoss& loss) {
     if (!turn.shard.tables) return std::nullopt;
     for (const auto& [name, table] : turn.shard.tables->current) {
-        const schema::Problem cause = convert(turn, item_of(name, table), program, loss);
+        schema::Problem cause = convert(turn, item_of(name, table), program, loss);
+        if (!cause) cause = check_entries(turn, table, *program.table_named(name), loss.drops);
         if (!cause || schema::is_dropped(loss.drops, name)) continue;
         return fmt::format("the module cannot read the table {}: {}. --drop {} would discard its value", name, *cause,
                            name);

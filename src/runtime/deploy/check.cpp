@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "protocol/parcel.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/watches.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -49,12 +52,13 @@ public:
             Instance converted;
             problem = convert_state(turn_, process, program_, loss_, converted);
         }
+        if (!problem && process.output) problem = check_output(process);
         if (process.timers) {
             process.timers->for_each([&](ByteView waiting) { message("a timer of", process.name, waiting); });
         }
-        if (process.ties) {
-            process.ties->mail.for_each([&](const Event& mail) { message("the mail of", process.name, mail.message); });
-        }
+        if (!process.ties) return;
+        process.ties->mail.for_each([&](const Event& mail) { message("the mail of", process.name, mail.message); });
+        if (is_current_ && !process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
     }
 
     void message(std::string_view place, std::string_view receiver, ByteView kept) {
@@ -63,41 +67,125 @@ public:
         const ProcessType* const type = program_.type_of(receiver);
         if (type == nullptr) {
             problem = fmt::format("a message waits for {}, and the module does not have its type", receiver);
-        } else if (type->find_accepted(message) == nullptr) {
-            const schema::Problem cause = convert_message(turn_, *type, message, loss_);
-            if (!cause && would_be_misread(*type, receiver, message)) {
-                problem = fmt::format(
-                    "{} {} is from a module built with Tandem 0.4.0, which knew enumerators only by number, "
-                    "and would change its meaning. Deploy again once it has been delivered",
-                    place, receiver);
-            }
-            if (!cause || may_lose_message(turn_, message, loss_)) return;
-            problem = fmt::format(
-                "the module cannot take {} {}: {}. --drop {} would discard all such messages", place, receiver, *cause,
-                name_of_message(turn_.shard, turn_.workspace.programs, schema::fingerprint_in(message)));
+            return;
         }
+        std::string accepted(message);
+        schema::Problem cause;
+        if (type->find_accepted(message) == nullptr) {
+            cause = convert_message(turn_, *type, message, loss_);
+            accepted = turn_.workspace.converted.view();
+            if (!cause && would_be_misread(*type, receiver, message, accepted)) {
+                problem = explain_misreading(place, receiver, message);
+                return;
+            }
+        }
+        if (!cause && is_current_) cause = check_handler(*type, receiver, kept, accepted);
+        if (!cause && is_current_) cause = check_decoding(*type, receiver, message, accepted);
+        if (!cause || may_lose_message(turn_, message, loss_)) return;
+        problem = fmt::format("the module cannot take {} {}: {}. --drop {} would discard all such messages", place,
+                              receiver, *cause, name_of(message));
     }
 
     schema::Problem problem;
 
 private:
-    // Such a message's numbers are right for the running module, so it must convert as it would by way of that.
-    bool would_be_misread(const ProcessType& type, std::string_view receiver, ByteView message) {
-        const Program& source =
-            *program_knowing(turn_.shard, turn_.workspace.programs, schema::fingerprint_in(message));
+    std::string name_of(ByteView message) {
+        return name_of_message(turn_.shard, turn_.workspace.programs, schema::fingerprint_in(message));
+    }
+
+    const Program& source_of(ByteView message) {
+        return *program_knowing(turn_.shard, turn_.workspace.programs, schema::fingerprint_in(message));
+    }
+
+    schema::Problem check_output(const Process& process) {
+        const ProcessType* const running = turn_.shard.type_of(process.name);
+        if (!is_current_ || running == nullptr || !process.output->log.has_records_since({})) return std::nullopt;
+        const ProcessType* const type = program_.type_of(process.name);
+        const Retention kept = type == nullptr ? Retention{} : type->retention;
+        if (kept.age >= running->retention.age && kept.records >= running->retention.records) return std::nullopt;
+        const std::string drop = running->name + ".output";
+        if (schema::is_dropped(loss_.drops, drop)) return std::nullopt;
+        return fmt::format(
+            "{} has records, and the module keeps less of its output. Keep as much, or allow the loss "
+            "with --drop {}",
+            process.name, drop);
+    }
+
+    // A module need not mend what would park its process under the running one as well.
+    const ProcessType::Accepted* as_running(std::string_view receiver, ByteView message) {
         const ProcessType* const running = turn_.shard.type_of(receiver);
-        if (!source.schema().is_of_0_4() || running == nullptr || running->program->schema().enums().empty())
+        if (running == nullptr || may_lose_message(turn_, message, turn_.shard.losses.running)) return nullptr;
+        return running->find_accepted(message);
+    }
+
+    schema::Problem check_handler(const ProcessType& type, std::string_view receiver, ByteView kept, ByteView message) {
+        const ProcessType::Accepted& accepted = *type.find_accepted(message);
+        if (!accepted.is_only_for_asks || envelope_in(kept, Envelope::Kind::reply)) return std::nullopt;
+        if (envelope_in(kept, Envelope::Kind::timeout)) {
+            if (type.is_purpose(accepted)) return std::nullopt;
+            return fmt::format("it has no handler for the timeout of {}", accepted.name);
+        }
+        const ProcessType::Accepted* const running = as_running(receiver, opened(kept));
+        if (running != nullptr && running->is_only_for_asks) return std::nullopt;
+        return fmt::format("it takes {} only as part of an ask", accepted.name);
+    }
+
+    schema::Problem check_decoding(const ProcessType& type, std::string_view receiver, ByteView sent,
+                                   ByteView accepted) {
+        schema::Problem cause = check_decodable(turn_, type, accepted, loss_.drops);
+        const bool fails_already = cause && as_running(receiver, sent) != nullptr &&
+                                   check_decodable(turn_, *turn_.shard.type_of(receiver), sent, loss_.drops) == cause;
+        return fails_already ? std::nullopt : cause;
+    }
+
+    // An old message is converted in one step, and so passes by a hook that is meant for the running module's struct,
+    // or that only the running module has. Numbers from 0.4.0 are right only for the running module, too. Such a
+    // message must come out as it would by way of that module.
+    bool would_be_misread(const ProcessType& type, std::string_view receiver, ByteView message, ByteView direct) {
+        const ProcessType* const running = turn_.shard.type_of(receiver);
+        if (running == nullptr) return false;
+        const bool is_numbered = source_of(message).schema().is_of_0_4() && !running->program->schema().enums().empty();
+        if (!is_numbered && (!is_current_ || running->find_accepted(message) != nullptr ||
+                             has_hook(turn_, type, message) || has_run_since(last_to_accept(receiver, message))))
             return false;
-        const std::string direct(turn_.workspace.converted.view());
-        if (convert_message(turn_, *running, message, turn_.shard.losses.running)) return false;
-        const std::string as_running(turn_.workspace.converted.view());
-        if (type.find_accepted(as_running) != nullptr) return false;
-        return !convert_message(turn_, type, as_running, loss_) && turn_.workspace.converted.view() != direct;
+        if (convert_to_deliver(turn_, *running, message)) return false;
+        const std::string by_running(turn_.workspace.converted.view());
+        if (!is_numbered && !has_hook(turn_, *running, message) && !has_hook(turn_, type, by_running)) return false;
+        if (type.find_accepted(by_running) != nullptr) return is_current_ && by_running != direct;
+        return !convert_message(turn_, type, by_running, loss_) && turn_.workspace.converted.view() != direct;
+    }
+
+    ModuleHash last_to_accept(std::string_view receiver, ByteView message) {
+        for (const ModuleHash hash : turn_.shard.ran | std::views::reverse) {
+            const ProcessType* const type = turn_.workspace.programs.get(hash).type_of(receiver);
+            if (type != nullptr && type->find_accepted(message) != nullptr) return hash;
+        }
+        return source_of(message).hash();
+    }
+
+    // A rollback goes back to the way in which the module read the message before.
+    [[nodiscard]] bool has_run_since(ModuleHash source) const {
+        const std::vector<ModuleHash>& ran = turn_.shard.ran;
+        return std::find(std::ranges::find(ran, source), ran.end(), program_.hash()) != ran.end();
+    }
+
+    std::string explain_misreading(std::string_view place, std::string_view receiver, ByteView message) {
+        if (source_of(message).schema().is_of_0_4()) {
+            return fmt::format(
+                "{} {} is from a module built with Tandem 0.4.0, which knew enumerators only by number, "
+                "and would change its meaning. Deploy again once it has been delivered",
+                place, receiver);
+        }
+        return fmt::format(
+            "{} {} is a {} of the module {:016x}, and would pass by an upgrade hook. Give the new module a hook "
+            "from that struct too, or deploy again once no such message waits",
+            place, receiver, name_of(message), static_cast<std::uint64_t>(last_to_accept(receiver, message)));
     }
 
     Turn& turn_;
     const Program& program_;
     const AllowedLoss& loss_;
+    bool is_current_ = edition_of(turn_.shard) == schema::Edition::current;
 };
 
 }  // namespace
@@ -117,8 +205,9 @@ schema::Problem check_deploy(Turn& turn, const request::Check& check) {
     if (shard.program == nullptr || shard.program->hash() == check.module) return std::nullopt;
     const Program& program = turn.workspace.programs.get(check.module);
     const schema::Schema& running = shard.program->schema();
-    if (auto problem = schema::check_upgrade(running, program.schema(), check.drops)) return problem;
-    if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops)) return problem;
+    if (auto problem = schema::check_upgrade(running, program.schema(), check.drops, edition_of(shard))) return problem;
+    if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops, edition_of(shard)))
+        return problem;
 
     const AllowedLoss loss{.drops = check.drops};
     if (auto problem = check_tables(turn, program, loss)) return problem;

@@ -6,6 +6,7 @@
 
 #include "base/rare.hpp"
 #include "module/schema/evolution.hpp"
+#include "runtime/deploy/versions.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/state/envelope.hpp"
@@ -61,7 +62,11 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     const RunningStep step(turn, process.name, "its upgrade");
     Buffer state;
     process.save_state(state);
-    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type(), loss.conversion());
+    // Saving had the time of the largest state, which would let a hook that loops hold the node for half a minute.
+    constexpr std::size_t room_to_grow = 8;
+    turn.workspace.activity.state_bytes = std::min(room_to_grow * state.size(), limits::state_bytes);
+    const schema::Problem problem =
+        converted.migrate(*type, state.view(), process.instance.type(), loss.conversion(edition_of(turn.shard)));
     if (!problem) return std::nullopt;
     return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
 }
@@ -84,7 +89,9 @@ schema::Problem prepare_module(Turn& turn, const request::PrepareFormat2& prepar
     const Program& program = turn.workspace.programs.get(prepare.module);
     if (shard.prepared == &program) return std::nullopt;
     if (shard.program != nullptr) {
-        if (schema::Problem problem = schema::check_upgrade(shard.program->schema(), program.schema())) return problem;
+        if (schema::Problem problem =
+                schema::check_upgrade(shard.program->schema(), program.schema(), {}, schema::Edition::of_0_5_0))
+            return problem;
     }
     shard.losses.prepared = {.any_removed_field = true};
     schema::Problem problem;
@@ -107,6 +114,9 @@ schema::Problem switch_module(Turn& turn, const request::Switch& next) {
 }
 
 void switch_if_sender_has(Turn& turn, const letter::Message& letter) {
+    // The node returns a message whichever module runs, so that shows nothing.
+    if (turn.shard.protocol >= protocol_of_true_answers && envelope_in(letter.message, Envelope::Kind::returned))
+        return;
     // A sender of this shard has not switched either: its message is left over from an earlier version.
     if (accepts(turn.shard.program, letter) || turn.shard_of(letter.from) == turn.shard.id) return;
     if (!accepts(turn.shard.prepared, letter)) return;

@@ -11,9 +11,12 @@ struct AllowedLoss {
     std::vector<std::string> drops;
     bool any_removed_field = false;  // As in every deploy of format 2.
 
-    [[nodiscard]] schema::Conversion conversion() const {
+    [[nodiscard]] schema::Conversion conversion(schema::Edition edition) const {
         using enum schema::Conversion::Removed;
-        return {.removed = any_removed_field ? dropped : refused_unless_default, .drops = drops};
+        return {.removed = any_removed_field ? dropped : refused_unless_default,
+                .drops = drops,
+                .refuses_retyping = edition == schema::Edition::current,
+                .edition = edition};
     }
 };
 

@@ -24,7 +24,7 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.name = process.name;
         type.code = module_->code(process);
         for (const schema::Message& message : process.accepts) {
-            type.accepts.push_back({message.fingerprint, message.name});
+            type.accepts.push_back({message.fingerprint, schema().is_only_for_asks(process, message), message.name});
         }
         type.retention = retention_of(process);
         type.program = this;
@@ -34,12 +34,13 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.chores = &chores;
     }
     for (const schema::Table& table : schema().tables()) {
-        tables_.push_back({.name = table.name,
-                           .code = module_->table_code(tables_.size()),
-                           .accepts = {ProcessType::Accepted{table.value.fingerprint, table.value.name}},
-                           .program = this,
-                           .module = hash,
-                           .chores = &chores});
+        tables_.push_back(
+            {.name = table.name,
+             .code = module_->table_code(tables_.size()),
+             .accepts = {ProcessType::Accepted{.fingerprint = table.value.fingerprint, .name = table.value.name}},
+             .program = this,
+             .module = hash,
+             .chores = &chores});
     }
 }
 

@@ -21,6 +21,7 @@ class Program;
 struct ProcessType {
     struct Accepted {
         std::uint32_t fingerprint = 0;
+        bool is_only_for_asks = false;  // It has no plain handler.
         std::string_view name;
     };
 
@@ -45,6 +46,10 @@ struct ProcessType {
             if (accepted.fingerprint == fingerprint) return &accepted;
         }
         return nullptr;
+    }
+
+    [[nodiscard]] bool is_purpose(const Accepted& accepted) const {
+        return std::ranges::count(rules->purposes, accepted.fingerprint) != 0;
     }
 
     // As `is_process_name`, for a name that is known to start with this type's.

@@ -26,7 +26,9 @@ std::string name_of_message(const ShardState& shard, Programs& programs, std::ui
     return program->schema().find_message(fingerprint)->name;
 }
 
-schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message, const AllowedLoss& loss) {
+namespace {
+
+schema::Problem convert(Turn& turn, const ProcessType& type, ByteView message, const schema::Conversion& rules) {
     TANDEM_RARE("message of another version");
     const Program* const from = program_knowing(turn.shard, turn.workspace.programs, schema::fingerprint_in(message));
     if (from == nullptr) {
@@ -37,12 +39,36 @@ schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView me
     converted.clear();
     const schema::Schema& to = type.program->schema();
     const schema::Message& sent = *from->schema().find_message(schema::fingerprint_in(message));
-    const auto hook = schema::find_message_hook(from->schema(), sent, to, *type.description);
-    if (!hook)
-        return schema::transcode_message(from->schema(), message, to, *type.description, converted, loss.conversion());
+    const auto hook = schema::find_message_hook(from->schema(), sent, to, *type.description, rules.edition);
+    if (!hook) return schema::transcode_message(from->schema(), message, to, *type.description, converted, rules);
     if (const event::Park* const park = turn.take_park()) return park->reason;
     const RunningStep step(turn, sent.name, "its upgrade");
     return type.program->module().upgrade_message(*hook, message, converted);
+}
+
+}  // namespace
+
+schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message, const AllowedLoss& loss) {
+    return convert(turn, type, message, loss.conversion(edition_of(turn.shard)));
+}
+
+schema::Problem convert_to_deliver(Turn& turn, const ProcessType& type, ByteView message) {
+    const AllowedLoss& loss = turn.shard.losses.running;
+    schema::Conversion rules = loss.conversion(edition_of(turn.shard));
+    schema::Problem problem = convert(turn, type, message, rules);
+    if (!problem || !rules.refuses_retyping || may_lose_message(turn, message, loss) || has_hook(turn, type, message))
+        return problem;
+    // The deploy may have been checked by 0.5.0, which told its operator that an integer keeps its number as an enum.
+    rules.refuses_retyping = false;
+    return convert(turn, type, message, rules);
+}
+
+bool has_hook(Turn& turn, const ProcessType& type, ByteView message) {
+    const std::uint32_t fingerprint = schema::fingerprint_in(message);
+    const Program* const from = program_knowing(turn.shard, turn.workspace.programs, fingerprint);
+    return from != nullptr &&
+           schema::find_message_hook(from->schema(), *from->schema().find_message(fingerprint), type.program->schema(),
+                                     *type.description, edition_of(turn.shard));
 }
 
 schema::Problem convert_input(Turn& turn, const ProcessType& type, ByteView message) {
@@ -50,13 +76,26 @@ schema::Problem convert_input(Turn& turn, const ProcessType& type, ByteView mess
     if (from == nullptr || turn.shard.in_format_2)
         return convert_message(turn, type, message, turn.shard.losses.running);
     turn.workspace.converted.clear();
-    return schema::transcode_message(from->schema(), message, type.program->schema(), *type.description,
-                                     turn.workspace.converted, {.removed = schema::Conversion::Removed::refused});
+    return schema::transcode_message(
+        from->schema(), message, type.program->schema(), *type.description, turn.workspace.converted,
+        {.removed = schema::Conversion::Removed::refused, .edition = edition_of(turn.shard)});
 }
 
 bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss) {
     return !loss.drops.empty() && schema::is_dropped(loss.drops, name_of_message(turn.shard, turn.workspace.programs,
                                                                                  schema::fingerprint_in(message)));
+}
+
+schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
+                                std::optional<schema::Drops> drops) {
+    const schema::Message& accepted = *schema::find_accepted(*type.description, schema::fingerprint_in(message));
+    if (const event::Park* const park = turn.take_park()) return park->reason;
+    const RunningStep step(turn, accepted.name, "being decoded");
+    Buffer reloaded;
+    schema::Problem problem = type.program->module().reload_message(message, reloaded);
+    if (problem || !drops) return problem;
+    return schema::check_entries_kept(type.program->schema(), accepted.type, message.substr(schema::fingerprint_size),
+                                      reloaded.view().substr(schema::fingerprint_size), *drops);
 }
 
 }  // namespace tandem::runtime

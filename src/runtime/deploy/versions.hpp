@@ -6,6 +6,10 @@
 
 namespace tandem::runtime {
 
+inline schema::Edition edition_of(const ShardState& shard) {
+    return shard.protocol >= protocol_of_true_answers ? schema::Edition::current : schema::Edition::of_0_5_0;
+}
+
 // The module that knows this version of a message, or null.
 const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint);
 // The name of the message's type.
@@ -15,9 +19,19 @@ std::string name_of_message(const ShardState& shard, Programs& programs, std::ui
 // It takes a step if the message has an upgrade hook.
 [[nodiscard]] schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message,
                                               const AllowedLoss& loss);
-// The same by a gateway's rules, so that an input which was held up is not applied after its repeat has been refused.
+// The same under the running module, for a message that is being delivered.
+[[nodiscard]] schema::Problem convert_to_deliver(Turn& turn, const ProcessType& type, ByteView message);
+// Whether that goes through a hook.
+[[nodiscard]] bool has_hook(Turn& turn, const ProcessType& type, ByteView message);
+// As `convert_message` by a gateway's rules, so that an input which was held up is not applied after its repeat has
+// been refused.
 [[nodiscard]] schema::Problem convert_input(Turn& turn, const ProcessType& type, ByteView message);
 // Whether the message is to be discarded if it cannot be converted.
 bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss);
+
+// Whether the module can decode a message that `type` accepts as it is. A step, since SavedAs::load is user code. With
+// `drops`, it must also keep all the entries of maps and sets but those.
+[[nodiscard]] schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
+                                              std::optional<schema::Drops> drops = std::nullopt);
 
 }  // namespace tandem::runtime

@@ -1,0 +1,122 @@
+// A deploy carries a state over with its meaning, or is refused.
+#include "runtime/versions.hpp"
+
+namespace tandem::rig {
+namespace {
+
+using ChangedState = Versions;
+
+struct Touch {};
+TANDEM_FIELDS(Touch)
+
+enum class Position : std::uint8_t { open, closed, unknown };
+
+struct Coded {
+    std::uint8_t position = 1;  // Open.
+    void on(Context& /*context*/, const Touch& /*touch*/) {}
+};
+TANDEM_FIELDS(Coded, position)
+
+struct Named {
+    Position position = Position::unknown;
+    void upgrade(const Coded& coded) { position = coded.position == 1 ? Position::open : Position::unknown; }
+    void on(Context& /*context*/, const Touch& /*touch*/) {}
+};
+TANDEM_FIELDS(Named, position)
+
+void named_again(Types& types) {
+    hooked<Named, Coded, Touch>(types);
+}
+
+TEST_F(ChangedState, AHookFromAnIntegerToAnEnumIsNeededAndRunsOnce) {
+    deploy(version<plain<Coded, Touch>>());
+    rig.input(p, Touch{});
+    EXPECT_THAT(check(version<plain<Named, Touch>>()), HasSubstr("position was an integer and is now an enum"));
+    ASSERT_EQ(deploy(version<hooked<Named, Coded, Touch>>()), "");
+    ASSERT_EQ(deploy(version<named_again>()), "");
+    EXPECT_EQ(rig.state<Named>(p).position, Position::open);
+
+    EXPECT_THAT(check(version<plain<Coded, Touch>>()), HasSubstr("position was an enum and is now an integer"));
+    ASSERT_EQ(deploy(version<plain<Coded, Touch>>(), {"Named.position"}), "");
+    EXPECT_EQ(rig.state<Coded>(p).position, Coded().position);
+}
+
+struct Watts {
+    std::int64_t power = 5;
+    void on(Context& /*context*/, const Touch& /*touch*/) {}
+};
+TANDEM_FIELDS(Watts, power)
+
+struct Milliwatts {
+    std::int64_t power = 0;
+    std::string note;
+    void upgrade(const Watts& watts) { power = 1000 * watts.power; }
+    void on(Context& /*context*/, const Touch& /*touch*/) {}
+};
+TANDEM_FIELDS(Milliwatts, power, note)
+
+TEST_F(ChangedState, ARollbackPastAHookIsRefusedThoughEveryFieldKeptItsName) {
+    deploy(version<plain<Watts, Touch>>());
+    rig.input(p, Touch{});
+    ASSERT_EQ(deploy(version<hooked<Milliwatts, Watts, Touch>>()), "");
+    EXPECT_THAT(check(version<plain<Watts, Touch>>()), HasSubstr("a hook for the way back"));
+    EXPECT_EQ(check(version<plain<Watts, Touch>>(), {"Watts"}), "");
+}
+
+template <class Value>
+struct Holder {
+    Value value{};
+    void on(Context& /*context*/, const Touch& /*touch*/) {
+        if constexpr (requires { typename Value::key_type; }) value = {{-1, 9000}, {1, 40}};
+    }
+};
+
+struct BySize {
+    bool operator()(int one, int other) const { return one * one < other * other; }
+};
+using Totals = std::map<int, int>;
+using TotalsDownwards = std::map<int, int, std::greater<>>;
+using TotalsBySize = std::map<int, int, BySize>;
+
+TANDEM_FIELDS(Holder<Time>, value)
+TANDEM_FIELDS(Holder<LocalTime>, value)
+TANDEM_FIELDS(Holder<Totals>, value)
+TANDEM_FIELDS(Holder<TotalsDownwards>, value)
+TANDEM_FIELDS(Holder<TotalsBySize>, value)
+
+TEST_F(ChangedState, ATimeInUtcDoesNotPassForALocalOne) {
+    deploy(version<plain<Holder<Time>, Touch>>());
+    EXPECT_THAT(check(version<plain<Holder<LocalTime>, Touch>>()), HasSubstr("in UTC and is now a local time"));
+}
+
+TEST_F(ChangedState, AMapLosesEntriesToANewOrderOnlyOnRequest) {
+    deploy(version<plain<Holder<Totals>, Touch>>());
+    rig.input(p, Touch{});
+    EXPECT_EQ(check(version<plain<Holder<TotalsDownwards>, Touch>>()), "");
+    const std::string refused = check(version<plain<Holder<TotalsBySize>, Touch>>());
+    ASSERT_THAT(refused, HasSubstr("would lose 1 of its 2 entries"));
+    EXPECT_EQ(check(version<plain<Holder<TotalsBySize>, Touch>>(), {refused.substr(refused.rfind(' ') + 1)}), "");
+}
+
+struct Emitter {
+    static void on(Context& context, const Touch& touch) { context.emit(touch); }
+};
+TANDEM_FIELDS(Emitter)
+
+void keeps_a_day(Types& types) {
+    types.process<Emitter, Touch>("p").keep_output_for(24h);
+}
+
+TEST_F(ChangedState, KeptOutputIsCutShortOnlyOnRequest) {
+    deploy(version<keeps_a_day>());
+    EXPECT_EQ(check(version<plain<Emitter, Touch>>()), "");
+    rig.input(p, Touch{});
+    EXPECT_THAT(check(version<plain<Emitter, Touch>>()), HasSubstr("--drop p.output"));
+    rig.serve(1h);
+    EXPECT_THAT(check(version<plain<Emitter, Touch>>()), HasSubstr("--drop p.output"));
+    EXPECT_EQ(deploy(version<plain<Emitter, Touch>>(), {"p.output"}), "");
+    EXPECT_EQ(check(version<keeps_a_day>()), "");
+}
+
+}  // namespace
+}  // namespace tandem::rig
