@@ -135,8 +135,20 @@ void* system_malloc(std::size_t size) noexcept {
     return next_definition<malloc>("malloc")(size);
 }
 
+// Looking `free` up frees the text of an earlier look-up's error, if a preloaded library has left one. That is leaked.
+void first_free(void* block) noexcept;
+constinit std::atomic<void (*)(void*) noexcept> next_free = first_free;
+
+void first_free(void* block) noexcept {
+    static constinit thread_local bool is_looking = false;
+    if (std::exchange(is_looking, true)) return;
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler is told that dlsym never calls back.
+    next_free = next_definition<free>("free");
+    next_free.load()(block);
+}
+
 void system_free(void* block) noexcept {
-    next_definition<free>("free")(block);
+    next_free.load(std::memory_order_relaxed)(block);
 }
 
 bool is_for_module(const void* caller) {
