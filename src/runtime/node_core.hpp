@@ -17,6 +17,9 @@ class Module;
 // Throws std::runtime_error if the module cannot be loaded. The copy that needed it then reports Damaged.
 using ModuleSource = std::function<std::shared_ptr<const Module>(ModuleHash)>;
 
+// Runs `make`, and from then on lets no handler change what that allocated. Null if `make` gives null.
+using Sealer = std::shared_ptr<const void> (*)(const std::function<std::shared_ptr<const void>()>& make);
+
 struct SnapshotOptions {
     std::size_t piece_bytes = std::size_t{256} << 10U;  // How much of a snapshot is written between other work.
     // Of their base. At 50, loading reads half as much again as the state, and saving writes three times what changed.
@@ -43,6 +46,7 @@ struct NodeOptions {
     std::vector<std::uint64_t> distrusted;  // The ids of the chores in which earlier nodes died.
     SnapshotOptions snapshots;
     SplitOptions splits;
+    Sealer seal = nullptr;  // For shared tables.
 };
 
 class NodeCore {

@@ -37,7 +37,7 @@ protected:
 TEST_F(Isolation, ChangingAnythingButAFieldParksTheProcess) {
     std::vector<std::string> ways{"mutable", "initialiser"};
 #ifndef __SANITIZE_ADDRESS__  // Under it a node leaves malloc alone.
-    ways.insert(ways.end(), {"element", "pointer", "aligned", "calloc", "static", "large", "free"});
+    ways.insert(ways.end(), {"element", "pointer", "aligned", "calloc", "static", "large", "free", "shared"});
 #endif
     for (const std::string& way : ways) {
         order(way, way);
@@ -45,6 +45,13 @@ TEST_F(Isolation, ChangingAnythingButAFieldParksTheProcess) {
         EXPECT_EQ(result_of(way), "") << way;
     }
     EXPECT_THAT(why_parked("mutable"), HasSubstr(".so+0x"));
+    order("read", "read");
+    EXPECT_EQ(result_of("read"), "0") << why_parked("read");
+    EXPECT_TRUE(support::eventually([&] {
+        return cluster.call(0, {"PUT", "/v1/tables/series", R"({"issued":[7]})"}).ok();
+    }));
+    order("read", "read");
+    EXPECT_EQ(result_of("read"), "7") << why_parked("read");
     for (const char* key : {"first", "second"}) {
         order(key, "constants");
         EXPECT_EQ(result_of(key), "30 1,27 9801 1 1") << why_parked(key);

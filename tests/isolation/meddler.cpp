@@ -91,10 +91,17 @@ struct Do {
 };
 TANDEM_FIELDS(Do, what)
 
+// Its default reaches a static first, whose memory must outlast the table.
+struct Series {
+    std::size_t size = squares().size();
+    mutable std::vector<int> issued{0};
+};
+TANDEM_FIELDS(Series, size, issued)
+
 struct Meddler {
     std::string result;
 
-    void on(tandem::Context& /*ctx*/, const Do& order) {
+    void on(tandem::Context& ctx, const Do& order) {
         const std::string& what = order.what;
         if (what == "mutable") result = std::to_string(++with_mutable_member.count);
         if (what == "element") result = std::to_string(++counters[1].count);
@@ -104,6 +111,8 @@ struct Meddler {
         if (what == "static") result = std::to_string(++behind_static());
         if (what == "initialiser") result = std::to_string(counted_once());
         if (what == "table") result = std::to_string(large_table());
+        if (what == "shared") result = std::to_string(++ctx.table<Series>().issued[0]);
+        if (what == "read") result = std::to_string(ctx.table<Series>().issued[0]);
         if (what == "large") std::ranges::fill(*large, 1);
         if (what == "free") std::free(from_calloc.get());
         if (what == "constants") result = use_constants();
@@ -114,5 +123,6 @@ struct Meddler {
 TANDEM_FIELDS(Meddler, result)
 
 TANDEM_MODULE(types) {
+    types.table<Series>("series");
     types.process<Meddler, Do>("meddler");
 }

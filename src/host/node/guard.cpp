@@ -48,7 +48,7 @@ constexpr std::array crashes{
 };
 
 constexpr std::string_view changed_global =
-    "changed a global or static, or memory that one points to. Only a process's fields may change";
+    "changed a global or static, memory that one points to, or a shared table. Only a process's fields may change";
 
 // Without what is mapped from files or shared with the host.
 long resident_kib(const os::File& statm) {

@@ -70,6 +70,10 @@ void ModuleHeap::stop_filling() {
     heaps.filling = nullptr;
 }
 
+void ModuleHeap::fill_instead(ModuleHeap* interrupted) {
+    heaps.filling = interrupted;
+}
+
 void* ModuleHeap::allocate(std::size_t size, std::size_t alignment) {
     alignment = std::max(alignment, sizeof(Header));
     if (size > SIZE_MAX / 4 || alignment > UINT32_MAX) return nullptr;
@@ -85,12 +89,14 @@ void* ModuleHeap::allocate(std::size_t size, std::size_t alignment) {
     }
     const auto offset = static_cast<std::uint32_t>(alignment - std::bit_cast<std::uintptr_t>(slot) % alignment);
     Header::of(slot + offset) = {size, offset, slot_bits, false};
+    ++blocks_;
     return slot + offset;
 }
 
 void ModuleHeap::release(void* block) {
     Header& header = Header::of(block);
     header.is_released = true;
+    --blocks_;
     if (heaps.filling != this || !holds(std::span(chunks_).subspan(first_fresh_chunk_), block)) return;
     char* const slot = static_cast<char*>(block) - header.offset_in_slot;
     char* const next = std::exchange(free_slots_[header.slot_bits], slot);

@@ -32,7 +32,10 @@ public:
     // pages, and never writes to those of an earlier filling.
     void start_filling();
     static void stop_filling();
+    // Goes back to a filling that this one has interrupted, if there is one.
+    static void fill_instead(ModuleHeap* interrupted);
 
+    [[nodiscard]] bool is_empty() const { return blocks_ == 0; }
     [[nodiscard]] const std::vector<Pages>& chunks() const { return chunks_; }
 
     // Null if the system has no memory.
@@ -48,6 +51,7 @@ private:
 
     std::vector<Pages> chunks_;
     std::size_t first_fresh_chunk_ = 0;
+    std::size_t blocks_ = 0;
     Pages unused_;
     std::array<char*, 64> free_slots_{};  // A list for each power of two, linked through the slots.
 };

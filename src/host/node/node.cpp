@@ -59,6 +59,7 @@ int run_node(int argc, char** argv) {
     }
     options.first_module = parse_module_hash(first_module);
     options.modules = modules_in(modules, open_sealed);
+    options.seal = make_sealed;
     options.spill.file = os::spill_file_in(spill);
     options.clock = steady_now;
     options.snapshots.clock = os::coarse_now;

@@ -31,6 +31,7 @@ Pages pages_around(const char* start, std::size_t size) {
     return {std::bit_cast<char*>(address - address % page_bytes), std::bit_cast<char*>(whole_pages(address + size))};
 }
 
+// A shared table is sealed as a module that has nothing but a heap.
 struct SealedModule {
     ModuleHeap heap;
     const void* base = nullptr;
@@ -53,6 +54,7 @@ struct OpenPage {
 };
 
 constinit SealedModule* first_module = nullptr;
+constinit SealedModule* table_in_progress = nullptr;
 constinit std::array<OpenPage, 256> page_copies{};
 constinit std::size_t open_count = 0;
 
@@ -151,15 +153,24 @@ void end_static(const void* guard) {
     if (module == nullptr) return;
     for_each_part(*module, guard, accept_writes);
     if (--module->statics_in_progress != 0) return;
-    ModuleHeap::stop_filling();
+    ModuleHeap::fill_instead(table_in_progress == nullptr ? nullptr : &table_in_progress->heap);
     module->seal();
 }
 
-void unload(SealedModule* module, void* handle) {
+void unseal(SealedModule* module) {
     SealedModule** link = &first_module;
     while (*link != module) link = &(*link)->next;
     *link = module->next;
-    module->seal(writable);  // For the destructors of its globals.
+    module->seal(writable);
+}
+
+// What a library allocated for itself while the table was loaded may still be in use.
+void release_table(SealedModule* table) {
+    if (table->heap.is_empty()) delete table;
+}
+
+void unload(SealedModule* module, void* handle) {
+    unseal(module);  // For the destructors of its globals.
     ::dlclose(handle);
     delete module;
 }
@@ -187,6 +198,28 @@ Library open_sealed(const std::filesystem::path& file) {
     return {handle, [module](void* loaded) { unload(module, loaded); }};
 }
 
+std::shared_ptr<const void> make_sealed(const std::function<std::shared_ptr<const void>()>& make) {
+    const std::shared_ptr<SealedModule> table(new SealedModule, release_table);
+    std::shared_ptr<const void> made;
+    {
+        const auto end_filling = [](SealedModule* /*table*/) {
+            table_in_progress = nullptr;
+            ModuleHeap::stop_filling();
+        };
+        const std::unique_ptr<SealedModule, decltype(end_filling)> even_after_a_throw(table.get(), end_filling);
+        table_in_progress = table.get();
+        table->heap.start_filling();
+        made = make();
+    }
+    if (!made) return nullptr;
+    table->next = std::exchange(first_module, table.get());
+    table->seal();
+    return {made.get(), [table, made](const void* /*object*/) mutable {
+                unseal(table.get());
+                made.reset();
+            }};
+}
+
 bool is_sealed(const void* address) {
     return module_of(address) != nullptr;
 }
@@ -202,7 +235,7 @@ bool is_module_code(const void* address) {
 bool is_initialising_static() {
     const SealedModule* module = first_module;
     while (module != nullptr && module->statics_in_progress == 0) module = module->next;
-    return module != nullptr;
+    return module != nullptr || table_in_progress != nullptr;
 }
 
 bool unseal_page(void* address, const void* instruction) {

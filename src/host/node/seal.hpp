@@ -12,6 +12,9 @@ namespace tandem {
 // A LibraryOpener.
 Library open_sealed(const std::filesystem::path& file);
 
+// A Sealer, for a shared table, which all the processes of a node see too.
+std::shared_ptr<const void> make_sealed(const std::function<std::shared_ptr<const void>()>& make);
+
 // Runs code of the standard library that fills a cache inside a const object. What it writes counts as no change.
 void fill_cache(const std::function<void()>& fill);
 
@@ -19,7 +22,7 @@ void fill_cache(const std::function<void()>& fill);
 
 [[nodiscard]] bool is_sealed(const void* address);
 [[nodiscard]] bool is_module_code(const void* address);
-[[nodiscard]] bool is_initialising_static();
+[[nodiscard]] bool is_initialising_static();  // Or a table.
 
 // After `instruction` has faulted on a sealed address: keeps a copy of the page, and makes it writable. False if too
 // many are open already.

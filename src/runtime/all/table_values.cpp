@@ -1,6 +1,16 @@
 #include "runtime/all/table_values.hpp"
 
 namespace tandem::runtime {
+namespace {
+
+std::shared_ptr<const void> load(const TableValue& value, schema::Problem& problem) {
+    const auto loaded = std::make_shared<Instance>();
+    if (!value.message.empty()) loaded->keep({value.type, ByteView(value.message).substr(schema::fingerprint_size)});
+    problem = value.message.empty() ? loaded->start(*value.type) : loaded->load_kept();
+    return problem ? nullptr : std::shared_ptr<const void>(loaded, loaded->object());
+}
+
+}  // namespace
 
 std::shared_ptr<const TableValue> TableValues::share(const ProcessType* type, ByteView message) {
     std::erase_if(shared_, [](const auto& known) { return known.expired(); });
@@ -16,6 +26,20 @@ const TableValue& TableValues::initial(const ProcessType& type) {
     TableValue& value = initial_[&type];
     value.type = &type;
     return value;
+}
+
+schema::Problem TableValues::decode(const TableValue& value, bool is_sealed, const void*& object) const {
+    std::shared_ptr<const void>& decoded = is_sealed ? value.sealed : value.unsealed;
+    if (!decoded && is_sealed && seal_ != nullptr) {
+        decoded = seal_([&] {
+            schema::Problem in_sealed_memory;  // Which goes with the failure, so the problem is found again below.
+            return load(value, in_sealed_memory);
+        });
+    }
+    schema::Problem problem;
+    if (!decoded) decoded = load(value, problem);
+    object = decoded.get();
+    return problem;
 }
 
 }  // namespace tandem::runtime

@@ -11,16 +11,23 @@ namespace tandem::runtime {
 struct TableValue {
     const ProcessType* type = nullptr;  // Null if the running module cannot read it.
     std::string message;
-    mutable Instance object;  // Decoded when a handler first asks for it.
+    // Each is decoded when a handler first asks for it. Only logs from before protocol 8 use the second.
+    mutable std::shared_ptr<const void> sealed;
+    mutable std::shared_ptr<const void> unsealed;
 };
 
 class TableValues {
 public:
+    explicit TableValues(Sealer seal) : seal_(seal) {}
+
     std::shared_ptr<const TableValue> share(const ProcessType* type, ByteView message);
     // For a table that has never been set. It has no message.
     const TableValue& initial(const ProcessType& type);
+    // Within a handler's step. Sets `object` to the decoded value.
+    [[nodiscard]] schema::Problem decode(const TableValue& value, bool is_sealed, const void*& object) const;
 
 private:
+    Sealer seal_;
     std::vector<std::weak_ptr<const TableValue>> shared_;
     std::map<const ProcessType*, TableValue> initial_;
 };

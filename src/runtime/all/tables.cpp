@@ -137,14 +137,9 @@ schema::Problem find_table(Turn& turn, std::uint32_t fingerprint, const void*& o
     const Tables::Table* const table = find_current(turn.shard, type->name);
     const TableValue& value = table == nullptr ? turn.workspace.table_values.initial(*type) : *table->value;
     if (value.type != type) return fmt::format("the table {} was set for another module. Set it again", type->name);
-    if (!value.object) [[unlikely]] {
-        Instance loaded;
-        if (table != nullptr) loaded.keep({type, ByteView(value.message).substr(schema::fingerprint_size)});
-        if (const schema::Problem problem = table == nullptr ? loaded.start(*type) : loaded.load_kept())
-            return fmt::format("the table {} cannot be loaded: {}", type->name, *problem);
-        value.object = std::move(loaded);
-    }
-    object = value.object.object();
+    const bool is_sealed = turn.shard.protocol >= protocol_of_true_answers;
+    if (const schema::Problem problem = turn.workspace.table_values.decode(value, is_sealed, object))
+        return fmt::format("the table {} cannot be loaded: {}", type->name, *problem);
     return std::nullopt;
 }
 

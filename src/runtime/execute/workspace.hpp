@@ -23,6 +23,7 @@ struct Workspace {
           chores{activity, options.distrusted},
           first_module(options.first_module),
           programs(options.modules, chores),
+          table_values(options.seal),
           spill(options.spill) {}
 
     Layout first_layout;
