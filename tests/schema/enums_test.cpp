@@ -130,5 +130,17 @@ TEST(Enums, AnOldRecordIsShownWithTheCurrentNumbers) {
     EXPECT_THAT(out.view(), HasSubstr(R"({"position":1,"history":["unknown"],"counts":{"0":7}})"));
 }
 
+TEST(Enums, AnOldRecordKeepsItsMeaningWhenItsEnumIsRenamedOrGone) {
+    const Schema old = schema_of<Switch<Two>>();
+    const auto shown_under = [&](const Schema& current) {
+        Buffer out;
+        EXPECT_EQ(value_to_json(old, old.processes()[0].state, encode_value(Switch<Two>{Two::closed}), out, &current),
+                  std::nullopt);
+        return std::string(out.view());
+    };
+    EXPECT_THAT(shown_under(schema_of<Switch<Three>>()), HasSubstr(R"("position":2)"));
+    EXPECT_THAT(shown_under(schema_of<Nothing>()), HasSubstr(R"("position":"closed")"));
+}
+
 }  // namespace
 }  // namespace samples

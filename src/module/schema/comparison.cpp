@@ -36,6 +36,9 @@ public:
         return std::move(found_);
     }
 
+    // Each pair of integers that `differences` has found in one place.
+    std::set<std::pair<TypeId, TypeId>> integers;
+
 private:
     struct Place {
         std::string path;
@@ -54,6 +57,7 @@ private:
     void compare(TypeId from_id, TypeId to_id, const Place& place) {
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
+        if (is_integer(from) && is_integer(to)) integers.emplace(from_id, to_id);
         if (!converts(from, to)) return note(Effect::unreadable, place, explain_change(from, to));
         if (const Problem change = retyping(from_id, to_id)) return note(Effect::unreadable, place, *change);
         if (from.kind != to.kind || from.size != to.size) note(Effect::none, place, explain_change(from, to));
@@ -123,7 +127,36 @@ private:
     std::vector<Difference> found_;
 };
 
+// The state of the same process type, or the message of the same fingerprint or name.
+std::optional<TypeId> successor_of_root(const Schema& from, TypeId root, const Schema& to) {
+    for (const Process& earlier : from.processes()) {
+        const Process* const later = earlier.state == root ? to.find_process(earlier.name) : nullptr;
+        if (later != nullptr) return later->state;
+    }
+    for (const Message& earlier : from.messages()) {
+        const Message* const same = earlier.type == root ? to.find_message(earlier.fingerprint) : nullptr;
+        if (same != nullptr) return same->type;
+    }
+    const std::string& name = from.type(root).name;
+    if (std::ranges::count(to.messages(), name, &Message::name) != 1) return std::nullopt;
+    return std::ranges::find(to.messages(), name, &Message::name)->type;
+}
+
 }  // namespace
+
+const Enum* successor_of_enum(const Schema& from, TypeId root, TypeId id, const Schema& to) {
+    std::set<const Enum*> in_its_places;
+    if (const std::optional<TypeId> later_root = successor_of_root(from, root, to)) {
+        Comparison comparison(from, to, Edition::current);
+        comparison.differences(root, *later_root);
+        for (const auto& [earlier, later] : comparison.integers) {
+            if (earlier == id) in_its_places.insert(to.enum_of(later));
+        }
+    }
+    if (!in_its_places.empty()) return in_its_places.size() == 1 ? *in_its_places.begin() : nullptr;
+    const auto namesake = std::ranges::find(to.enums(), from.enum_of(id)->name, &Enum::name);
+    return namesake == to.enums().end() ? nullptr : &*namesake;
+}
 
 bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Edition edition) {
     return Comparison(from, to, edition).identical(from_id, to_id);

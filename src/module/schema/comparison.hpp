@@ -12,6 +12,10 @@ bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_i
 // Whether they differ only in the enumerators of enums that have kept their names.
 bool differ_in_enumerators_only(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
 
+// What the enum `id`, within a state or message of the type `root`, has become in `to`: the enum in the same place, or
+// else the one of the same name. Null if there is none, or if its places have gone to different ones.
+const Enum* successor_of_enum(const Schema& from, TypeId root, TypeId id, const Schema& to);
+
 struct Difference {
     enum class Effect : std::uint8_t {
         none,        // Every value is carried over.

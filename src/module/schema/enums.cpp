@@ -13,11 +13,6 @@ std::uint64_t bits_of(const Enumerator& enumerator) {
     return static_cast<std::uint64_t>(enumerator.number);
 }
 
-const Enumerator* find_number(const Enum& named, std::uint64_t bits) {
-    const auto found = std::ranges::find(named.enumerators, bits, bits_of);
-    return found == named.enumerators.end() ? nullptr : &*found;
-}
-
 std::optional<std::uint64_t> find_name(const Enum& named, std::string_view name) {
     const auto found = std::ranges::find(named.enumerators, name, &Enumerator::name);
     return found == named.enumerators.end() ? std::nullopt : std::optional(bits_of(*found));
@@ -86,6 +81,11 @@ std::optional<std::uint64_t> renumber_named_flags(const Enum& from, const Enum& 
 }
 
 }  // namespace
+
+const Enumerator* find_number(const Enum& named, std::uint64_t bits) {
+    const auto found = std::ranges::find(named.enumerators, bits, bits_of);
+    return found == named.enumerators.end() ? nullptr : &*found;
+}
 
 std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits, Edition edition) {
     const Enumerator* const earlier = find_number(from, bits);

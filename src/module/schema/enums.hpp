@@ -15,6 +15,8 @@ inline bool have_other_enumerators(const Enum* from, const Enum* to) {
 std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits,
                                       Edition edition = Edition::current);
 
+// Null if the number has no name.
+const description::Enumerator* find_number(const Enum& named, std::uint64_t bits);
 // Its name, or else its number.
 std::string spell_enumerator(const Enum& named, std::uint64_t bits);
 

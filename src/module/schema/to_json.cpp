@@ -1,7 +1,9 @@
 #include <charconv>
 #include <cmath>
+#include <map>
 
 #include "module/schema/calendar.hpp"
+#include "module/schema/comparison.hpp"
 #include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/utf8.hpp"
@@ -44,11 +46,13 @@ public:
         : schema_(schema), current_(current == &schema ? nullptr : current), in_(bytes), path_(path), out_(out) {}
 
     void whole(TypeId id) {
+        root_ = id;
         value(id, Width::compact);
         require_finished(in_);
     }
 
     void some_fields(TypeId id, std::span<const std::string> names) {
+        root_ = id;
         std::string_view separator;
         write_raw(out_, '{');
         for (const auto& part : schema_.type(id).parts) {
@@ -98,6 +102,8 @@ private:
             if (!renumbered) return append_json_string(spell_enumerator(*schema_.enum_of(id), bits), out_);
             bits = *renumbered;
             type = &current_->type(later->type);
+        } else if (const description::Enumerator* const gone = enumerator_of_lost_enum(id, bits)) {
+            return append_json_string(gone->name, out_);
         }
         if (!quote.empty()) out_.append(quote);
         type->kind == Kind::signed_integer ? append_number(static_cast<std::int64_t>(bits), out_)
@@ -105,10 +111,16 @@ private:
         if (!quote.empty()) out_.append(quote);
     }
 
-    [[nodiscard]] const Enum* current_enum(TypeId id) const {
+    [[nodiscard]] const Enum* current_enum(TypeId id) {
         if (current_ == nullptr || schema_.enum_of(id) == nullptr) return nullptr;
-        const auto found = std::ranges::find(current_->enums(), schema_.enum_of(id)->name, &Enum::name);
-        return found == current_->enums().end() ? nullptr : &*found;
+        const auto [known, is_new] = current_enums_.try_emplace(id);
+        if (is_new) known->second = successor_of_enum(schema_, root_, id, *current_);
+        return known->second;
+    }
+
+    [[nodiscard]] const description::Enumerator* enumerator_of_lost_enum(TypeId id, std::uint64_t bits) const {
+        if (current_ == nullptr || current_->is_of_0_4() || schema_.enum_of(id) == nullptr) return nullptr;
+        return find_number(*schema_.enum_of(id), bits);
     }
 
     void floating(const Type& type) {
@@ -171,6 +183,8 @@ private:
 
     const Schema& schema_;
     const Schema* current_;
+    TypeId root_ = 0;
+    std::map<TypeId, const Enum*> current_enums_;
     Input in_;
     Path& path_;
     Buffer& out_;
