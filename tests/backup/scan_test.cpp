@@ -66,6 +66,12 @@ TEST(Scan, GivesChosenFieldsWithinATokensReachAndTextThatStaysText) {
     EXPECT_THAT(cluster.tandem({"export", "account/a1", "--csv"}), prints("process,balance,deposited,memo,sent,"));
     EXPECT_EQ(cluster.tandem({"export", "account/a2", "--fields", "balance"}).out,
               "{\"process\":\"account/a2\",\"state\":{\"balance\":4}}\n");
+    for (const auto& [memo, cell] : {std::pair{"-5.25", R"(,"-5.25")"}, {"-5+25", R"(,"'-5+25")"}}) {
+        const std::string name = fmt::format("account/credit{}", std::string_view(cell).size());
+        cluster.send(name, "Deposit", fmt::format(R"({{"memo":"{}"}})", memo));
+        EXPECT_THAT(cluster.tandem({"export", name, "--fields", "memo", "--csv"}), prints(cell));
+        EXPECT_THAT(cluster.tandem({"kill", name}), prints());
+    }
 
     // Far more than a page, and one state that is divided among pages.
     tell_all(cluster, 3000, "founder", "Deposit", fmt::format(R"({{"memo":"{}"}})", std::string(1000, 'm')));

@@ -1,6 +1,7 @@
 // No deploy or rollback loses data or changes its meaning unasked, as an operator sees it at the command line.
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <future>
 
 #include "base/os/file.hpp"
@@ -59,6 +60,25 @@ TEST_F(Deploys, AnEnumeratorWithALargeNumberMustKeepIt) {
     ASSERT_THAT(cluster.tandem({"deploy", SWITCHGEAR8, "--drop", "Cause.overheating"}), prints("have switched"));
     EXPECT_EQ(cluster.state("switch/1").at("cause"), 5001);
     EXPECT_THAT(cluster.tandem({"rollback"}), fails_with("--drop Cause.earth_fault"));
+}
+
+TEST_F(Deploys, AScanThatADeployOvertakesHasOneNumberingOrBreaksOff) {
+    // More than the sockets hold, so that the scans wait for their readers.
+    for (int key = 0; key < 60; ++key)
+        cluster.send("switch/" + std::to_string(key), "Move", R"({"position":"closed","padding":500000})");
+    std::deque<rest::Connection> scans;
+    for (const char* target : {"/v1/states", "/v1/states?fields=position,padding"}) {
+        scans.emplace_back(cluster.cluster_file(), cluster.cluster_file().endpoints[0], patience);
+        scans.back().open({.target = target}, patience);
+    }
+    std::vector<std::string> texts(scans.size());
+    for (std::size_t scan = 0; scan < scans.size(); ++scan) scans[scan].read_some(texts[scan], patience);
+    ASSERT_TRUE(eventually([&] { return cluster.tandem({"deploy", SWITCHGEAR3}).status == 0; }));
+    for (std::size_t scan = 0; scan < scans.size(); ++scan) {
+        while (scans[scan].read_some(texts[scan], patience)) continue;
+        const auto has = [&](std::string_view part) { return texts[scan].find(part) != std::string::npos; };
+        EXPECT_FALSE(has(R"("position":1)") && has(R"("position":2)") && has(R"("end":true)")) << "scan " << scan;
+    }
 }
 
 TEST(UndescribedEnumerators, ChangeTheirMeaningOnlyOnRequest) {

@@ -40,8 +40,9 @@ enum class Mode : std::uint8_t { first, manual = first, remote, last = remote };
 
 struct Move {
     Position position{};
+    std::uint32_t padding = 0;
 };
-TANDEM_FIELDS(Move, position)
+TANDEM_FIELDS(Move, position, padding)
 
 struct ReadingV1 {
     std::int64_t watts = 0;
@@ -77,12 +78,14 @@ struct Switch {
     Cause cause = Cause::overheating;
     Alarm alarm = Alarm::trip;
     Mode mode = Mode::manual;
+    std::string padding;
 #if VERSION == 4
     std::int64_t tests = 0;
 #endif
 
     void on(tandem::Context& ctx, const Move& move) {
         position = move.position;
+        padding.assign(move.padding, 'x');
         ctx.emit(move);
     }
     void on(tandem::Context& /*ctx*/, const Reading& reading) {
@@ -102,9 +105,9 @@ struct Switch {
 #endif
 };
 #if VERSION == 4
-TANDEM_FIELDS(Switch, total, position, cause, alarm, mode, tests)
+TANDEM_FIELDS(Switch, total, position, cause, alarm, mode, padding, tests)
 #else
-TANDEM_FIELDS(Switch, total, position, cause, alarm, mode)
+TANDEM_FIELDS(Switch, total, position, cause, alarm, mode, padding)
 #endif
 
 TANDEM_MODULE(types) {

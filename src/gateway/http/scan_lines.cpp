@@ -11,8 +11,8 @@ constexpr std::string_view unknown_module = "this box has not yet heard of a mod
 
 }  // namespace
 
-ScanLines::ScanLines(const Catalog& catalog, std::string items, std::string_view reach)
-    : items_(std::move(items)), current_(catalog.current()) {
+ScanLines::ScanLines(const Catalog& catalog, const schema::Schema* numbering, std::string items, std::string_view reach)
+    : items_(std::move(items)), current_(numbering) {
     ByteView stream = items_;
     for (ByteView next = take_item(stream); !next.empty(); next = take_item(stream)) {
         std::visit(wire::Overloaded{[&](const item::State& state) {

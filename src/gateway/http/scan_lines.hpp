@@ -9,7 +9,8 @@ namespace tandem::gateway {
 class ScanLines {
 public:
     // On the gateway's thread. `items` are whole. Mail is left out unless both of its ends begin with `reach`.
-    ScanLines(const Catalog& catalog, std::string items, std::string_view reach);
+    // Enumerators get the numbers that they have in `numbering`.
+    ScanLines(const Catalog& catalog, const schema::Schema* numbering, std::string items, std::string_view reach);
     ScanLines(const ScanLines&) = delete;
     ScanLines& operator=(const ScanLines&) = delete;
     ~ScanLines() = default;

@@ -29,6 +29,7 @@ public:
     }
 
     void start(const CutContents& contents) {
+        has_fields_ = !contents.fields.empty();
         connection().hand_over(shared_from_this());
         note_progress();
         take_cut(services_.calls(), cut_, contents, [self = shared_from_this()](const TakenCut& cut) {
@@ -44,6 +45,7 @@ public:
         const auto* page = std::get_if<answer::CutPage>(&answer);
         if (page == nullptr) return break_off(cut_is_lost);
         if (!is_open()) return;
+        if (may_mix_numberings()) return break_off("a deploy came in between. Try again");
         Reading& reading = readings_.at(static_cast<ShardId>(shard));
         reading.next = page->next;
         reading.partial_item += page->bytes;
@@ -52,7 +54,7 @@ public:
         std::string whole = std::exchange(reading.partial_item, std::string(rest));
         whole.resize(whole.size() - reading.partial_item.size());
         convert(static_cast<ShardId>(shard),
-                std::make_shared<ScanLines>(services_.catalog, std::move(whole), token_.prefix));
+                std::make_shared<ScanLines>(services_.catalog, numbering_, std::move(whole), token_.prefix));
     }
 
     void on_failure(std::uint64_t shard, Failure /*failure*/) override {
@@ -75,6 +77,13 @@ private:
     };
 
     [[nodiscard]] bool is_open() const { return attached() && !has_ended_; }
+
+    // Chosen fields are put into JSON by the shards, each with the enumerators of the module that it runs just then.
+    [[nodiscard]] bool may_mix_numberings() const {
+        const Modules& modules = services_.map().modules;
+        return has_fields_ && numbering_ != nullptr && !numbering_->enums().empty() &&
+               (began_in_deploy_ || modules.began != latest_deploy_);
+    }
 
     void read_on() {
         if (!is_open() || !is_taken_ || reader_is_behind(0)) return;
@@ -141,6 +150,10 @@ private:
     Services& services_;
     const Token token_;
     const bool chunked_;
+    const schema::Schema* const numbering_ = services_.catalog.current();  // For the whole scan, whatever is deployed.
+    const std::uint64_t latest_deploy_ = services_.map().modules.began;
+    const bool began_in_deploy_ = !services_.map().modules.deploying.empty();
+    bool has_fields_ = false;
     std::uint32_t shards_ = 0;  // At the cut.
     CutId cut_ = new_cut_id();
     bool is_taken_ = false;

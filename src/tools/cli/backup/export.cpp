@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
+#include <charconv>
 
 #include "module/schema/json_reader.hpp"
 #include "tools/cli/backup/commands.hpp"
