@@ -140,6 +140,28 @@ TEST(Node, ReportsABadAccessWithItsStack) {
     EXPECT_THAT(reason, HasSubstr("\n  at " + wrecker_name() + ".so+0x"));
 }
 
+// After a first failure the shard saves each state before such an event.
+class CautiousNode : public testing::Test {
+protected:
+    CautiousNode() {
+        node.input("wrecker/1", Way::none);
+        node.input("wrecker/1", Way::throws);
+    }
+    RealNode node{{event::Park{{LogIndex{2}, 0}, "the first failure"}}};
+};
+
+TEST_F(CautiousNode, OutlivesAStrayIndex) {
+    node.input("wrecker/2", Way::reads_far);
+    node.input("wrecker/3", Way::writes_far);
+    EXPECT_TRUE(node.has_executed_all());
+    EXPECT_FALSE(node.has_faulted());
+}
+
+TEST_F(CautiousNode, EndsAfterAnOverrun) {
+    node.input("wrecker/2", Way::overruns);
+    EXPECT_THAT(node.await_fault().reason, StartsWith("wrecker/2 on Wreck: "));
+}
+
 TEST(Node, ReportsADivisionByZero) {
     EXPECT_THAT(reason_for(Way::divides), HasSubstr("SIGFPE"));
 }

@@ -28,6 +28,11 @@ struct Wrecker {
         if (wreck.way == Way::grows) hoard.resize(hoard.size() + 2048, std::string(16U << 10U, 'x'));
         if (wreck.way == Way::borrows_48_mib) borrow(48);
         if (wreck.way == Way::borrows_96_mib) borrow(96);
+        volatile std::int64_t* const near = &events + zero;
+        const std::int64_t far = zero - (std::int64_t{1} << 40U);
+        if (wreck.way == Way::reads_far) events = near[far];
+        if (wreck.way == Way::writes_far) near[far] = 1;
+        for (std::int64_t place = 0; wreck.way == Way::overruns; ++place) events ^= near[place];
         context.reply(Survived{events});
     }
 

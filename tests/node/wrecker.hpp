@@ -14,7 +14,10 @@ enum class Way : std::uint8_t {
     allocates,
     grows,
     borrows_48_mib,
-    borrows_96_mib
+    borrows_96_mib,
+    reads_far,
+    writes_far,
+    overruns,
 };
 
 struct Wreck {

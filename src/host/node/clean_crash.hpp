@@ -1,5 +1,6 @@
-// A crash is *clean* if the module's own code stopped at a check: a division by zero, a null pointer, a trap or a
-// failed assertion. No library was half-way through a change and no wild write has been seen, so the node can go on.
+// A crash is *clean* if the module's own code stopped at a check: a division by zero, a pointer far from all memory,
+// a trap or a failed assertion. No library was half-way through a change and no wild write is known to have landed, so
+// the node can go on.
 #pragma once
 
 #include <ucontext.h>
