@@ -182,10 +182,11 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
-                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
-                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase>;
+using Any =
+    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
+                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
+                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>

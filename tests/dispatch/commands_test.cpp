@@ -24,6 +24,16 @@ struct Commands : testing::Test, Rig {
     std::string outcome;
 };
 
+TEST_F(Commands, AreGivenUnderEachNewFenceUntilTheyAreDone) {
+    forget(newest_protocol);
+    answer(sent().at(0).id, Fence{3});
+    answer(sent().at(0).id, Fence{4});
+    const SentRequest last = sent().at(0);
+    EXPECT_EQ(last.as<request::Fenced>().fence.value_or(Fence{}).commands, 4);
+    answer(last.id, answer::Done{});
+    EXPECT_EQ(outcome, "done");
+}
+
 TEST_F(Commands, AreNotGivenOnceTheirCallerHasLeft) {
     caller_waits = false;
     forget(newest_protocol);

@@ -100,6 +100,25 @@ TEST(Deploy, SwitchesBothHalvesOfAShardThatSplitsAtAnyMoment) {
     }
 }
 
+TEST(ConfirmedChange, IsNotUndoneByOneThatWasGivenUpAtABoxThatWasCutOff) {
+    Story story(with_boxes(5));
+    Cluster& cluster = story.cluster;
+    const change::AddToken add_token{{.name = "console", .hash = "0123"}};
+    const change::RevokeToken revoke{"console"};
+    ASSERT_EQ(cluster.change(add_token), std::nullopt);
+    cluster.partition({4});
+    bool operator_waits = true;
+    cluster.host(4)->request(
+        revoke, [](const auto& /*refusal*/) {}, [&] { return operator_waits; });
+    cluster.run_for(1s);
+    operator_waits = false;
+    ASSERT_EQ(cluster.change(revoke), std::nullopt);
+    ASSERT_EQ(cluster.change(add_token), std::nullopt);
+    cluster.reconnect(4);
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.map().tokens.size(), 1);
+}
+
 TEST(RefusedChange, IsNeverMade) {
     for (std::uint64_t seed = 0; seed < 40; ++seed) {
         Story story(with_boxes(5, seed));

@@ -26,7 +26,8 @@ struct Commander final : Caller, std::enable_shared_from_this<Commander> {
     }
 
     void ask_for_fences(const std::vector<ShardId>& shards) {
-        for (const ShardId shard : shards) call(shard, request::WhichModules{});
+        for (const ShardId shard : shards)
+            call(shard, has_fences ? request::Any(request::Fenced{}) : request::WhichModules{});
     }
 
     void on_answer(std::uint64_t tag, const answer::Any& answer) override {
@@ -36,6 +37,8 @@ struct Commander final : Caller, std::enable_shared_from_this<Commander> {
             take(shard, answer);
         } else if (calls.now() >= gives_up_at || !is_wanted()) {
             silent.push_back(shard);
+        } else if (fence != nullptr) {
+            call(shard, request::Fenced{*fence, subject, encoded.view()});
         } else {
             wire::for_each_frame<request::Any>(encoded.view(), [&](const auto& frame) { call(shard, frame); });
         }

@@ -8,6 +8,10 @@
 namespace tandem::gateway {
 namespace {
 
+ModuleHash latest_of(const std::vector<ModuleHash>& modules) {
+    return modules.empty() ? ModuleHash{} : modules.back();
+}
+
 class CutTaker final : public Caller, public std::enable_shared_from_this<CutTaker> {
 public:
     CutTaker(Calls& calls, CutId id, CutContents contents, std::function<void(const TakenCut&)> done, int tries_left)
@@ -67,14 +71,20 @@ private:
     }
 
     void add(ShardId shard, const answer::Cut& part) {
-        if (contents_.is_backup() && (part.is_deploying || (has_parts_ && part.modules != cut_.modules))) {
+        if (contents_.is_backup() &&
+            (part.is_deploying || (has_parts_ && latest_of(part.modules) != latest_of(cut_.modules)))) {
             cut_.problem = "a deploy is under way. Try again when it has ended";
         }
         // Its shards would be mixed in a restore, so a backup waits for a table's switch to end.
         is_lost_ |= contents_.is_backup() && has_parts_ && part.tables != tables_;
         tables_ = part.tables;
         has_parts_ = true;
-        cut_.modules = part.modules;
+        // A shard that has lost entries may have missed a module which has since been replaced.
+        std::vector<ModuleHash> fewer = part.modules;
+        if (fewer.size() >= cut_.modules.size()) fewer.swap(cut_.modules);
+        for (const ModuleHash module : fewer) {
+            if (std::ranges::count(cut_.modules, module) == 0) cut_.modules.insert(cut_.modules.begin(), module);
+        }
         cut_.units[shard] = part.units;
         for (const auto& [from, highest] : part.taken) {
             taken_.at(from).resize(taken_.size());

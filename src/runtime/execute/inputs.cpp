@@ -14,6 +14,10 @@ namespace {
 
 constexpr const char* unloadable = "the module refuses a value in the message: its SavedAs::load threw";
 
+ModuleHash running_module(const ShardState& shard) {
+    return shard.program == nullptr ? ModuleHash{} : shard.program->hash();
+}
+
 // The gateway has seen a deploy go ahead before this shard has. Converting the input back would lose its new fields.
 bool must_await_switch(const ShardState& shard, const request::Input& input) {
     if (shard.prepared == nullptr) return false;
@@ -55,6 +59,7 @@ public:
 
     void take() {
         if (!(input_.seq == 0 ? has_new_key() : has_next_number())) return;
+        if (notes_.read_by && notes_.read_by != running_module(shard_)) return answer_for_other_module();
         if (!notes_.outdated.empty()) return answer(answer::Refused{notes_.outdated});
         if (!shard_.in_format_2 && !finds_room()) return;
         if (input_.message.empty() && input_.seq != 0) return take_blank();
@@ -90,6 +95,12 @@ private:
     // With no reply kept, it may be among the inputs that have yet to run.
     void acknowledge_repeat(ByteView reply) {
         reply.empty() && has_inputs_ahead() ? answer(answer::Withheld{}) : acknowledge(answer::Duplicate{reply});
+    }
+
+    // Converting it would keep the other module's defaults, and its meaning of each enumerator's number.
+    void answer_for_other_module() {
+        if (shard_.prepared != nullptr && notes_.read_by == shard_.prepared->hash()) return answer(answer::Busy{});
+        answer(answer::Modules{running_module(shard_)});
     }
 
     // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
@@ -209,7 +220,14 @@ private:
 void take_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes) {
     InputNotes read;
     if (!notes.empty() && !read.read(notes)) return turn.answer(client, answer::Refused{"the request is malformed"});
-    Arrival(turn, client, input, read).take();
+    request::Input chosen = input;
+    if (const auto& [module, message, problem] = read.alternative;
+        module != ModuleHash{} && module == running_module(turn.shard)) {
+        read.read_by = module;
+        read.outdated = problem;
+        if (!message.empty()) chosen.message = message;
+    }
+    Arrival(turn, client, chosen, read).take();
 }
 
 schema::Problem check_name(const Turn& turn, std::string_view name) {

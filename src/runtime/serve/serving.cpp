@@ -127,12 +127,41 @@ public:
     void operator()(const request::ReadTable& read) { serve_table(turn_, client_, read); }
     void operator()(const request::SetTable& set) { serve_table(turn_, client_, set); }
 
+    void operator()(const request::NextTable& next) {
+        if (!shard_.tables) return answer(answer::NotFound{});
+        const auto found = shard_.tables->current.upper_bound(next.after);
+        if (found == shard_.tables->current.end()) return answer(answer::NotFound{});
+        if (turn_.outputs != nullptr && turn_.outputs->size() > limits::answer_bytes) return answer(answer::Busy{});
+        answer(answer::NamedTable{{found->first, found->second.version, found->second.value->message}});
+    }
+
+    void operator()(const request::AdoptTable& table) {
+        const auto& current = ensure(shard_.tables).current;
+        if (const auto own = current.find(table.name); own == current.end() || own->second.version < table.version)
+            load_table(shard_, {table.name, table.version, table.message}, turn_.workspace);
+        answer(answer::Done{});
+    }
+
     void operator()(const request::PutConsumer& put) { serve_consumer(turn_, client_, put); }
     void operator()(const request::ReadBacklog& read) { serve_consumer(turn_, client_, read); }
     void operator()(const request::Acknowledge& acknowledge) { serve_consumer(turn_, client_, acknowledge); }
     void operator()(const request::DeleteConsumer& deletion) { serve_consumer(turn_, client_, deletion); }
     void operator()(const request::ListConsumers& /*list*/) {
         if (turn_.outputs != nullptr) answer(answer::Backlogs{summarize_backlogs(shard_, turn_.workspace)});
+    }
+
+    void operator()(const request::Fenced& fenced) {
+        using enum RecentCommands::Verdict;
+        if (shard_.protocol < protocol_of_true_answers) return answer(answer::Busy{});  // It is about to be raised.
+        RecentCommands& recent = shard_.later.commands;
+        const RecentCommands::Verdict verdict = recent.take(fenced, shard_.now);
+        if (verdict == is_late) return answer(Fence{recent.count, shard_.now});
+        // The producer may have started from 1 again since, and must not be forgotten a second time.
+        const bool forgets =
+            wire::Reader(fenced.command).varint() == wire::tag_of<request::Any, request::ForgetProducer>;
+        if (verdict == is_repeat && forgets) return answer(answer::Done{});
+        wire::Reader command(fenced.command);
+        if (!wire::read_frame<request::Any>(command, *this)) refuse("the request is malformed");
     }
 
     void refuse(std::string_view detail) { answer(answer::Refused{detail}); }

@@ -39,8 +39,10 @@ void Host::on_stored_map(const Blob& bytes, Instant at) {
     post(at, [this, bytes] { agent_.on_map(*bytes, site_.steady()); });
 }
 
-void Host::request(const change::Any& change, ChangeDone done) {
-    post_soon([this, change, done = std::move(done)] { changes_[agent_.request(change, site_.steady())] = done; });
+void Host::request(const change::Any& change, ChangeDone done, IsWanted is_wanted) {
+    post_soon([this, change, done = std::move(done), is_wanted = std::move(is_wanted)] {
+        changes_[agent_.request(change, site_.steady(), is_wanted)] = done;
+    });
 }
 
 void Host::die() {

@@ -19,7 +19,7 @@ public:
     void deliver(Packet packet, Instant at);
     void on_link_broke(BoxId peer);
     void on_stored_map(const Blob& bytes, Instant at);
-    void request(const change::Any& change, ChangeDone done);
+    void request(const change::Any& change, ChangeDone done, IsWanted is_wanted = always_wanted);
 
     void die();
     void freeze_until(Instant end);

@@ -1,0 +1,28 @@
+#include "gateway/dispatch/cut_taker.hpp"
+
+#include <gmock/gmock.h>
+
+#include "rig.hpp"
+
+namespace tandem {
+namespace {
+
+TEST(CutTaker, BacksUpShardsThatRunOneModuleThoughOneHasMissedAnEarlierOne) {
+    const std::vector<ModuleHash> all{ModuleHash{1}, ModuleHash{2}, ModuleHash{3}};
+    const std::vector<ModuleHash> fewer{ModuleHash{1}, ModuleHash{3}};
+    Dispatcher dispatcher(2, 1000);
+    for (const ShardId shard : {0, 1}) dispatcher.deliver(Rig::frame_of(to_gateway::Led{shard, 0}));
+    gateway::TakenCut taken{.layout = Layout(2), .problem = "it has not ended"};
+    gateway::take_cut(dispatcher.calls(), {}, {}, [&](const gateway::TakenCut& cut) { taken = cut; });
+    while (!dispatcher.outbox().empty()) {
+        const Buffer sent = std::exchange(dispatcher.outbox(), {});
+        wire::for_each_frame<from_gateway::Any>(sent.view(), [&](const from_gateway::Request& request) {
+            dispatcher.deliver(Rig::answer_frame(request.id, answer::Cut{.modules = request.shard == 0 ? all : fewer}));
+        });
+    }
+    EXPECT_EQ(taken.problem, "");
+    EXPECT_EQ(taken.modules, all);
+}
+
+}  // namespace
+}  // namespace tandem
