@@ -133,6 +133,7 @@ private:
                 return module ? std::optional(module->description) : std::nullopt;
             });
         }
+        services_.catalog.set_protocol(map->protocol);
         services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));
         if (before && before->tokens != services_.map().tokens) port_.on_cluster_change();
@@ -154,7 +155,8 @@ private:
     void schedule_tick() {
         std::optional<Duration> interval = services_.dispatcher.tick_interval();
         const MapPtr& map = services_.dispatcher.map();
-        if (!interval && tends_deploys_ && map && !map->modules.deploying.empty()) interval = deploy_check_interval;
+        if (!interval && tends_deploys_ && map && (!map->modules.deploying.empty() || services_.reviver.has_work()))
+            interval = deploy_check_interval;
         if (!interval || (next_tick_ && *next_tick_ <= services_.now() + *interval)) return;
         next_tick_ = services_.now() + *interval;
         ticker_.expires_at(*next_tick_);
@@ -172,6 +174,7 @@ private:
             services_.calls().give_up_inputs();
         } else if (tends_deploys_) {
             services_.deployer.tend(services_.config.self);
+            services_.reviver.tend(services_.config.self);
         }
     }
 

@@ -8,6 +8,7 @@
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
 #include "gateway/dispatch/deployer.hpp"
+#include "gateway/dispatch/reviver.hpp"
 #include "gateway/limits.hpp"
 
 namespace tandem::gateway {
@@ -34,10 +35,11 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
-    Deployer deployer{dispatcher, [this](const change::Any& change, std::function<void(const ChangeResult&)> done,
-                                         IsWanted is_wanted) {
-                          control.change(change, back_here<ChangeResult>(std::move(done)), std::move(is_wanted));
-                      }};
+    Deployer::ChangeMap change_map = [this](const change::Any& change, auto done, IsWanted is_wanted) {
+        control.change(change, back_here<ChangeResult>(std::move(done)), std::move(is_wanted));
+    };
+    Deployer deployer{dispatcher, change_map};
+    Reviver reviver{dispatcher, change_map};
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;

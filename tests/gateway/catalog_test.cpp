@@ -73,7 +73,7 @@ TEST(Catalog, TakesAClientsCopyOfAStructButNotAnotherOfTheModulesOwn) {
 
 TEST(Catalog, DescribesTheRuntimesOwnMessagesThoughNoModuleDoes) {
     Buffer json;
-    gateway::Catalog().append_json(encode_message(Undelivered{"p/1", "Reading", "not running"}), json);
+    gateway::Catalog().append_json(encode_message(tandem::Undelivered{"p/1", "Reading", "not running"}), json);
     EXPECT_EQ(json.view(), R"({"type":"Undelivered","body":{"name":"p/1","type":"Reading","why":"not running"}})");
 }
 

@@ -192,7 +192,8 @@ void Primary::take(Service& service, const peer::Message& message) {
     // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    if (gap || full() || (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
+    if (gap || full() || lane_.map->is_set_back(replica_.shard()) ||
+        (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
         return;
@@ -239,7 +240,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     if (serving == nullptr) return defer(from, request);
     if (request.edition != serving->ownership.edition) return TANDEM_RARE("request for another edition dropped");
     // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
-    if (request.is_input ? overloaded(*serving) : full()) {
+    if (request.is_input ? lane_.map->is_set_back(replica_.shard()) || overloaded(*serving) : full()) {
         TANDEM_RARE("request refused as busy");
         ++lane_.figures.requests_refused;
         return lane_.send(from, peer::Busy{request.id});

@@ -18,6 +18,12 @@ Host::Host(const Site& site, MapStore& map_store, std::size_t known_boxes)
     for (LaneId lane = 0; lane < site.options.lanes; ++lane) {
         lanes_.push_back(std::make_unique<LaneThread>(site_, lane, *this, agent_));
     }
+    GatewayThread& first = lanes_.front()->gateway();
+    first.revive_shards([this, &first](const change::Any& change, const auto& done, const IsWanted& /*always*/) {
+        request(change, [this, &first, done](const std::optional<std::string>& refusal) {
+            first.post_soon([done, result = ChangeResult::of(refusal, agent_.newest())] { done(result); });
+        });
+    });
     if (site.machine.disk.map) agent_.on_map(*site.machine.disk.map, site.steady());
     wake(world().now());
 }

@@ -52,10 +52,12 @@ void GatewayThread::on_link_broke(BoxId peer) {
 Instant GatewayThread::end_turn() {
     if (world().now() >= tick_at_) {
         dispatcher_.tick();
+        if (reviver_) reviver_->tend(site_.box);
         tick_at_ = never;
     }
     if (!dispatcher_.outbox().empty()) lane_.take_from_gateway(take_all(dispatcher_.outbox()));
     if (const auto interval = dispatcher_.tick_interval()) tick_at_ = std::min(tick_at_, world().now() + *interval);
+    if (reviver_ && reviver_->has_work()) tick_at_ = std::min(tick_at_, world().now() + 250ms);
     return tick_at_;
 }
 

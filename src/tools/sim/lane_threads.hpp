@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/agent.hpp"
-#include "gateway/dispatch/dispatcher.hpp"
+#include "gateway/dispatch/reviver.hpp"
 #include "protocol/heap_shelf.hpp"
 #include "replication/lane.hpp"
 #include "runtime/node_core.hpp"
@@ -41,6 +41,7 @@ public:
     // For jobs on this thread.
     Dispatcher& dispatcher() { return dispatcher_; }
     void on_link_broke(BoxId peer);
+    void revive_shards(Deployer::ChangeMap change_map) { reviver_.emplace(dispatcher_, std::move(change_map)); }
 
 private:
     void begin_turn() override { dispatcher_.set_time(site_.steady()); }
@@ -49,6 +50,7 @@ private:
     const Site& site_;
     LaneThread& lane_;
     Dispatcher dispatcher_;
+    std::optional<Reviver> reviver_;  // Only the first lane has one.
     Instant tick_at_ = never;
 };
 
