@@ -119,6 +119,8 @@ TEST_F(ChangedMessage, ATimerThatCannotBeDecodedIsDiscardedOnlyOnRequest) {
     rig.input(p, Begin{});
     EXPECT_THAT(check(version<repeats<priced::Shed>>()), HasSubstr("SavedAs::load threw. --drop Shed"));
     ASSERT_EQ(deploy(version<repeats<priced::Shed>>(), {"Shed"}), "");
+    rig.pass(2s);
+    EXPECT_FALSE(rig.summary(p).parked);
 }
 
 template <class Table>
@@ -175,6 +177,19 @@ TEST_F(ChangedMessage, ATimerWhoseTypeBecomesAPurposeIsDiscardedOnlyOnRequest) {
     rig.input(p, Begin{});
     ASSERT_EQ(deploy(version<asks>(), {"NoAnswer"}), "");
     EXPECT_THAT(check(version<asks_too>()), HasSubstr("only as part of an ask"));
+    rig.pass(2s);
+    EXPECT_FALSE(rig.summary(p).parked);
+}
+
+TEST_F(ChangedMessage, AReplyOutlastsThePurposeOfItsAsk) {
+    deploy(version<asks>());
+    rig.stopped = {1};
+    rig.input(p, Begin{q});
+    ASSERT_EQ(deploy(version<never_asks>(), {"NoAnswer"}), "");
+    rig.stopped.clear();
+    rig.pass(1s);
+    EXPECT_EQ(rig.state<Collector<false>>(p).totals, 1);
+    EXPECT_EQ(check(version<never_asks_either>()), "") << "the ask has not ended";
 }
 
 struct Watcher {

@@ -191,6 +191,8 @@ private:
 }  // namespace
 
 bool has_settled(const ShardState& shard) {
+    // A held shard delivers nothing, and the trial covers its unsent letters.
+    if (shard.hold && shard.protocol >= protocol_of_true_answers) return true;
     bool settled = !is_changing_a_table(shard);
     for_each_message_on_its_way(shard, [&](const letter::Message& letter) {
         const ProcessType* const type = shard.type_of(letter.to);

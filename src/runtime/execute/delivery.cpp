@@ -129,9 +129,24 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     return true;
 }
 
+// Whether the latest deploy may discard this message, for which the process has no use any more.
+[[gnu::cold]] bool may_discard(Turn& turn, const Event& event) {
+    return turn.shard.protocol >= protocol_of_true_answers &&
+           may_lose_message(turn, opened(event.message), turn.shard.losses.running);
+}
+
+bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType::Accepted& accepted) {
+    const Occasion* const occasion = turn.workspace.occasion;
+    if (occasion == nullptr || !occasion->ending) return false;
+    return occasion->ending->kind != abi::Ending::Kind::timeout || type.is_purpose(accepted);
+}
+
 // `event` is `original` in the version that the process accepts.
 [[gnu::always_inline]] inline bool run_accepted(Turn& turn, Process& process, const Event& original, const Event& event,
                                                 const ProcessType::Accepted& accepted) {
+    if (accepted.is_only_for_asks) [[unlikely]] {
+        if (!is_part_of_ask(turn, process.instance.type(), accepted) && may_discard(turn, original)) return true;
+    }
     if (const event::Park* const park = turn.take_park()) [[unlikely]] {
         park_on(turn, process, original, park->reason);
         return true;
@@ -153,7 +168,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
 std::optional<std::string> accepted_version(Turn& turn, Process& process, const Event& original, ByteView message) {
     const ProcessType& type = process.instance.type();
     if (type.find_accepted(message) != nullptr) return std::string(message);
-    schema::Problem problem = convert_message(turn, type, message, turn.shard.losses.running);
+    schema::Problem problem = convert_to_deliver(turn, type, message);
     if (!problem) return std::string(turn.workspace.converted.view());
     if (!may_lose_message(turn, message, turn.shard.losses.running))
         park_on(turn, process, original, std::move(*problem));
@@ -166,6 +181,15 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
     Event event = original;
     event.message = *accepted;
     return run_accepted(turn, process, original, event, *process.instance.type().find_accepted(event.message));
+}
+
+// A deploy has dropped the ask's purpose. The reply goes to its plain handler, or else counts as late.
+[[gnu::cold]] abi::Ending ending_without_purpose(Turn& turn, const ProcessType& type, const Envelope& reply) {
+    const std::string name =
+        name_of_message(turn.shard, turn.workspace.programs, schema::fingerprint_in(reply.message));
+    const auto accepted = std::ranges::find(type.accepts, name, &ProcessType::Accepted::name);
+    const bool is_late = accepted != type.accepts.end() && accepted->is_only_for_asks;
+    return {.kind = is_late ? abi::Ending::Kind::late : abi::Ending::Kind::reply, .sent_us = reply.time.count()};
 }
 
 // A reply is matched with its ask only now, when it is handled, so that no timeout can come between.
@@ -183,9 +207,10 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
         const ByteView timer = process.timers ? process.timers->message_of(envelope->ask) : ByteView{};
         if (const std::optional<Envelope> ask = envelope_in(timer, Kind::timeout)) {
             purpose = accepted_version(turn, process, original, ask->message);
-            if (!purpose) return true;
+            if (!purpose && (process.is_parked() || turn.shard.protocol < protocol_of_true_answers)) return true;
             occasion.answered = envelope->ask;
-            occasion.ending = {.kind = abi::Ending::Kind::reply, .purpose = to_abi(*purpose)};
+            occasion.ending = purpose ? abi::Ending{.kind = abi::Ending::Kind::reply, .purpose = to_abi(*purpose)}
+                                      : ending_without_purpose(turn, process.instance.type(), *envelope);
         } else {
             TANDEM_RARE("a reply is late");
             occasion.ending = {.kind = abi::Ending::Kind::late, .sent_us = envelope->time.count()};
@@ -214,7 +239,8 @@ bool run(Turn& turn, Process& process, const Event& event) {
 
 // For an event that has been accepted, and so cannot be turned down any more.
 void run_or_park(Turn& turn, Process& process, const Event& event) {
-    if (!run(turn, process, event)) park_on(turn, process, event, "the message cannot be decoded");
+    if (!run(turn, process, event) && !may_discard(turn, event))
+        park_on(turn, process, event, "the message cannot be decoded");
 }
 
 // False if it is malformed, and then it has no effect.
