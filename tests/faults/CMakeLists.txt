@@ -12,10 +12,18 @@ find_package(Python3 3.11 REQUIRED)
 add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
 add_test(NAME faults.guild_rules COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/guild_rules_test.py)
 
+# The bound on pauses is promised only with processors to spare, and sanitized boxes need several times as many.
+set(processors 8)
+if(TANDEM_SANITIZE)
+    set(processors 16)
+endif()
+
 # The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
                  bad_boots three_boxes lagging_member live_copies throws guild_faults)
     add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
-    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS 4 COST 60)
+    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors} COST 60)
 endforeach()
+# It churns through gigabytes of memory, which stalls every program on the machine, the clients' driver included.
+set_tests_properties(faults.throws PROPERTIES RUN_SERIAL ON)

@@ -1,0 +1,77 @@
+// Until the upgrade, this program must replay a log exactly as the previous release does. The copies compare their
+// digests, so a change that does not wait for the new protocol raises an alert.
+#include <fmt/format.h>
+
+#include "base/os/file.hpp"
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+namespace json = boost::json;
+
+class MixedCluster : public testing::Test {
+protected:
+    void roll(BoxId box) {
+        cluster.use_program(tandem_program());
+        cluster.restart(box);
+        cluster.wait_healthy();
+    }
+
+    // Deals so many rounds, and does that meanwhile.
+    void play(std::string_view step, const std::function<void()>& meanwhile) {
+        SCOPED_TRACE(step);
+        constexpr int rounds = 50;
+        cluster.send("dealer/1", "Open", fmt::format(R"({{"rounds":{}}})", rounds));
+        for (int player = 25; player < 30; ++player)
+            cluster.send(fmt::format("player/{}", player), "Play", R"({"moves":3})");
+        meanwhile();
+        dealt += rounds;
+        ASSERT_TRUE(eventually([&] { return cluster.state("dealer/1").at("dealt") == dealt; }));
+        cluster.wait_healthy();
+        const json::value status = cluster.status();
+        EXPECT_EQ(status.at("alerts"), json::array());
+        for (const json::value& box : status.at("boxes").as_array()) {
+            const json::value* const divergences = box.as_object().if_contains("divergences");
+            EXPECT_TRUE(divergences == nullptr || *divergences == 0) << box;
+        }
+    }
+
+    void run(std::vector<std::string> words) {
+        const Outcome outcome = cluster.tandem(std::move(words));
+        EXPECT_EQ(outcome.status, 0) << outcome.err;
+    }
+
+    TestCluster cluster{
+        {.module = PREVIOUS_MODULES "/gamblers1.so", .boxes = 4, .shards = 4, .program = PREVIOUS_PROGRAM}};
+    int dealt = 0;
+};
+
+TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
+    const TempFolder scratch;
+    os::replace_file(scratch / "odds", R"({"value":7})");
+    play("before the roll", [] {});
+    play("half rolled", [&] {
+        roll(0);
+        roll(2);
+    });
+    play("a table", [&] { run({"table", "set", "odds", scratch / "odds"}); });
+    play("a kill", [&] { std::ignore = cluster.tandem({"kill", "player/29"}); });  // It may have ended by itself.
+    play("a parked process", [&] {
+        cluster.send("player/20", "Trip", "{}");
+        run({"resume", "--skip", "player/20"});
+    });
+    play("a split", [&] { run({"split", "--to", "6"}); });
+    play("a deploy", [&] { run({"deploy", PREVIOUS_MODULES "/gamblers2.so"}); });
+    play("the upgrade", [&] {
+        roll(1);
+        roll(3);
+        run({"upgrade"});
+    });
+    play("upgraded", [] {});
+    EXPECT_TRUE(eventually([&] { return cluster.status().at("parked") == 0; }));
+}
+
+}  // namespace
+}  // namespace tandem::support
