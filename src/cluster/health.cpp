@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster/map/shard_edits.hpp"
 #include "cluster/tuning.hpp"
 
 namespace tandem {
@@ -47,6 +48,7 @@ void count_shard(const Map& map, ShardId shard, Health& health, std::set<BoxId>&
     if (is_lost || !can_be_led || serving < copies_per_shard) {
         ++(is_lost ? health.lost : health.stopped);
         health.halted.push_back(shard);
+        for (const BoxId box : last_holders(map, plan)) awaited.insert(box);
         for (const LineUp& line_up : plan.line_ups) {
             for (const Member& member : line_up.members) {
                 if (map.boxes[member.box].state == BoxState::down) awaited.insert(member.box);

@@ -57,8 +57,8 @@ StoredModulePtr Control::module(const std::string& name) const {
     return plane_->modules().find(name);
 }
 
-void Control::upload_module(std::string bytes, std::function<void(UploadResult)> done) {
-    plane_->errands().upload_module(std::move(bytes), std::move(done));
+void Control::upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
+    plane_->errands().upload_module(std::move(bytes), origin, std::move(done));
 }
 
 void Control::change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted) {

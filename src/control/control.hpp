@@ -30,6 +30,9 @@ struct StoredModule {
 };
 using StoredModulePtr = std::shared_ptr<const StoredModule>;
 
+// A module that a cluster has run was checked when it entered, perhaps by an earlier version's rules.
+enum class ModuleOrigin : std::uint8_t { user, cluster };
+
 struct UploadResult {
     ChangeResult::Kind kind = ChangeResult::Kind::made;
     std::string detail;
@@ -71,7 +74,7 @@ public:
     // Null unless the module is on this box and has been checked.
     [[nodiscard]] StoredModulePtr module(const std::string& name) const;
     // Checks the module and puts it on the disk of every live box. It does not change the map: BeginDeploy does.
-    void upload_module(std::string bytes, std::function<void(UploadResult)> done);
+    void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
 
     // Ends within about twelve seconds. A Recover works even when etcd has no quorum.
     void change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted = always_wanted);

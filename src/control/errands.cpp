@@ -65,9 +65,9 @@ void Errands::report(LaneId lane, const ClientWaits& waits) {
     waits_.at(lane) = waits;
 }
 
-void Errands::upload_module(std::string bytes, std::function<void(UploadResult)> done) {
-    loop_.post([this, file = std::make_shared<const std::string>(std::move(bytes)), done = std::move(done)] {
-        exchange_.upload(file, done);
+void Errands::upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
+    loop_.post([this, file = std::make_shared<const std::string>(std::move(bytes)), origin, done = std::move(done)] {
+        exchange_.upload(file, origin, done);
     });
 }
 

@@ -28,7 +28,7 @@ public:
                          Surroundings surroundings);
     void report(LaneId lane, LaneFigures figures);
     void report(LaneId lane, const ClientWaits& waits);
-    void upload_module(std::string bytes, std::function<void(UploadResult)> done);
+    void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
     void record(OperatorAction action);
     void history(WallTime since, std::function<void(std::string)> done);

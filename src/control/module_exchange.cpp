@@ -48,8 +48,8 @@ void ModuleExchange::set_map(MapPtr map) {
     if (is_first) watch();
 }
 
-void ModuleExchange::upload(Blob bytes, std::function<void(UploadResult)> done) {
-    store(std::move(bytes), ModuleStore::Origin::user, [this, done = std::move(done)](const UploadResult& result) {
+void ModuleExchange::upload(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
+    store(std::move(bytes), origin, [this, done = std::move(done)](const UploadResult& result) {
         if (!result.module) return done(result);
         next_ask_.erase(result.module->name);
         uploads_.push_back({result.module, done, steady_now() + upload_limit, {self_}});
@@ -84,7 +84,7 @@ void ModuleExchange::on_frame(BoxId from, const errand::WantModule& want) {
 
 void ModuleExchange::on_frame(BoxId from, const errand::ModuleFile& file) {
     next_ask_.erase(module_hash(file.bytes));
-    store(std::make_shared<const std::string>(file.bytes), ModuleStore::Origin::cluster,
+    store(std::make_shared<const std::string>(file.bytes), ModuleOrigin::cluster,
           [this, from](const UploadResult& result) {
               if (!result.module) return spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
               links_.send(from, errand::HaveModule{result.module->name});
@@ -99,7 +99,7 @@ void ModuleExchange::on_frame(BoxId from, const errand::HaveModule& have) {
     advance();
 }
 
-void ModuleExchange::store(Blob bytes, ModuleStore::Origin origin, std::function<void(UploadResult)> done) {
+void ModuleExchange::store(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
     worker_.post([this, bytes = std::move(bytes), origin, done = std::move(done)] {
         UploadResult result;
         try {

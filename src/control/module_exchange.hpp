@@ -19,7 +19,7 @@ public:
     void stop() { worker_.stop(); }
 
     void set_map(MapPtr map);
-    void upload(Blob bytes, std::function<void(UploadResult)> done);
+    void upload(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
 
     void on_frame(BoxId from, const errand::OfferModule& offer);
     void on_frame(BoxId from, const errand::WantModule& want);
@@ -36,7 +36,7 @@ private:
     };
 
     // Stores the bytes on the worker, and then calls `done` on the errands' thread.
-    void store(Blob bytes, ModuleStore::Origin origin, std::function<void(UploadResult)> done);
+    void store(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void send_from_worker(BoxId to, auto frame);
     // These two are for the worker.
     void describe_or_fetch(const std::string& name);

@@ -90,7 +90,7 @@ void ModuleStore::stop_waiting_for(const std::string& name) {
     not_awaited_.insert(name);
 }
 
-StoredModulePtr ModuleStore::add(ByteView bytes, Origin origin) {
+StoredModulePtr ModuleStore::add(ByteView bytes, ModuleOrigin origin) {
     if (bytes.size() > largest_module) {
         throw std::runtime_error(fmt::format("a module may be {} MiB at most: strip it", largest_module >> 20U));
     }
@@ -102,11 +102,11 @@ StoredModulePtr ModuleStore::add(ByteView bytes, Origin origin) {
         os::replace_file(file, bytes);
     }
     try {
-        if (origin == Origin::user && !find(name)) run(describer_, "check-module", file);
+        if (origin == ModuleOrigin::user && !find(name)) run(describer_, "check-module", file);
         if (StoredModulePtr module = describe(name)) return module;
         throw std::runtime_error(fmt::format("{} does not read back as it was written", file.string()));
     } catch (const std::runtime_error&) {
-        if (origin == Origin::user && !was_here) std::filesystem::remove(file);
+        if (origin == ModuleOrigin::user && !was_here) std::filesystem::remove(file);
         throw;
     }
 }

@@ -14,9 +14,6 @@ constexpr std::size_t largest_module = std::size_t{60} << 20U;  // It must fit i
 
 class ModuleStore {
 public:
-    // A module that the cluster has already was checked when it entered, perhaps by an earlier version's rules.
-    enum class Origin : std::uint8_t { user, cluster };
-
     // `describer` is the tandem program.
     ModuleStore(std::filesystem::path folder, std::filesystem::path describer);
 
@@ -31,7 +28,7 @@ public:
 
     // The rest wait for the disk or for a child, and are for one thread at a time.
     // Mends the file if need be. Throws std::runtime_error with the reason if the module is refused.
-    StoredModulePtr add(ByteView bytes, Origin origin);
+    StoredModulePtr add(ByteView bytes, ModuleOrigin origin);
     // Null if there is neither a sound description nor a sound file. Throws std::runtime_error if that does not load.
     StoredModulePtr describe(const std::string& name);
     // Empty if the file is missing or damaged.

@@ -33,7 +33,7 @@ MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, boo
     std::string module;
     const bool is_wanted = marked ? std::filesystem::exists(config.module) : !config.module.empty();
     if (journal.found().empty() && is_wanted && config.self < config.founders) {
-        const auto origin = marked ? ModuleStore::Origin::cluster : ModuleStore::Origin::user;
+        const auto origin = marked ? ModuleOrigin::cluster : ModuleOrigin::user;
         module = modules.add(read_module_file(config.module), origin)->name;
     }
     std::vector<Box> founders;

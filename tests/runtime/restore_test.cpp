@@ -78,6 +78,18 @@ TEST(Restore, AKeyAgesNeitherInTheBackupNorWhileTheShardIsHeld) {
     EXPECT_TRUE(is<answer::Saved>(input_with_key(fresh, "key")));
 }
 
+TEST(Restore, ADeployIntoAHeldShardCanBeTakenBackThoughMessagesAreOnTheirWay) {
+    Rig old;
+    old.stopped = {0};
+    old.input(name_on(shard, 0, "account"), v1::PayLater{name_on(0, 0, "account"), 0});
+    take_cut(old);
+    Rig fresh;
+    restore_cut(old, fresh);
+    ASSERT_TRUE(is<answer::Modules>(fresh.ask(shard, request::Prepare{second_version, 1})));
+    ASSERT_TRUE(is<answer::Modules>(fresh.ask(shard, request::Switch{second_version, 1})));
+    EXPECT_TRUE(is<answer::Modules>(fresh.ask(shard, request::Check{first_version, {"Account.tips", "Pay.tip"}})));
+}
+
 TEST(Restore, EveryNameGoesToAShardThatOverlapsItsOldOne) {
     for (const auto& [before, after] : {std::pair(40U, 7U), {7U, 40U}, {12U, 12U}, {1U, 250U}, {2000U, 3U}}) {
         const Layout old(before);

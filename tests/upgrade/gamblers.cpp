@@ -47,8 +47,12 @@ std::string any_player(Context& ctx) {
     return (number < players / 5 ? "player/{table}" : "player/") + std::to_string(number);
 }
 
+// Such a change of a far enumerator needs --drop.
+enum class Suit { none = 0, trumps = 4000 + VERSION };
+
 struct Dealer {
     std::uint32_t dealt = 0;
+    Suit suit = Suit::none;
 
     void on(Context& ctx, const Open& open) {
         ++dealt;
@@ -59,7 +63,7 @@ struct Dealer {
     }
     void on(Context& /*ctx*/, const Word& /*word*/) {}
 };
-TANDEM_FIELDS(Dealer, dealt)
+TANDEM_FIELDS(Dealer, dealt, suit)
 
 struct Player {
     std::uint64_t hash = VERSION;

@@ -63,7 +63,7 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
         run({"resume", "--skip", "player/20"});
     });
     play("a split", [&] { run({"split", "--to", "6"}); });
-    play("a deploy", [&] { run({"deploy", PREVIOUS_MODULES "/gamblers2.so"}); });
+    play("a deploy", [&] { run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "Suit.trumps"}); });
     play("the upgrade", [&] {
         roll(1);
         roll(3);
@@ -71,6 +71,23 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
     });
     play("upgraded", [] {});
     EXPECT_TRUE(eventually([&] { return cluster.status().at("parked") == 0; }));
+}
+
+TEST_F(MixedCluster, ABackupOfThePreviousReleaseIsRestoredThoughADeployWouldRefuseItsModules) {
+    const TempFolder backup;
+    cluster.send("dealer/1", "Open", "{}");
+    run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "Suit.trumps"});
+    Program previous({PREVIOUS_PROGRAM, "backup", "--to", backup.path(), "--cluster", cluster.folder().cluster_file()});
+    ASSERT_THAT(previous.finish(), prints("Backed up"));
+    cluster.stop_all();
+
+    TestCluster fresh({.boxes = 3, .shards = 3});
+    const rest::Request old_module{"POST", "/v1/restores/1/modules", os::read_file(PREVIOUS_MODULES "/gamblers1.so")};
+    EXPECT_EQ(fresh.client().call(old_module).status, 409) << "no restore has begun";
+    ASSERT_THAT(fresh.tandem({"restore", "--from", backup.path()}), prints("Restored"));
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    EXPECT_EQ(fresh.state("dealer/1").at("dealt"), 1);
+    EXPECT_EQ(fresh.client().call(old_module).status, 409) << "as from a restore that had stalled";
 }
 
 }  // namespace

@@ -35,6 +35,14 @@ void record(ShardPlan& plan, const Petition& petition) {
     plan.line_ups.front().since = std::max(plan.line_ups.front().since, epoch);
 }
 
+std::vector<BoxId> last_holders(const Map& map, const ShardPlan& plan) {
+    const auto has_copy = [&](Member member) { return member.has_held && map.boxes[member.box].serves(); };
+    if (std::ranges::any_of(plan.members(), has_copy)) return {};
+    std::vector<BoxId> holders = plan.former;
+    std::erase_if(holders, [&](BoxId box) { return map.boxes[box].state != BoxState::down; });
+    return holders;
+}
+
 void fork_history(Map& map, ShardId shard) {
     ShardPlan& plan = map.shards[shard];
     plan.forked = plan.epoch = next(plan.epoch);

@@ -14,5 +14,7 @@ void record(ShardPlan& plan, const Petition& petition);
 
 // Lets a lost shard go on from the best log that is left.
 void fork_history(Map& map, ShardId shard);
+// The former members that are down, if no member with a copy is left. The shard must not start empty without them.
+std::vector<BoxId> last_holders(const Map& map, const ShardPlan& plan);
 
 }  // namespace tandem

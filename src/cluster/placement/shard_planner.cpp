@@ -140,7 +140,8 @@ void ShardPlanner::grant(const Petition& petition) {
     const bool is_listed_as_lost = std::ranges::binary_search(draft_.map().lost, petition.shard);
     if (petition.is_lost) {
         if (!is_current || is_listed_as_lost) return;
-        if (plan.may_lose) return fork_history(draft_.edit(), petition.shard);
+        if (plan.may_lose && last_holders(draft_.map(), plan).empty())
+            return fork_history(draft_.edit(), petition.shard);
         std::vector<ShardId>& lost = draft_.edit().lost;
         lost.insert(std::ranges::lower_bound(lost, petition.shard), petition.shard);
         return;

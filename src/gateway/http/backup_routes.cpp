@@ -132,6 +132,19 @@ void begin_restore(Exchange& exchange) {
     take_step(calls, exchange.reply, {RestoreStep::check, backup}, begin);
 }
 
+// Only empty shards may run a module unchecked, and a command that stalled must not bring back the backup's old code.
+void post_restore_module(Exchange& exchange) {
+    Services& services = exchange.services;
+    const DeployOrder order{.is_wanted = exchange.reply.while_awaited()};
+    const auto file = std::make_shared<std::string>(std::move(exchange.body));
+    take_step(services.calls(), exchange.reply, {RestoreStep::check, id_in(exchange)},
+              [&services, reply = exchange.reply, order, file](answer::Restoring any) {
+                  if (!any.was_held || any.had_parts)
+                      return reply.problem(Status::conflict, "the cluster does not await this backup's modules");
+                  deploy_file(services, reply, order, std::move(*file), ModuleOrigin::cluster);
+              });
+}
+
 void put_restore_part(Exchange& exchange) {
     const request::RestorePart part{id_in(exchange), exchange.target.count("offset").value_or(0), exchange.body};
     ask_shard_in(exchange, part, [reply = exchange.reply](const answer::Any& answer) {

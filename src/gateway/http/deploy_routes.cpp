@@ -48,7 +48,8 @@ DeployResult check_enums(const StoredModule& running, const StoredModule& next, 
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : DeployResult{};
 }
 
-void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next) {
+void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
+            ModuleOrigin origin = ModuleOrigin::user) {
     order.module = next->name;
     const Modules& modules = services.map().modules;
     // Deploying the current module again assumes nothing, and is how shards that run another are mended.
@@ -68,8 +69,9 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
         if (result.kind == DeployResult::Kind::done) return reply.json(json::serialize(success));
         reply.problem(status_of(result.kind), result.detail);
     };
-    services.offload([&services, order, running, next, answer] {
-        const DeployResult result = running ? check_enums(*running, *next, order.drops) : DeployResult{};
+    services.offload([&services, order, running, next, answer, origin] {
+        const DeployResult result =
+            running && origin == ModuleOrigin::user ? check_enums(*running, *next, order.drops) : DeployResult{};
         services.post([&services, order, answer, result] {
             result.kind == DeployResult::Kind::done ? services.deployer.deploy(order, answer) : answer(result);
         });
@@ -78,14 +80,19 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
 
 }  // namespace
 
-void post_deploy(Exchange& exchange) {
-    Services& services = exchange.services;
-    const auto on_upload = [&services, reply = exchange.reply, order = order_in(exchange)](const UploadResult& upload) {
-        if (upload.module) return deploy(services, reply, order, upload.module);
+void deploy_file(Services& services, const Reply& reply, const DeployOrder& order, std::string file,
+                 ModuleOrigin origin) {
+    const auto on_upload = [&services, reply, order, origin](const UploadResult& upload) {
+        if (upload.module) return deploy(services, reply, order, upload.module, origin);
         const bool refused = upload.kind == ChangeResult::Kind::refused;
         reply.problem(refused ? Status::bad_request : Status::service_unavailable, upload.detail);
     };
-    services.control.upload_module(std::move(exchange.body), services.back_here<UploadResult>(on_upload));
+    services.control.upload_module(std::move(file), origin, services.back_here<UploadResult>(on_upload));
+}
+
+void post_deploy(Exchange& exchange) {
+    const DeployOrder order = order_in(exchange);
+    deploy_file(exchange.services, exchange.reply, order, std::move(exchange.body), ModuleOrigin::user);
 }
 
 void post_rollback(Exchange& exchange) {

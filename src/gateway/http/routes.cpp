@@ -70,6 +70,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/cuts/*/*", get_cut_page, admin, whole_cluster, "unit offset"},
     {verb::get, "/v1/modules/*", get_module_file, admin, whole_cluster},
     {verb::post, "/v1/restores/*", begin_restore, admin, whole_cluster},
+    {verb::post, "/v1/restores/*/modules", post_restore_module, admin, whole_cluster, "", limits::module_bytes},
     {verb::put, "/v1/restores/*/*", put_restore_part, admin, whole_cluster, "offset", limits::message_bytes},
     {verb::post, "/v1/restores/*/end", finish_restore, admin, whole_cluster},
     {verb::post, "/v1/release", post_release, admin, whole_cluster},

@@ -63,6 +63,9 @@ void get_metrics(Exchange& exchange);
 void get_dashboard_file(Exchange& exchange);
 void post_session(Exchange& exchange);
 void post_deploy(Exchange& exchange);
+// What `post_deploy` does once it has read the request. A module that a cluster has run is not checked again.
+void deploy_file(Services& services, const Reply& reply, const DeployOrder& order, std::string file,
+                 ModuleOrigin origin);
 void post_rollback(Exchange& exchange);
 void get_states(Exchange& exchange);
 void get_table(Exchange& exchange);
@@ -73,6 +76,7 @@ void drop_cut(Exchange& exchange);
 void get_cut_page(Exchange& exchange);
 void get_module_file(Exchange& exchange);
 void begin_restore(Exchange& exchange);
+void post_restore_module(Exchange& exchange);
 void put_restore_part(Exchange& exchange);
 void finish_restore(Exchange& exchange);
 void post_release(Exchange& exchange);

@@ -66,14 +66,17 @@ void on_split(Turn& turn, const event::Split& split) {
     shard.outbox.pack_all();
     const Layout before = std::exchange(splitting.layout, std::move(after));
     const Edition edition = splitting.layout.edition_of(shard.id);
-    const bool has_split = was_seeded && edition != before.edition_of(shard.id);
+    // An orphan that has split has nothing to bequeath, but its latest child may be waiting for a seed.
+    const bool starts_empty = split.is_orphan && !was_seeded;
+    const bool may_fork = was_seeded || (starts_empty && shard.protocol >= protocol_of_true_answers);
+    if (starts_empty) run_first_module(shard, turn.workspace);
+    const bool has_split = may_fork && edition != before.edition_of(shard.id);
     if (shard.cuts) shard.cuts->end_unsealed();
     if (has_split) fork(turn, edition);
     apply_debts(turn, shard.outbox.readdress(before, splitting.layout, turn.workspace.spill, turn.outputs));
     if (has_split) shed(turn);
     if (!split.is_orphan) return;
     TANDEM_RARE("a child goes on without its parent's half");
-    if (!was_seeded) run_first_module(shard, turn.workspace);
     splitting.arrival = {};
     splitting.held = {};
     begin_to_own(turn);

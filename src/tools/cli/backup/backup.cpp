@@ -218,7 +218,7 @@ void restore(Session& session, const std::filesystem::path& folder) {
     if (field(begun, "has_parts") != true) {
         // Each in turn, since kept records, timers and mail may be of any of them.
         for (const std::string& name : manifest.modules)
-            session.change({"POST", "/v1/deploy", archive.module(name), as_octets});
+            session.change({"POST", path + "/modules", archive.module(name), as_octets});
     }
     {
         Progress progress("Restoring", shards);
