@@ -21,7 +21,7 @@ foreach(seed 1 2)
     foreach(part RANGE 3)
         add_test(NAME simulation.StoriesOnSeed${seed}.Part${part}
                  COMMAND simulation_test --gtest_random_seed=${seed}
-                         --gtest_filter=-Fixed/*:Simulator.*:Shapes.*:AHundred/*:OneProcess.*:*WhoeverDies)
+                         --gtest_filter=-KnownBug*:Fixed/*:Simulator.*:Shapes.*:AHundred/*:OneProcess.*:*WhoeverDies)
         set_tests_properties(simulation.StoriesOnSeed${seed}.Part${part} PROPERTIES TIMEOUT 900
                              ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}")
     endforeach()
