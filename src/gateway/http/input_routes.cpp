@@ -36,7 +36,15 @@ struct JsonInput {
             input.message = catalog.input_from_json(input.process, name, json);
         } catch (const OutdatedInput& refusal) {
             notes.outdated = outdated = refusal.what();
+        } catch (const UnfitInput& refusal) {
+            if (!catalog.shards_check_module()) throw;
+            // The shard gives this refusal back if it runs that module. With no number or key, nothing else can happen.
+            outdated = refusal.what();
+            input = {input.process};
+            notes = {.outdated = outdated};
+            return catalog.note_modules(notes);
         }
+        catalog.note_modules(notes);
         notes.digest = digest_of_json(name, json, input.seq == 0 ? holder_of(token) : std::string());
     }
 };
