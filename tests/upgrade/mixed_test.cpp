@@ -63,7 +63,7 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
         run({"resume", "--skip", "player/20"});
     });
     play("a split", [&] { run({"split", "--to", "6"}); });
-    play("a deploy", [&] { run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "Suit.trumps"}); });
+    play("a deploy", [&] { run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "gamblers::Suit.trumps"}); });
     play("the upgrade", [&] {
         roll(1);
         roll(3);
@@ -76,7 +76,7 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
 TEST_F(MixedCluster, ABackupOfThePreviousReleaseIsRestoredThoughADeployWouldRefuseItsModules) {
     const TempFolder backup;
     cluster.send("dealer/1", "Open", "{}");
-    run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "Suit.trumps"});
+    run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "gamblers::Suit.trumps"});
     Program previous({PREVIOUS_PROGRAM, "backup", "--to", backup.path(), "--cluster", cluster.folder().cluster_file()});
     ASSERT_THAT(previous.finish(), prints("Backed up"));
     cluster.stop_all();
