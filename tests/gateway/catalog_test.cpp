@@ -3,6 +3,7 @@
 
 #include "gateway/refusal.hpp"
 #include "schema/samples.hpp"
+#include "tandem/tandem.hpp"
 
 namespace samples {
 namespace {
