@@ -18,6 +18,10 @@ constexpr std::size_t point_digits = 8;
 constexpr std::size_t restores_digits = 3;
 constexpr std::size_t checksum_digits = 5;
 constexpr std::size_t id_digits = stamp_digits + point_digits + restores_digits + checksum_digits;
+// From protocol 8 on, its issuer comes before the checksum.
+constexpr std::size_t hash_digits = 8;
+constexpr std::size_t recoveries_digits = 4;
+constexpr std::size_t long_id_digits = id_digits + 2 * hash_digits + recoveries_digits;
 
 char* write_hex(char* at, std::uint64_t value, std::size_t digits) {
     constexpr std::string_view symbols = "0123456789abcdef";
@@ -29,6 +33,10 @@ char* write_hex(char* at, std::uint64_t value, std::size_t digits) {
 const char* read_hex(const char* at, auto& value, std::size_t digits) {
     std::from_chars(at, at + digits, value, 16);
     return at + digits;
+}
+
+Refusal silent_shard() {
+    return Refusal("a shard did not answer: send it again, to any box", Status::service_unavailable);
 }
 
 // `ask` puts the request to every shard. What some of them refuse still succeeds if `some_suffice`.
@@ -50,7 +58,7 @@ void change_everywhere(const auto& ask, OnChanged done, bool some_suffice = fals
         },
         [outcome, some_suffice, done = std::move(done)](const std::vector<ShardId>& silent) {
             if (!silent.empty()) {
-                return done(Refusal("a shard did not answer: send it again, to any box", Status::service_unavailable));
+                return done(silent_shard());
             }
             done(some_suffice && outcome->is_done_somewhere ? std::nullopt : outcome->refusal);
         });
@@ -86,21 +94,32 @@ std::string checked_consumer_name(std::string_view name) {
 }
 
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {
-    char* const start = out.reserve(id_digits);
+    char* const start = out.reserve(long_id_digits);
     char* at = write_hex(start, bookmark.position.stamp, stamp_digits);
     at = write_hex(at, bookmark.position.point, point_digits);
     at = write_hex(at, bookmark.restores, restores_digits);
+    if (const std::optional<Issuer>& issuer = bookmark.issuer) {
+        at = write_hex(at, issuer->cluster, hash_digits);
+        at = write_hex(at, issuer->birth, hash_digits);
+        at = write_hex(at, issuer->recoveries, recoveries_digits);
+    }
     write_hex(at, hash64(ByteView(start, at), hash64(consumer)), checksum_digits);
-    out.grow(id_digits);
+    out.grow(bookmark.issuer ? long_id_digits : id_digits);
 }
 
 std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view id) {
     if (id.empty()) return std::nullopt;
     Bookmark bookmark;
-    if (id.size() == id_digits) {
+    if (id.size() >= id_digits) {
         const char* at = read_hex(id.data(), bookmark.position.stamp, stamp_digits);
         at = read_hex(at, bookmark.position.point, point_digits);
-        read_hex(at, bookmark.restores, restores_digits);
+        at = read_hex(at, bookmark.restores, restores_digits);
+        if (id.size() == long_id_digits) {
+            Issuer& issuer = bookmark.issuer.emplace();
+            at = read_hex(at, issuer.cluster, hash_digits);
+            at = read_hex(at, issuer.birth, hash_digits);
+            read_hex(at, issuer.recoveries, recoveries_digits);
+        }
     }
     Buffer expected;
     append_id(consumer, bookmark, expected);
@@ -108,8 +127,8 @@ std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view 
     return bookmark;
 }
 
-StreamPosition position_of(std::string_view consumer, std::string_view id) {
-    if (const std::optional<Bookmark> bookmark = bookmark_of(consumer, id)) return bookmark->position;
+Bookmark required_bookmark(std::string_view consumer, std::string_view id) {
+    if (const std::optional<Bookmark> bookmark = bookmark_of(consumer, id)) return *bookmark;
     throw Refusal("id: expected that of an event of this consumer's stream");
 }
 
@@ -143,9 +162,34 @@ void put_consumer(Services& services, ConsumerSpec spec, const IsWanted& is_want
     command_everywhere(services, request::PutConsumer{spec}, spec.name, is_wanted, std::move(done));
 }
 
-void acknowledge(Services& services, const Token& token, std::string_view consumer, StreamPosition through,
+void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
                  OnChanged done) {
-    ask_everywhere(services.calls(), request::Acknowledge{consumer, token.prefix, through}, std::move(done));
+    Calls& calls = services.calls();
+    const auto ask_all = [&calls, name = std::string(consumer), reach = token.prefix, through, done] {
+        ask_everywhere(calls, request::Acknowledge{name, reach, through.position}, done);
+    };
+    if (!through.issuer || services.map().protocol < protocol_of_true_answers) return ask_all();
+    const auto judge = [&services, issuer = *through.issuer, through, done, ask_all](const answer::Any& answer) {
+        const auto* const found = std::get_if<answer::Followed>(&answer);
+        if (found == nullptr) return done(no_such_consumer());
+        const Issuer own = issuer_of(services.map(), found->birth);
+        const answer::Backlog& page = found->page;
+        const ConsumerHistory here{page.latest / stamps_per_restore, own, found->restored_birth, page.restored_from,
+                                   page.latest};
+        if (standing_of(through, here).is_position_good) return ask_all();
+        // The records of an earlier consumer of that name have gone with it.
+        if (issuer.cluster == own.cluster && issuer.birth != own.birth) return done(std::nullopt);
+        done(Refusal("that id is not part of this cluster's history", Status::conflict));
+    };
+    ask_shards(
+        calls, {0}, request::FollowBacklog{{consumer, token.prefix}},
+        // If shard 0 splits meanwhile, its child is asked too.
+        [judge](ShardId shard, const answer::Any& answer) {
+            if (shard == 0) judge(answer);
+        },
+        [done = std::move(done)](const std::vector<ShardId>& silent) {
+            if (std::ranges::count(silent, 0) != 0) done(silent_shard());
+        });
 }
 
 void delete_consumer(Services& services, const Token& token, std::string_view consumer, const IsWanted& is_wanted,
@@ -164,6 +208,12 @@ std::shared_ptr<BacklogReader> start_reader(Services& services, const Token& tok
     auto reader = std::make_shared<BacklogReader>(services.calls(), sink, std::move(consumer), token.prefix, after);
     services.dispatcher.add(reader);
     return reader;
+}
+
+Refusal explain_end(BacklogSink::End end) {
+    if (end == BacklogSink::End::no_consumer) return no_such_consumer();
+    return Refusal("this stream fell behind, and records that another reader has acknowledged are gone",
+                   Status::conflict);
 }
 
 Refusal no_such_consumer() {

@@ -14,7 +14,7 @@ std::string checked_consumer_name(std::string_view name);
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out);
 // Empty if the id is.
 std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view id);
-StreamPosition position_of(std::string_view consumer, std::string_view id);
+Bookmark required_bookmark(std::string_view consumer, std::string_view id);
 
 // Is given nothing if the request succeeded. The status is 503 if the outcome is unknown.
 using OnChanged = std::function<void(const std::optional<Refusal>&)>;
@@ -22,7 +22,7 @@ using OnChanged = std::function<void(const std::optional<Refusal>&)>;
 // A prefix or a type that the running module lacks is taken for a mistake, since it would match nothing.
 void check_filter(const Services& services, const Token& token, const ConsumerSpec& spec);
 void put_consumer(Services& services, ConsumerSpec spec, const IsWanted& is_wanted, OnChanged done);
-void acknowledge(Services& services, const Token& token, std::string_view consumer, StreamPosition through,
+void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
                  OnChanged done);
 void delete_consumer(Services& services, const Token& token, std::string_view consumer, const IsWanted& is_wanted,
                      OnChanged done);
@@ -38,5 +38,6 @@ inline bool can_describe(const Services& services, const KeptRecord& record) {
 }
 
 Refusal no_such_consumer();
+Refusal explain_end(BacklogSink::End end);
 
 }  // namespace tandem::gateway

@@ -89,6 +89,13 @@ struct DeleteConsumer {
     ByteView reach;
 };
 
+// In place of ReadBacklog from `protocol_of_true_answers` on. Answered by Followed, or NotFound as above. The shard
+// keeps records for the stream until it has delivered them, even if another reader acknowledges them.
+struct FollowBacklog {
+    ReadBacklog read;
+    std::optional<std::uint64_t> stream;  // Differs among those of one gateway. Empty to ask for no records.
+};
+
 // Answered by Backlogs, without those of transient consumers.
 struct ListConsumers {};
 
@@ -101,6 +108,13 @@ struct Backlog {
     std::optional<StreamPosition> stop;  // The last of them, if more follow.
     Stamp latest = 0;                    // Every record that the shard keeps from now on has a higher one.
     Stamp restored_from = 0;             // As in runtime::Consumer.
+};
+
+struct Followed {
+    Backlog page;
+    StreamPosition from;  // The records up to here are no longer kept for the stream.
+    Stamp birth = 0;      // These two are as in runtime::ConsumerLife.
+    Stamp restored_birth = 0;
 };
 
 struct Backlogs {

@@ -82,8 +82,14 @@ struct Clock {
     WallTime now;
 };
 
-using Any =
-    std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock>;
+// From `protocol_of_true_answers` on, it follows shard 0's Consumer.
+struct ConsumerBirth {
+    ByteView consumer;
+    Stamp birth = 0;
+};
+
+using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
+                         ConsumerBirth>;
 
 }  // namespace item
 

@@ -19,6 +19,10 @@ Era era_after_restore(Era backed_up, WallTime now) {
     return era_after(backed_up - backed_up % one_restore + one_restore, now);
 }
 
+std::uint64_t restores_behind(Era era) {
+    return era / one_restore;
+}
+
 std::optional<RecordNumber> find_fork(std::span<const EraStart> starts, RecordNumber latest, RecordNumber after,
                                       Era era) {
     if (era == 0) return std::nullopt;

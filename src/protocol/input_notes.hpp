@@ -49,7 +49,7 @@ struct Outdated {
 // The gateway sent it before an earlier input of this producer to this process was answered.
 struct Follows {};
 
-// The next two are from `protocol_of_true_answers` on.
+// The rest are from `protocol_of_true_answers` on.
 
 // The gateway made the message by this module's defaults and enumerators. A shard that runs another answers Modules,
 // unless the input is a repeat or has an Alternative for that module.
@@ -64,7 +64,20 @@ struct Alternative {
     ByteView problem;  // Empty unless that module refuses it.
 };
 
-using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative>;
+// A line of a batch. Unless it is a repeat, it is answered Busy while the line before it has no outcome.
+struct InBatch {
+    std::uint64_t batch = 0;  // Differs among those of one gateway.
+    std::uint64_t line = 0;   // From 1.
+    std::uint64_t after = 0;  // The latest earlier line to that process whose outcome the gateway lacks, if any.
+    bool is_resent = false;
+};
+
+// The digest that 0.5.0 gave this input, if that differs. A repeat may match either.
+struct FormerDigest {
+    InputDigest digest = 0;
+};
+
+using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest>;
 
 }  // namespace input_note
 
@@ -80,6 +93,8 @@ struct InputNotes {
     bool follows = false;
     std::optional<ModuleHash> read_by;  // Zero if the gateway knows of no code.
     input_note::Alternative alternative;
+    input_note::InBatch in_batch;
+    InputDigest former_digest = 0;
 
     void put(Buffer& out) const {
         const auto put_if = [&](bool present, const auto& note) {
@@ -91,6 +106,8 @@ struct InputNotes {
         put_if(!outdated.empty(), input_note::Outdated{outdated});
         put_if(read_by.has_value(), input_note::ReadBy{read_by.value_or(ModuleHash{})});
         put_if(alternative.module != ModuleHash{}, alternative);
+        put_if(in_batch.line != 0, in_batch);
+        put_if(former_digest != 0, input_note::FormerDigest{former_digest});
         put_if(follows, input_note::Follows{});
     }
 
@@ -102,6 +119,8 @@ struct InputNotes {
                                     [&](const input_note::Outdated& note) { outdated = note.problem; },
                                     [&](const input_note::ReadBy& note) { read_by = note.module; },
                                     [&](const input_note::Alternative& note) { alternative = note; },
+                                    [&](const input_note::InBatch& note) { in_batch = note; },
+                                    [&](const input_note::FormerDigest& note) { former_digest = note.digest; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

@@ -182,11 +182,11 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
-using Any =
-    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
-                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
-                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable>;
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
+                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
+                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
+                         NextTable, AdoptTable, FollowBacklog>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -353,7 +353,7 @@ struct Erased {
 
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable>;
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -125,6 +125,25 @@ TEST_F(CallsTest, NoInputIsCalledUnappliedWhileAnotherCopyOfItMayRun) {
     }
 }
 
+TEST_F(CallsTest, ALineOfABatchNamesTheOpenLineBeforeItAndIsGivenUpWithIt) {
+    outcomes->make_batch();
+    for (const std::uint64_t line : {1U, 2U, 3U}) {
+        const request::Input input{"meter/1", ProducerId{line}, 1, "body"};
+        ASSERT_TRUE(rig.dispatcher.calls().send_input(input, outcomes, line));
+    }
+    std::vector<SentRequest> lines = rig.sent();
+    EXPECT_EQ(lines.at(1).notes.in_batch.after, 1);
+    rig.answer(lines[0].id, answer::Saved{});
+    rig.fail_over();
+    lines = rig.sent();
+    EXPECT_EQ(lines.at(0).notes.in_batch.after, 0);
+    EXPECT_TRUE(lines[0].notes.in_batch.is_resent);
+    EXPECT_EQ(lines.at(1).notes.in_batch.after, 2);
+    rig.answer(lines[0].id, answer::NotFound{});
+    rig.answer(lines[1].id, answer::Busy{});
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 saved", "2 unknown", "3 unknown"));
+}
+
 TEST_F(CallsTest, HeldAcknowledgementsAreWaitedForDuringRepair) {
     rig.fail_over(false);
     send_through(1);

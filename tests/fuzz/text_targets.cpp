@@ -88,8 +88,8 @@ bool etcd_url(ByteView input) try { return !parse_etcd_url(input).host.empty(); 
 // The input is a body and an Idempotency-Key. White space around a body does not make it another input.
 bool input_identity(ByteView input) try {
     TANDEM_CHECK(!gateway::unquoted_key(input).empty());
-    const InputDigest digest = gateway::digest_of_json("Add", input);
-    TANDEM_CHECK(digest != 0 && digest == gateway::digest_of_json("Add", std::string(input) + " \n"));
+    const InputDigest digest = gateway::digests_of_json("Add", input).by_value;
+    TANDEM_CHECK(digest != 0 && digest == gateway::digests_of_json("Add", std::string(input) + " \n").by_value);
     return true;
 } catch (const gateway::Refusal&) {
     return false;

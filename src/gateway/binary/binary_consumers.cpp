@@ -26,7 +26,7 @@ void BinaryConsumers::take(const Token& token, const from_client::PutConsumer& f
 void BinaryConsumers::take(const Token& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet) {
     require_role(token, TokenRole::send);
     const std::string consumer = checked_consumer_name(frame.consumer);
-    const StreamPosition through = position_of(consumer, frame.through);
+    const Bookmark through = required_bookmark(consumer, frame.through);
     acknowledge(services_, token, consumer, through, answering(frame.id, std::move(outlet)));
 }
 
@@ -58,8 +58,8 @@ bool BinaryConsumers::Stream::take(const KeptRecord& record, Bookmark bookmark) 
     return true;
 }
 
-void BinaryConsumers::Stream::on_gone() {
-    owner_.outlet_.refuse(call_, no_such_consumer());
+void BinaryConsumers::Stream::on_end(End end) {
+    owner_.outlet_.refuse(call_, explain_end(end));
     owner_.stop(CallId{call_});  // This destroys the stream.
 }
 

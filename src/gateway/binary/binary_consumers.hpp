@@ -48,7 +48,7 @@ private:
     private:
         void on_open(Bookmark from, bool is_reset) override;
         bool take(const KeptRecord& record, Bookmark bookmark) override;
-        void on_gone() override;
+        void on_end(End end) override;
         ByteView id_of(Bookmark bookmark);
 
         BinaryConsumers& owner_;

@@ -12,6 +12,7 @@ public:
     static constexpr unsigned bits = 3;
 
     void add() {
+        are_several_ = are_several_ || latest_ != 0;
         latest_ = (latest_ + 1U) & mask;
         has_lost_track_ = has_lost_track_ || (open_ & bit_of(latest_)) != 0;
         open_ |= bit_of(latest_);
@@ -20,6 +21,7 @@ public:
     void close(std::uint64_t id) { open_ &= static_cast<std::uint8_t>(~bit_of(id)); }
 
     [[nodiscard]] std::uint8_t latest() const { return latest_; }
+    [[nodiscard]] bool are_several() const { return are_several_; }
     [[nodiscard]] bool is_latest(std::uint64_t id) const { return (id & mask) == latest_; }
     [[nodiscard]] bool has_open() const { return open_ != 0 || has_lost_track_; }
     [[nodiscard]] bool has_open_besides(std::uint64_t id) const {
@@ -32,6 +34,7 @@ private:
 
     std::uint8_t latest_ = 0;
     std::uint8_t open_ = 0;
+    bool are_several_ = false;
     bool has_lost_track_ = false;  // Two open copies have had one number.
 };
 

@@ -26,10 +26,12 @@ BacklogReader::BacklogReader(Calls& calls, BacklogSink& sink, std::string consum
       consumer_(std::move(consumer)),
       reach_(std::move(reach)),
       after_(after),
+      stream_(calls.unique_number()),
       delivered_(after.value_or(Bookmark{}).position) {}
 
 void BacklogReader::advance() {
     if (is_stopped()) return;
+    reopen_after_recovery();
     if (sources_.size() != calls_.shard_count()) start_afresh();
     if (!is_open_ && std::ranges::all_of(sources_, [](const Source& each) { return each.through.has_value(); })) open();
     if (is_open_) deliver();
@@ -49,22 +51,33 @@ void BacklogReader::tick() {
 // From its position, which is as good for the halves of a shard as it was for the whole.
 void BacklogReader::start_afresh() {
     sources_ = std::vector<Source>(calls_.shard_count());
+    starts_.resize(sources_.size());
     asked_ = 0;
     ++round_;
 }
 
 void BacklogReader::open() {
     is_open_ = true;
-    // No shard of this history can be behind a position that it has given out.
-    const bool is_ahead = delivered_.stamp > least_latest_;
-    const std::uint64_t restores = latest_ / stamps_per_restore;
-    const bool has_forked = after_ && after_->restores != restores &&
-                            (after_->restores + 1 != restores || delivered_.stamp > restored_from_);
-    if (is_ahead) {
+    const ConsumerHistory here{latest_ / stamps_per_restore, issuer_, restored_birth_, restored_from_, least_latest_};
+    const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
+    if (!standing.is_position_good) {
         delivered_ = {};
         start_afresh();
     }
-    sink_->on_open(bookmark_at(delivered_), is_ahead || has_forked);
+    sink_->on_open(bookmark_at(delivered_), standing.has_seen_other_history);
+}
+
+// The reader is then told just what it would be if it connected again.
+void BacklogReader::reopen_after_recovery() {
+    if (!issuer_ || std::exchange(map_, calls_.map()) == calls_.map()) return;
+    if (issuer_of(*map_, 0).recoveries == issuer_->recoveries) return;
+    if (std::exchange(is_open_, false)) after_ = bookmark_at(delivered_);
+    issuer_.reset();
+    starts_.clear();
+    stream_ = calls_.unique_number();
+    latest_ = 0;
+    least_latest_ = ~Stamp{0};
+    start_afresh();
 }
 
 bool BacklogReader::in_touch() const {
@@ -108,8 +121,12 @@ void BacklogReader::ask(bool all) {
         source.is_asked = true;
         ++asked_;
         const StreamPosition after = std::max(delivered_, source.through.value_or(delivered_));
-        calls_.call(shard, request::ReadBacklog{consumer_, reach_, after, delivered_, latest_, page_bytes},
-                    shared_from_this(), round_ << 32U | shard);
+        // Until it is open, its position may be one of another history.
+        const request::ReadBacklog read{consumer_, reach_,    after, is_open_ ? delivered_ : StreamPosition{},
+                                        latest_,   page_bytes};
+        const bool follows = calls_.speaks(protocol_of_true_answers);
+        calls_.call(shard, follows ? request::Any(request::FollowBacklog{read, stream_}) : read, shared_from_this(),
+                    round_ << 32U | shard);
     }
 }
 
@@ -122,11 +139,30 @@ BacklogReader::Source* BacklogReader::answered_source(std::uint64_t tag) {
     return &source;
 }
 
+std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer::Followed& followed) {
+    const Start start = starts_[shard].value_or(Start{followed.birth, followed.from});
+    starts_[shard] = start;
+    if (followed.birth != start.birth) return BacklogSink::End::no_consumer;
+    const StreamPosition had = std::max({start.from, delivered_, sources_[shard].through.value_or(delivered_)});
+    if (followed.from > had) return BacklogSink::End::left_behind;
+    if (shard == 0 && !issuer_) {
+        map_ = calls_.map();
+        issuer_ = issuer_of(*map_, followed.birth);
+        restored_birth_ = followed.restored_birth;
+    }
+    return std::nullopt;
+}
+
 void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     Source* const source = answered_source(tag);
     if (source == nullptr) return;
-    const auto* const page = std::get_if<answer::Backlog>(&answer);
-    if (page == nullptr) return std::exchange(sink_, nullptr)->on_gone();
+    const auto* page = std::get_if<answer::Backlog>(&answer);
+    if (const auto* const followed = std::get_if<answer::Followed>(&answer)) {
+        if (const auto end = check(static_cast<ShardId>(tag), *followed))
+            return std::exchange(sink_, nullptr)->on_end(*end);
+        page = &followed->page;
+    }
+    if (page == nullptr) return std::exchange(sink_, nullptr)->on_end(BacklogSink::End::no_consumer);
     source->records.append(page->records);
     const StreamPosition through = page->stop.value_or(StreamPosition::last_at(page->latest));
     source->through = std::max(through, source->through.value_or(through));

@@ -3,26 +3,26 @@
 // keep.
 #pragma once
 
+#include "gateway/dispatch/bookmark.hpp"
 #include "gateway/dispatch/calls.hpp"
 
 namespace tandem {
-
-// Where a reader is, and in which history it got there.
-struct Bookmark {
-    StreamPosition position;
-    std::uint64_t restores = 0;
-};
 
 class BacklogSink {
 public:
     virtual ~BacklogSink() = default;
 
     // Every shard has the consumer. `is_reset` if the reader may have seen records that are not part of this history.
+    // A recovery opens the stream again.
     virtual void on_open(Bookmark from, bool is_reset) = 0;
     // False if it cannot take the record now. That is offered again after `BacklogReader::advance`, or a tick.
     virtual bool take(const KeptRecord& record, Bookmark bookmark) = 0;
-    // A shard has no such consumer. Nothing follows.
-    virtual void on_gone() = 0;
+    // Nothing follows.
+    enum class End : std::uint8_t {
+        no_consumer,
+        left_behind,  // Another reader has acknowledged records that this one lacks, and they could not be kept.
+    };
+    virtual void on_end(End end) = 0;
 };
 
 class BacklogReader final : public Caller, public std::enable_shared_from_this<BacklogReader> {
@@ -54,10 +54,12 @@ private:
     void start_afresh();
     Source* answered_source(std::uint64_t tag);
     void open();
+    void reopen_after_recovery();
+    [[nodiscard]] std::optional<BacklogSink::End> check(ShardId shard, const answer::Followed& followed);
     void deliver();
     void ask(bool all);
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
-        return {position, latest_ / stamps_per_restore};
+        return {position, latest_ / stamps_per_restore, issuer_};
     }
 
     Calls& calls_;
@@ -65,6 +67,16 @@ private:
     std::string consumer_;
     std::string reach_;
     std::optional<Bookmark> after_;
+    std::uint64_t stream_;
+    MapPtr map_;  // As it was when `issuer_` was last checked.
+    std::optional<Issuer> issuer_;
+    Stamp restored_birth_ = 0;
+    // What each shard first said. A consumer that is made again has another birth.
+    struct Start {
+        Stamp birth = 0;
+        StreamPosition from;
+    };
+    std::vector<std::optional<Start>> starts_;
     StreamPosition delivered_;
     Stamp latest_ = 0;  // The highest that any shard has told. The next two are the lowest.
     Stamp least_latest_ = ~Stamp{0};

@@ -85,16 +85,22 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
         caller->on_answer(tag, caller->setbacks_->reuses.at(series).answer);
         return true;
     }
-    if (!admits(shards_[shard], *caller, series, input.seq)) return false;
+    if (!admits(shards_[shard], *caller, series, input.seq)) {
+        if (caller->batch_) caller->batch_->add(slots_.spare_number(), input.process);
+        return false;
+    }
     payload_.clear();
     wire::put_frame<request::Any>(payload_, input);
     notes.follows = input.seq != 0;
+    if (notes.former_digest != 0 && !speaks(protocol_of_true_answers))
+        notes.digest = std::exchange(notes.former_digest, 0);
     notes.put(payload_);
     const bool has_room_in_window = shards_[shard].room_in_window() > 0;
     const Slot slot = enqueue(shard, std::move(caller), tag);
     Call& call = slots_[slot];
     call.series = series;
     call.seq = input.seq;
+    if (call.caller->batch_) call.caller->batch_->add(call.number, input.process);
     join_series(slot);
     if (shards_[shard].awaits_link || !has_room_on_link(shards_[shard], call)) {
         await_link(slot);
@@ -208,6 +214,7 @@ void Calls::transmit(Call& call) {
     const RequestId id = call.number << attempt_bits | (call.series != 0 ? call.attempts.latest() : 0U);
     ByteView payload(call.payload.data(), call.payload.size());
     if (call.seq != 0 && call.in_series.earlier == no_slot && reuse_before(call) == nullptr) payload.remove_suffix(1);
+    payload = with_place_in_batch(call, payload);
     const bool is_input = wire::Reader(payload).varint() == wire::tag_of<request::Any, request::Input>;
     wire::put_frame<from_gateway::Any>(
         outbox_, from_gateway::Request{call.shard, id, payload, is_input, layout_.edition_of(call.shard)});
@@ -226,6 +233,7 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     queue.answered = now_;
     if (slot == queue.oldest) queue.advanced_at = now_;
     if (!std::holds_alternative<answer::Saved>(answer) && absorbs(slot, id, answer)) return true;
+    settle_line(call, answer);
     if (queue.window < open_window) ++queue.window;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
@@ -281,6 +289,11 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     call.attempts.close(id);
     if (!call.attempts.is_latest(id)) return true;
     const auto* gap = std::get_if<answer::Gap>(&answer);
+    if (is_busy && follows_line_given_up(call)) {
+        const std::uint64_t tag = call.tag;
+        release(slot)->on_failure(tag, Failure::unknown);
+        return true;
+    }
     if (call.deferred && (is_busy || gap != nullptr)) return true;
     if (is_busy) {
         shards_[call.shard].turned_away = true;
@@ -305,6 +318,7 @@ const answer::Reused* Calls::reuse_before(const Call& call) {
 void Calls::end_unapplied(Slot slot, RequestId id, const answer::Any& refusal) {
     const std::uint64_t tag = slots_[slot].tag;
     const bool is_certain = !slots_[slot].attempts.has_open_besides(id);
+    if (is_certain) settle_line(slots_[slot], refusal);
     const std::shared_ptr<Caller> caller = release(slot);
     is_certain ? caller->on_answer(tag, refusal) : caller->on_failure(tag, Failure::unknown);
 }

@@ -11,6 +11,7 @@
 
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/attempts.hpp"
+#include "gateway/dispatch/batch_order.hpp"
 #include "gateway/dispatch/call_table.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
@@ -42,6 +43,8 @@ public:
     [[nodiscard]] virtual bool is_full() const { return false; }
     // Otherwise it is told at once, with a Notice, that the handler has deferred its reply.
     [[nodiscard]] virtual bool waits_for_reply(std::uint64_t /*tag*/) const { return true; }
+    // Before its first input. Those to one process are then taken in order, whatever their producers and numbers.
+    void make_batch() { batch_ = std::make_unique<BatchOrder>(); }
 
 private:
     friend class Calls;
@@ -61,6 +64,7 @@ private:
     Setbacks& setbacks() { return *(setbacks_ ? setbacks_ : setbacks_ = std::make_unique<Setbacks>()); }
 
     std::unique_ptr<Setbacks> setbacks_;
+    std::unique_ptr<BatchOrder> batch_;
 };
 
 // In words for the client.
@@ -86,6 +90,10 @@ public:
     // Answers meant for an earlier run can still arrive, so `first_id` must be random.
     Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits = {});
 
+    [[nodiscard]] const MapPtr& map() const { return map_; }  // Null until the first.
+    [[nodiscard]] bool speaks(Protocol protocol) const { return map_ && map_->protocol >= protocol; }
+    // No call has it, and no earlier run of the gateway is likely to have had it.
+    std::uint64_t unique_number() { return slots_.spare_number(); }
     [[nodiscard]] const Layout& layout() const { return layout_; }
     [[nodiscard]] ShardId shard_of(ByteView process) const { return layout_.shard_of(process); }
     [[nodiscard]] std::uint32_t shard_count() const { return layout_.size(); }
@@ -212,6 +220,9 @@ private:
     void set_on_link(Call& call, bool is_on_link);
     [[nodiscard]] bool admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
     [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
+    [[nodiscard]] bool follows_line_given_up(const Call& call);
+    static void settle_line(const Call& call, const answer::Any& answer);
+    ByteView with_place_in_batch(const Call& call, ByteView payload);
     void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     // False unless the reply is deferred. The call has then ended.

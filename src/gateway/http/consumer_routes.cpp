@@ -65,7 +65,8 @@ void post_acknowledgement(Exchange& exchange) {
     std::string id;
     read_json_fields(exchange.body, {{"id", &id}});
     const std::string name = name_in(exchange);
-    acknowledge(exchange.services, exchange.token, name, position_of(name, id), replying(exchange, "acknowledged"));
+    acknowledge(exchange.services, exchange.token, name, required_bookmark(name, id),
+                replying(exchange, "acknowledged"));
 }
 
 void remove_consumer(Exchange& exchange) {

@@ -10,7 +10,7 @@
 namespace tandem::gateway {
 namespace {
 
-class ConsumerStream : public EventStream, private BacklogSink {
+class ConsumerStream : public EventStream, protected BacklogSink {
 public:
     ConsumerStream(Takeover takeover, const Exchange& exchange, Duration keepalive, std::string consumer,
                    std::optional<Bookmark> after)
@@ -34,7 +34,7 @@ protected:
         out.append("\n");
     }
 
-    void on_gone() override { refuse(no_such_consumer()); }
+    void on_end(End why) override { refuse(explain_end(why)); }
 
 private:
     bool is_in_touch() override { return reader_ && !lacks_module_ && reader_->in_touch(); }
@@ -104,7 +104,7 @@ private:
     }
 
     void append_id_line(Bookmark /*bookmark*/) override {}
-    void on_gone() override { end("the reader has fallen too far behind"); }
+    void on_end(End /*why*/) override { end("the reader has fallen too far behind"); }
 
     ConsumerSpec spec_;
     bool is_put_ = false;

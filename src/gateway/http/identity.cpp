@@ -1,5 +1,7 @@
 #include "gateway/http/identity.hpp"
 
+#include <algorithm>
+#include <charconv>
 #include <iomanip>
 #include <sstream>
 
@@ -21,21 +23,58 @@ std::string_view without_idle_zeros(std::string_view number) {
     return number.ends_with('.') ? number.substr(0, number.size() - 1) : number;
 }
 
+// Writes 1.5e3 as 1500, and 1e-2 as 0.01. One that no field could tell from zero or infinity stays as it is.
+std::string without_exponent(std::string_view number) {
+    constexpr int largest_exponent = 400;
+    const std::size_t mark = number.find_first_of("eE");
+    std::string_view written = number.substr(mark + 1);
+    if (written.starts_with('+')) written.remove_prefix(1);
+    int exponent = largest_exponent + 1;
+    std::from_chars(written.data(), written.data() + written.size(), exponent);
+    if (exponent > largest_exponent || exponent < -largest_exponent) return std::string(number);
+
+    const std::size_t sign = number.starts_with('-') ? 1 : 0;
+    std::string digits(number.substr(sign, mark - sign));
+    const auto point = static_cast<std::ptrdiff_t>(std::min(digits.find('.'), digits.size())) + exponent;
+    std::erase(digits, '.');
+    const std::ptrdiff_t zeros_before = std::max<std::ptrdiff_t>(1 - point, 0);
+    const auto whole_digits = static_cast<std::size_t>(point + zeros_before);
+    digits.insert(0, static_cast<std::size_t>(zeros_before), '0');
+    digits.resize(std::max(digits.size(), whole_digits), '0');
+    digits.insert(whole_digits, 1, '.');
+    digits.erase(0, std::min(digits.find_first_not_of('0'), whole_digits - 1));
+    return std::string(number.substr(0, sign)).append(without_idle_zeros(digits));
+}
+
+struct Spelling {
+    bool is_normalized = true;
+    bool has_changed = false;
+
+    std::uint64_t hash(std::string_view number, std::uint64_t place) {
+        number = without_idle_zeros(number);
+        const bool has_exponent = number.find_first_of("eE") != std::string_view::npos;
+        if (!is_normalized || !(has_exponent || number == "-0")) return hash64(number, place);
+        has_changed = true;
+        const std::string plain = has_exponent ? without_exponent(number) : std::string(number);
+        return hash64(plain == "-0" ? "0" : plain, place);
+    }
+};
+
 // `place` is a hash of the way to the value, so a sum over members ignores their order and nothing else.
-std::uint64_t hash_value(JsonReader& reader, std::uint64_t place) {
+std::uint64_t hash_value(JsonReader& reader, Spelling& spelling, std::uint64_t place) {
     const JsonKind kind = reader.peek();
     std::uint64_t sum = 0;
     switch (kind) {
         case JsonKind::object:
-            reader.object([&](std::string_view key) { sum += hash_value(reader, hash64(key, place)); });
+            reader.object([&](std::string_view key) { sum += hash_value(reader, spelling, hash64(key, place)); });
             return hash64("{}", place + sum);
         case JsonKind::array:
-            reader.array([&] { sum = hash_value(reader, place + sum); });
+            reader.array([&] { sum = hash_value(reader, spelling, place + sum); });
             return hash64("[]", place + sum);
         case JsonKind::string:
             return hash64(reader.string(), ~place);
         case JsonKind::number:
-            return hash64(without_idle_zeros(reader.number()), place);
+            return spelling.hash(reader.number(), place);
         default:
             return hash64(reader.skip(), place);
     }
@@ -43,10 +82,16 @@ std::uint64_t hash_value(JsonReader& reader, std::uint64_t place) {
 
 }  // namespace
 
-InputDigest digest_of_json(std::string_view message_name, std::string_view json, std::string_view sender) try {
-    JsonReader reader(json);
-    if (reader.at_end()) reader = JsonReader("{}");
-    return digest_from(hash_value(reader, hash64(message_name, hash64(sender))));
+JsonDigests digests_of_json(std::string_view message_name, std::string_view json, std::string_view sender) try {
+    Spelling spelling;
+    const auto digest = [&] {
+        JsonReader reader(json);
+        if (reader.at_end()) reader = JsonReader("{}");
+        return digest_from(hash_value(reader, spelling, hash64(message_name, hash64(sender))));
+    };
+    const InputDigest by_value = digest();
+    spelling.is_normalized = false;
+    return {by_value, spelling.has_changed ? digest() : by_value};
 } catch (const schema::JsonError& error) {
     throw Refusal(error.what());
 }

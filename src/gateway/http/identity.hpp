@@ -9,7 +9,11 @@ namespace tandem::gateway {
 
 // Of a message's name and its JSON value, whatever the spacing, escapes and order of members, and whatever the module.
 // `sender` is mixed in if it is not empty. Throws a Refusal unless the text is JSON, or blank.
-InputDigest digest_of_json(std::string_view message_name, std::string_view json, std::string_view sender = {});
+struct JsonDigests {
+    InputDigest by_value = 0;
+    InputDigest former = 0;  // As before protocol 8. It differs only if a number has an exponent, or is minus zero.
+};
+JsonDigests digests_of_json(std::string_view message_name, std::string_view json, std::string_view sender = {});
 
 // The header Idempotency-Key is a string of RFC 8941, but is often written without the quotes. Throws a Refusal if it
 // is empty.

@@ -45,7 +45,9 @@ struct JsonInput {
             return catalog.note_modules(notes);
         }
         catalog.note_modules(notes);
-        notes.digest = digest_of_json(name, json, input.seq == 0 ? holder_of(token) : std::string());
+        const JsonDigests digests = digests_of_json(name, json, input.seq == 0 ? holder_of(token) : std::string());
+        notes.digest = digests.by_value;
+        if (digests.former != digests.by_value) notes.former_digest = digests.former;
     }
 };
 
@@ -118,7 +120,9 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
 class Batch final : public Caller {
 public:
     Batch(const Catalog& catalog, Reply reply, std::size_t lines)
-        : catalog_(catalog), reply_(std::move(reply)), spans_(lines), missing_(lines) {}
+        : catalog_(catalog), reply_(std::move(reply)), spans_(lines), missing_(lines) {
+        make_batch();
+    }
 
     void on_answer(std::uint64_t line, const answer::Any& answer) override {
         const std::size_t start = text_.size();

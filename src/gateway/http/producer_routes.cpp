@@ -18,11 +18,13 @@ std::string name_by_hash(ProducerId producer) {
     return fmt::format("~{:0{}x}", static_cast<std::uint64_t>(producer), hash_digits);
 }
 
-ProducerId producer_in_path(const Exchange& exchange) {
+// What looks like a hash may also be a name that a client chose, so it stands for both.
+std::vector<ProducerId> producers_in_path(const Exchange& exchange) {
     const std::string& name = exchange.target.segments().at(2);
     std::uint64_t hash = 0;
     if (name.size() == 1 + hash_digits) std::from_chars(name.data() + 1, name.data() + name.size(), hash, 16);
-    return name == name_by_hash(ProducerId{hash}) ? ProducerId{hash} : producer_id(name);
+    if (name != name_by_hash(ProducerId{hash})) return {producer_id(name)};
+    return {producer_id(name), ProducerId{hash}};
 }
 
 // Counts among the gateway's listings for as long as it lives.
@@ -46,32 +48,39 @@ void reply_that_a_shard_is_silent(const Reply& reply) {
     reply.problem(Status::service_unavailable, "a shard did not answer, so the list would be incomplete: ask again");
 }
 
-// Pages through every shard. The tag of a call is its shard.
+// Pages through every shard. The tag of a call is its shard, and above that its producer's place.
 class NumbersListing final : public Caller, public std::enable_shared_from_this<NumbersListing> {
 public:
     NumbersListing(const Exchange& exchange, std::string prefix)
         : turn_(exchange.services),
           calls_(exchange.services.calls()),
           reply_(exchange.reply),
-          producer_(producer_in_path(exchange)),
+          producers_(producers_in_path(exchange)),
           prefix_(std::move(prefix)) {}
 
-    void ask(ShardId shard, ByteView after) {
-        ++waiting_;
-        calls_.call(shard, request::FindNumbers{prefix_, true, producer_, after}, shared_from_this(), shard);
+    void start() {
+        for (std::uint64_t place = 0; place < producers_.size(); ++place) {
+            for (const ShardId shard : every_shard(calls_)) ask(place << 32U | shard, {});
+        }
     }
 
-    void on_answer(std::uint64_t shard, const answer::Any& answer) override {
+    void ask(std::uint64_t tag, ByteView after) {
+        ++waiting_;
+        calls_.call(static_cast<ShardId>(tag), request::FindNumbers{prefix_, true, producers_[tag >> 32U], after},
+                    shared_from_this(), tag);
+    }
+
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override {
         const auto* page = std::get_if<answer::Numbers>(&answer);
-        if (page == nullptr) return on_failure(shard, Failure::unknown);
+        if (page == nullptr) return on_failure(tag, Failure::unknown);
         for (const auto& [process, next] : page->numbers) {
             lines_.append(fmt::format("{{\"process\":{},\"next\":{}}}\n", json_string(process), next));
         }
-        if (page->more) ask(static_cast<ShardId>(shard), page->numbers.back().process);
+        if (page->more) ask(tag, page->numbers.back().process);
         count_one();
     }
 
-    void on_failure(std::uint64_t /*shard*/, Failure /*failure*/) override {
+    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override {
         is_whole_ = false;
         count_one();
     }
@@ -86,7 +95,7 @@ private:
     ListingTurn turn_;
     Calls& calls_;
     Reply reply_;
-    ProducerId producer_;
+    std::vector<ProducerId> producers_;
     std::string prefix_;
     Buffer lines_;
     std::size_t waiting_ = 0;
@@ -129,6 +138,31 @@ private:
     bool more_ = false;
 };
 
+// Of the first of the producers that the process knows.
+void find_next_number(Calls& calls, const Reply& reply, const std::string& process, std::vector<ProducerId> producers) {
+    const request::FindNumbers request{process, false, producers.front()};
+    producers.erase(producers.begin());
+    const auto on_answer = [&calls, reply, process, producers](const answer::Any& answer) {
+        const auto* found = std::get_if<answer::Numbers>(&answer);
+        if (found == nullptr) return reply.failure(Failure::unknown);
+        if (found->numbers.empty() && !producers.empty()) return find_next_number(calls, reply, process, producers);
+        reply.json(fmt::format(R"({{"next":{}}})", found->numbers.empty() ? 1 : found->numbers.front().next));
+    };
+    calls.call(calls.shard_of(process), request, caller_for(reply, on_answer));
+}
+
+void forget_each(Services& services, const Reply& reply, std::vector<ProducerId> producers) {
+    const ProducerId producer = producers.back();
+    producers.pop_back();
+    command_shards(
+        services.calls(), services.map().protocol, {request::ForgetProducer{producer}, producer, reply.while_awaited()},
+        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
+        [&services, reply, producers](const std::vector<ShardId>& silent) {
+            if (!silent.empty()) return reply.failure(Failure::unknown);
+            producers.empty() ? reply.done("forgotten") : forget_each(services, reply, producers);
+        });
+}
+
 }  // namespace
 
 void list_producers(Exchange& exchange) {
@@ -151,30 +185,15 @@ void get_producer(Exchange& exchange) {
     if (!process) {
         const std::string wanted = prefix.value_or(exchange.token.prefix);
         require_reach(exchange.token, wanted);
-        const auto listing = std::make_shared<NumbersListing>(exchange, wanted);
-        for (const ShardId shard : every_shard(exchange.services.calls())) listing->ask(shard, {});
-        return;
+        return std::make_shared<NumbersListing>(exchange, wanted)->start();
     }
     checked_type_of(*process);
     require_reach(exchange.token, *process);
-    const request::FindNumbers request{*process, false, producer_in_path(exchange)};
-    exchange.ask(*process, request, [reply = exchange.reply](const answer::Any& answer) {
-        const auto* found = std::get_if<answer::Numbers>(&answer);
-        if (found == nullptr) return reply.failure(Failure::unknown);
-        reply.json(fmt::format(R"({{"next":{}}})", found->numbers.empty() ? 1 : found->numbers.front().next));
-    });
+    find_next_number(exchange.services.calls(), exchange.reply, *process, producers_in_path(exchange));
 }
 
 void forget_producer(Exchange& exchange) {
-    const ProducerId producer = producer_in_path(exchange);
-    command_shards(
-        exchange.services.calls(), exchange.services.map().protocol,
-        {request::ForgetProducer{producer}, producer, exchange.reply.while_awaited()},
-        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
-        [reply = exchange.reply](const std::vector<ShardId>& silent) {
-            if (!silent.empty()) return reply.failure(Failure::unknown);
-            reply.done("forgotten");
-        });
+    forget_each(exchange.services, exchange.reply, producers_in_path(exchange));
 }
 
 }  // namespace tandem::gateway

@@ -33,6 +33,10 @@ std::pair<std::uint64_t, std::size_t> measure_through(ByteView records, StreamPo
 
 }  // namespace
 
+ByteView kept_after(ByteView records, StreamPosition after) {
+    return records.substr(measure_through(records, after).second);
+}
+
 Block::Block(BlockSite site, ByteView kept)
     : checksum(hash64(kept)), made_in(site.entry), bytes(kept.size()), first(first_stamp(kept)) {
     KeptRecord latest;
@@ -86,6 +90,21 @@ std::optional<StreamPosition> Backlog::read(StreamPosition after, std::size_t pa
     for (; block != blocks_.end() && !stop; ++block) for_each_kept((*block)->read().view(), take);
     if (!stop) for_each_kept(tail_.view(), take);
     return stop;
+}
+
+Backlog::Measure Backlog::measure_after(StreamPosition after) const {
+    if (records() == 0) return {};
+    Measure rest{records(), bytes(), oldest()};
+    if (rest.oldest > after.stamp) return rest;
+    auto block = blocks_.begin();
+    for (; block != blocks_.end() && (*block)->last <= after; ++block) {
+        rest.records -= (*block)->records;
+        rest.bytes -= (*block)->bytes;
+    }
+    const Buffer of_block = block == blocks_.end() ? Buffer() : (*block)->read();
+    const ByteView first = block == blocks_.end() ? tail_.view() : of_block.view();
+    const auto [count, bytes] = measure_through(first, after);
+    return {rest.records - count, rest.bytes - bytes, bytes == first.size() ? 0 : first_stamp(first.substr(bytes))};
 }
 
 void Backlog::drop_through(BlockSite site, StreamPosition last) {

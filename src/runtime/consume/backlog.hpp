@@ -48,6 +48,9 @@ bool for_each_kept(ByteView records, const auto& use) {
     return true;
 }
 
+// Those of the KeptRecords that follow the position.
+ByteView kept_after(ByteView records, StreamPosition after);
+
 using ProcessFilter = std::function<bool(ByteView process)>;
 
 class Backlog {
@@ -64,6 +67,14 @@ public:
     void append(BlockPtr block);
     // Fills the page with the records that follow `after`. If it has no room for all, returns where it stopped.
     std::optional<StreamPosition> read(StreamPosition after, std::size_t page_bytes, Buffer& page) const;
+
+    // Of the records that follow `after`. `oldest` is the first one's stamp, if there is one.
+    struct Measure {
+        std::uint64_t records = 0;
+        std::uint64_t bytes = 0;
+        Stamp oldest = 0;
+    };
+    [[nodiscard]] Measure measure_after(StreamPosition after) const;
 
     void drop_through(BlockSite site, StreamPosition last);
     [[nodiscard]] Backlog part(BlockSite site, const ProcessFilter& is_kept) const;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t most_consumers = 100;  // Of each kind, since every record is matched against each.
 constexpr std::uint64_t default_quota_bytes = 1024 * limits::mib;
 constexpr std::uint64_t transient_backlog_bytes = 16 * limits::mib;
+constexpr std::size_t most_streams =
+    1000;  // Of one consumer, for which records are kept. Closed ones count for a lease.
 
 Stamp stamp_at(const Consumer& consumer, WallTime now) {
     const auto time = static_cast<Stamp>(now.time_since_epoch().count());
@@ -34,6 +36,40 @@ std::uint64_t fullness(const Turn& turn, const Consumer& consumer) {
     if (consumer.spec.is_transient) return 0;
     const std::uint64_t share = share_of(consumer.spec, turn.layout(), turn.shard.id);
     return consumer.backlog.bytes() < share ? 0 : consumer.backlog.bytes() / share;
+}
+
+// Lets go of the acknowledged records that no open stream lacks. Those that fill the quota go even if one does.
+void drop_acknowledged(Turn& turn, Consumer& consumer) {
+    ConsumerLife& life = consumer.life;
+    std::erase_if(life.streams,
+                  [&](const auto& each) { return turn.shard.served() - each.last_read > subscription_lease; });
+    StreamPosition through = life.acknowledged;
+    for (const ConsumerLife::Stream& stream : life.streams) through = std::min(through, stream.delivered);
+    consumer.backlog.drop_through(block_site(turn), through);
+    if (through == life.acknowledged || fullness(turn, consumer) == 0) return;
+    for (ConsumerLife::Stream& stream : life.streams) stream.delivered = std::max(stream.delivered, life.acknowledged);
+    consumer.backlog.drop_through(block_site(turn), life.acknowledged);
+}
+
+// Returns the position up to which the stream can be given no records.
+StreamPosition note_stream(Turn& turn, Consumer& consumer, Subscriber reader, StreamPosition delivered) {
+    auto& streams = consumer.life.streams;
+    auto stream = std::ranges::find(streams, reader, &ConsumerLife::Stream::reader);
+    if (stream == streams.end()) {
+        if (streams.size() >= most_streams) {
+            streams.erase(std::ranges::min_element(streams, {}, &ConsumerLife::Stream::last_read));
+        }
+        stream = streams.insert(streams.end(), {reader, consumer.life.acknowledged});
+    }
+    stream->last_read = turn.shard.served();
+    return stream->delivered = std::max(stream->delivered, delivered);
+}
+
+void note_read(Turn& turn, Consumer& consumer, const request::ReadBacklog& read) {
+    consumer.latest = std::max(consumer.latest, read.latest);
+    catch_up(consumer, turn.shard.now);
+    consumer.last_read = turn.shard.served();
+    if (consumer.spec.is_transient) consumer.backlog.drop_through(block_site(turn), read.delivered);
 }
 
 bool wants(const ConsumerSpec& spec, const Process& process, ByteView message) {
@@ -97,6 +133,7 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
         consumer.backlog.append(block_site(turn), {wire::Fixed64{consumer.latest}, process.name, number, message});
         has_laggard |= lags(consumer);
+        if (!consumer.life.streams.empty() && fullness(turn, consumer) != 0) drop_acknowledged(turn, consumer);
         if (const std::uint64_t quotas = fullness(turn, consumer); quotas != 0) {
             TANDEM_RARE("a full backlog holds a process");
             consumer.held.insert(process.name);
@@ -118,6 +155,7 @@ void keep_only_records_of(Turn& turn, const ProcessFilter& is_kept) {
     if (!turn.shard.consumers) return;
     for (auto& [name, consumer] : turn.shard.consumers->by_name) {
         consumer.backlog = consumer.backlog.part(block_site(turn), is_kept);
+        drop_acknowledged(turn, consumer);
         let_go_if_there_is_room(turn, consumer);
     }
 }
@@ -126,8 +164,9 @@ std::unique_ptr<Consumers> consumers_with_records_of(Turn& turn, const ProcessFi
     if (!turn.shard.consumers) return nullptr;
     auto copy = std::make_unique<Consumers>();
     for (const auto& [name, consumer] : turn.shard.consumers->by_name) {
-        copy->by_name.emplace(name, Consumer{consumer.spec, consumer.latest, consumer.restored_from, consumer.last_read,
-                                             consumer.held, consumer.backlog.part(block_site(turn), is_kept)});
+        copy->by_name.emplace(
+            name, Consumer{consumer.spec, consumer.latest, consumer.restored_from, consumer.last_read, consumer.held,
+                           consumer.backlog.part(block_site(turn), is_kept), consumer.life});
     }
     return copy;
 }
@@ -146,12 +185,18 @@ void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& p
         consumer = &by_name[spec.name];
         consumer->spec = spec;
         consumer->spec.quota_bytes = default_quota_bytes;
+        if (shard.protocol >= protocol_of_true_answers) {
+            // Its records follow those of any earlier consumer of this name, in the cluster that was backed up too.
+            consumer->latest = restores_behind(shard.era) * stamps_per_restore;
+            consumer->life.birth = stamp_at(*consumer, shard.now);
+        }
     } else if (consumer->spec.prefix != spec.prefix || consumer->spec.types != spec.types) {
         return turn.answer(client, answer::Refused{"a consumer of that name has another prefix or other types"});
     }
     if (spec.quota_bytes != 0) consumer->spec.quota_bytes = spec.quota_bytes;
     consumer->last_read = shard.served();
     shard.has_expiring |= spec.is_transient;
+    drop_acknowledged(turn, *consumer);
     let_go_if_there_is_room(turn, *consumer);
     turn.answer(client, answer::Done{});
 }
@@ -159,15 +204,33 @@ void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& p
 void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& read) {
     Consumer* const consumer = find_reached(turn, client, read);
     if (consumer == nullptr) return;
-    consumer->latest = std::max(consumer->latest, read.latest);
-    catch_up(*consumer, turn.shard.now);
-    consumer->last_read = turn.shard.served();
-    if (consumer->spec.is_transient) consumer->backlog.drop_through(block_site(turn), read.delivered);
+    note_read(turn, *consumer, read);
     if (turn.outputs == nullptr) return;
     if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
     Buffer page;
-    const std::optional<StreamPosition> stop = consumer->backlog.read(read.after, read.page_bytes, page);
+    const std::optional<StreamPosition> stop =
+        consumer->backlog.read(std::max(read.after, consumer->life.acknowledged), read.page_bytes, page);
     turn.answer(client, answer::Backlog{page.view(), stop, consumer->latest, consumer->restored_from});
+}
+
+void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog& follow) {
+    if (turn.shard.protocol < protocol_of_true_answers) return turn.answer(client, answer::Busy{});
+    const request::ReadBacklog& read = follow.read;
+    Consumer* const consumer = find_reached(turn, client, read);
+    if (consumer == nullptr) return;
+    note_read(turn, *consumer, read);
+    answer::Followed followed{.page = {.latest = consumer->latest, .restored_from = consumer->restored_from},
+                              .birth = consumer->life.birth,
+                              .restored_birth = consumer->life.restored_birth};
+    if (!follow.stream) return turn.answer(client, followed);
+    followed.from = note_stream(turn, *consumer, {client.gateway, *follow.stream}, read.delivered);
+    drop_acknowledged(turn, *consumer);
+    if (turn.outputs == nullptr) return;
+    if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
+    Buffer page;
+    followed.page.stop = consumer->backlog.read(std::max(read.after, followed.from), read.page_bytes, page);
+    followed.page.records = page.view();
+    turn.answer(client, followed);
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& acknowledge) {
@@ -177,7 +240,12 @@ void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& a
     if (acknowledge.through.stamp > consumer->latest) {
         return turn.answer(client, answer::Refused{"that id is not part of this cluster's history"});
     }
-    consumer->backlog.drop_through(block_site(turn), acknowledge.through);
+    if (turn.shard.protocol >= protocol_of_true_answers) {
+        consumer->life.acknowledged = std::max(consumer->life.acknowledged, acknowledge.through);
+        drop_acknowledged(turn, *consumer);
+    } else {
+        consumer->backlog.drop_through(block_site(turn), acknowledge.through);
+    }
     let_go_if_there_is_room(turn, *consumer);
     turn.answer(client, answer::Done{});
 }
@@ -196,13 +264,26 @@ std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Wo
     if (!shard.consumers) return summaries;
     for (const auto& [name, consumer] : shard.consumers->by_name) {
         if (consumer.spec.is_transient) continue;
-        const Backlog& backlog = consumer.backlog;
+        const Backlog::Measure backlog = consumer.backlog.measure_after(consumer.life.acknowledged);
         BacklogSummary& summary =
-            summaries.emplace_back(consumer.spec, backlog.records(), backlog.bytes(),
+            summaries.emplace_back(consumer.spec, backlog.records, backlog.bytes,
                                    share_of(consumer.spec, layout_of(shard, workspace), shard.id));
-        if (summary.records != 0) summary.oldest = WallTime(Duration(backlog.oldest() % stamps_per_restore));
+        if (summary.records != 0) summary.oldest = WallTime(Duration(backlog.oldest % stamps_per_restore));
     }
     return summaries;
+}
+
+void excuse_readers(ShardState& shard, Duration silence) {
+    // An idle shard is as silent between its ticks, so a reader is excused only if it read just before.
+    constexpr Duration lately = std::chrono::seconds(5);
+    if (silence <= lately || shard.protocol < protocol_of_true_answers) return;
+    const auto excuse = [&](WallTime& last_read) {
+        if (shard.served() - last_read < lately) last_read += silence - lately;
+    };
+    for (auto& [name, consumer] : shard.consumers->by_name) {
+        excuse(consumer.last_read);
+        for (ConsumerLife::Stream& stream : consumer.life.streams) excuse(stream.last_read);
+    }
 }
 
 void expire_consumers(ShardState& shard) {

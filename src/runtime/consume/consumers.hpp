@@ -12,6 +12,24 @@ struct ShardState;
 struct Turn;
 struct Workspace;
 
+// What protocol 8 added to a consumer. It keeps its defaults until the shard runs that.
+struct ConsumerLife {
+    struct Stream {
+        Subscriber reader;
+        StreamPosition delivered;
+        WallTime last_read;  // A served time.
+        friend bool operator==(const Stream&, const Stream&) = default;
+    };
+
+    // Tells it from others of its name: the time at which this shard made or restored it. Ids have that of shard 0.
+    Stamp birth = 0;
+    Stamp restored_birth = 0;  // Shard 0's, in the cluster that was backed up.
+    // Records up to here are kept only for open streams that lack them, while the quota has room.
+    StreamPosition acknowledged;
+    std::vector<Stream> streams;
+    friend bool operator==(const ConsumerLife&, const ConsumerLife&) = default;
+};
+
 struct Consumer {
     ConsumerSpec spec;
     Stamp latest = 0;         // No later record gets this stamp or a lower one.
@@ -19,6 +37,7 @@ struct Consumer {
     WallTime last_read;       // A served time.
     Names held;               // Has every process that waits for room, and perhaps some that have left in a split.
     Backlog backlog;
+    ConsumerLife life;
 };
 
 struct Consumers {
@@ -39,6 +58,7 @@ std::unique_ptr<Consumers> consumers_with_records_of(Turn& turn, const ProcessFi
 
 void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& put);
 void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& read);
+void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog& follow);
 void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& acknowledge);
 void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer& deletion);
 
@@ -46,6 +66,8 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
 std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Workspace& workspace);
 // Drops the transient consumers that nobody has read for a lease.
 void expire_consumers(ShardState& shard);
+// Nobody could read while the shard logged nothing, or its clock stepped. For a silence that counts as served.
+void excuse_readers(ShardState& shard, Duration silence);
 
 // Null if there is none.
 Consumer* find_consumer(ShardState& shard, std::string_view name);

@@ -80,8 +80,23 @@ void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::R
     }
 }
 
+std::vector<ConsumerLife> lives_of_consumers(const ShardState& shard) {
+    std::vector<ConsumerLife> lives;
+    for_each_consumer(shard, [&](const Consumer& consumer) { lives.push_back(consumer.life); });
+    if (std::ranges::count(lives, ConsumerLife{}) == std::ssize(lives)) lives.clear();
+    return lives;
+}
+
+bool load_lives_of_consumers(ShardState& shard, std::vector<ConsumerLife> lives) {
+    if (lives.empty()) return true;
+    if (!shard.consumers || shard.consumers->by_name.size() != lives.size()) return false;
+    auto life = lives.begin();
+    for_each_consumer(shard, [&](Consumer& consumer) { consumer.life = std::move(*life++); });
+    return true;
+}
+
 void BacklogPart::write_items(Buffer& out) const {
-    block ? put_item(out, item::Backlog{consumer, block->read().view()}) : out.append(items);
+    block ? put_item(out, item::Backlog{consumer, kept_after(block->read().view(), acknowledged)}) : out.append(items);
 }
 
 std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
@@ -94,8 +109,12 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
     for_each_consumer(shard, [&](const Consumer& consumer) {
         if (consumer.spec.is_transient) return;
         add_ready(item::Consumer{consumer.spec, consumer.latest});
-        for (const BlockPtr& block : consumer.backlog.blocks()) parts.push_back({consumer.spec.name, block});
-        add_ready(item::Backlog{consumer.spec.name, consumer.backlog.tail()});
+        const ConsumerLife& life = consumer.life;
+        if (shard.id == 0 && life.birth != 0) add_ready(item::ConsumerBirth{consumer.spec.name, life.birth});
+        for (const BlockPtr& block : consumer.backlog.blocks()) {
+            if (block->last > life.acknowledged) parts.push_back({consumer.spec.name, block, life.acknowledged});
+        }
+        add_ready(item::Backlog{consumer.spec.name, kept_after(consumer.backlog.tail(), life.acknowledged)});
     });
     return parts;
 }
@@ -105,6 +124,15 @@ void restore_consumer(ShardState& shard, const item::Consumer& saved) {
     consumer.spec = saved.spec;
     consumer.restored_from = consumer.latest == 0 ? saved.latest : std::min(consumer.restored_from, saved.latest);
     consumer.latest = std::max(consumer.latest, (saved.latest / stamps_per_restore + 1) * stamps_per_restore);
+    if (shard.protocol >= protocol_of_true_answers) {
+        consumer.life.birth = static_cast<Stamp>(shard.now.time_since_epoch().count());
+    }
+}
+
+bool restore_birth(ShardState& shard, const item::ConsumerBirth& saved) {
+    Consumer* const consumer = find_consumer(shard, saved.consumer);
+    if (consumer != nullptr && shard.protocol >= protocol_of_true_answers) consumer->life.restored_birth = saved.birth;
+    return consumer != nullptr;
 }
 
 bool restore_backlog(Turn& turn, const item::Backlog& part) {

@@ -112,6 +112,7 @@ public:
         return true;
     }
 
+    bool operator()(const item::ConsumerBirth& birth) { return restore_birth(shard_, birth); }
     bool operator()(const item::Backlog& part) { return restore_backlog(turn_, part); }
 
     bool operator()(const auto& /*of_a_scan*/) { return false; }

@@ -101,7 +101,10 @@ void excuse_silence(ShardState& shard, const Entry& entry) {
         shard.next_sweep = shard.now + limits::sweep_interval;
         return;
     }
-    if (silence <= limits::longest_served_silence) return;
+    if (silence <= limits::longest_served_silence) {
+        if (shard.consumers) excuse_readers(shard, silence);
+        return;
+    }
     // 0.4.0 counted every silence, but the one in which it was replaced ends with a Begin of this version.
     if (!shard.in_format_2 || wire::Reader(entry.events).varint() == wire::tag_of<event::Any, event::Begin>) {
         shard.unserved += silence;

@@ -6,6 +6,7 @@
 
 #include "protocol/notice.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/replies.hpp"
 
@@ -51,6 +52,7 @@ public:
           client_(client),
           input_(input),
           notes_(notes),
+          line_(shard_, client.gateway, input.process, notes.in_batch),
           process_(shard_.processes.find(input.process)),
           key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key) {
         // 0.4.0 logged no digest of what the client sent, so nothing can be held against a repeat of its inputs.
@@ -59,6 +61,7 @@ public:
 
     void take() {
         if (!(input_.seq == 0 ? has_new_key() : has_next_number())) return;
+        if (line_.must_wait()) return answer(answer::Busy{});
         if (notes_.read_by && notes_.read_by != running_module(shard_)) return answer_for_other_module();
         if (!notes_.outdated.empty()) return answer(answer::Refused{notes_.outdated});
         if (!shard_.in_format_2 && !finds_room()) return;
@@ -78,7 +81,10 @@ public:
     }
 
 private:
-    void answer(const auto& answer) { turn_.answer(client_, answer); }
+    void answer(const auto& answer) {
+        line_.on_answer(answer);
+        turn_.answer(client_, answer);
+    }
 
     // Whether an input runs before it is acknowledged, unless its process is parked. Earlier it could join any mail.
     [[nodiscard]] bool runs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
@@ -118,7 +124,8 @@ private:
         const Keys::Use* use = shard_.keys.find(input_.process, key_);
         if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
         if (use == nullptr) return true;
-        use->had_other_input(digest_) ? answer(answer::Reused{}) : acknowledge_repeat(use->reply);
+        const bool is_other = differs([&](InputDigest digest) { return use->had_other_input(digest); });
+        is_other ? answer(answer::Reused{}) : acknowledge_repeat(use->reply);
         return false;
     }
 
@@ -150,8 +157,14 @@ private:
         // A client of 0.4.0 takes every refusal to leave its number free, and sends a blank to fill that.
         const ByteView reply = process_->producers.reply(input_.producer, input_.seq);
         if (input_.message.empty() && notice_in(reply, Notice::Kind::refused)) return false;
-        if (input_.seq == 1 || input_.seq == numbering.seq) return numbering.had_other_input(input_.seq, digest_);
-        return shard_.recent_inputs.had_other_input(input_, digest_);
+        return differs([&](InputDigest digest) {
+            if (input_.seq == 1 || input_.seq == numbering.seq) return numbering.had_other_input(input_.seq, digest);
+            return shard_.recent_inputs.had_other_input(input_, digest);
+        });
+    }
+
+    [[nodiscard]] bool differs(const auto& differs_from) const {
+        return differs_from(digest_) && (notes_.former_digest == 0 || differs_from(notes_.former_digest));
     }
 
     bool finds_room() {
@@ -188,6 +201,10 @@ private:
     }
 
     void apply() {
+        if (line_.has_missed_its_turn()) {
+            if (!process_->instance) shard_.processes.tidy(*process_);
+            return answer(answer::Refused{"when its turn came, the input was invalid or did not start its process"});
+        }
         turn_.workspace.reply.clear();
         if (!deliver(turn_, *process_, {Cause::input, {}, input_.message, key_.low, input_.seq})) {
             if (!process_->instance) shard_.processes.tidy(*process_);
@@ -210,6 +227,7 @@ private:
     Subscriber client_;
     const request::Input& input_;
     const InputNotes& notes_;
+    BatchLine line_;
     Process* process_;
     KeyId key_;  // For a numbered input, the low half is its producer.
     InputDigest digest_ = 0;

@@ -144,6 +144,7 @@ public:
 
     void operator()(const request::PutConsumer& put) { serve_consumer(turn_, client_, put); }
     void operator()(const request::ReadBacklog& read) { serve_consumer(turn_, client_, read); }
+    void operator()(const request::FollowBacklog& follow) { serve_consumer(turn_, client_, follow); }
     void operator()(const request::Acknowledge& acknowledge) { serve_consumer(turn_, client_, acknowledge); }
     void operator()(const request::DeleteConsumer& deletion) { serve_consumer(turn_, client_, deletion); }
     void operator()(const request::ListConsumers& /*list*/) {

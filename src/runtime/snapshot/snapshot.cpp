@@ -355,7 +355,9 @@ void save_tables(ShardState& shard, Buffer& out) {
     shard.subscriptions.save(out);
     wire::put(out, shard.draining.size());
     for (const Process* const process : shard.draining) wire::put(out, process->name);
+    shard.later.consumers = lives_of_consumers(shard);
     wire::put(out, shard.later);
+    shard.later.consumers.clear();
 }
 
 void run_first_module(ShardState& shard, Workspace& workspace) {
@@ -405,6 +407,7 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     shard.subscriptions.load(in, shard.processes);
     load_draining(shard, in);
     shard.later = in.get<wire::Tail<LaterState>>();
+    if (!load_lives_of_consumers(shard, std::exchange(shard.later.consumers, {}))) in.fail();
     if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");
 }
 

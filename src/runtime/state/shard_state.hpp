@@ -18,6 +18,7 @@
 #include "runtime/state/keys.hpp"
 #include "runtime/state/last_records.hpp"
 #include "runtime/state/process_table.hpp"
+#include "runtime/state/recent_batches.hpp"
 #include "runtime/state/recent_commands.hpp"
 #include "runtime/state/recent_inputs.hpp"
 #include "runtime/state/subscriptions.hpp"
@@ -38,6 +39,8 @@ struct LaterState {
     bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
 
     RecentCommands commands;
+    RecentBatches batches;
+    std::vector<ConsumerLife> consumers;  // By name. Filled only while a snapshot is saved or loaded.
     friend bool operator==(const LaterState&, const LaterState&) = default;
 };
 

@@ -134,7 +134,11 @@ public:
         });
         return true;
     }
-    void on_gone() override { connection_.client.world_.fail("a shard lacks consumer {}", consumption_.consumer); }
+    void on_end(End end) override {
+        // The client has acknowledged through another connection, and may have left this one unheard.
+        if (end == End::left_behind && !connection_.open) return;
+        connection_.client.world_.fail("the stream of consumer {} has ended", consumption_.consumer);
+    }
 
 private:
     Connection& connection_;

@@ -1,0 +1,40 @@
+// Where a consumer's reader is, in which history it got there, and what that is worth in this one.
+#pragma once
+
+#include "cluster/map/map.hpp"
+#include "protocol/consumer_requests.hpp"
+
+namespace tandem {
+
+// Who gave a position out. Each member is a hash.
+struct Issuer {
+    std::uint32_t cluster = 0;
+    std::uint32_t birth = 0;       // Of the consumer.
+    std::uint16_t recoveries = 0;  // Of those that let a shard go on without a part of its log.
+    friend bool operator==(const Issuer&, const Issuer&) = default;
+};
+Issuer issuer_of(const Map& map, Stamp birth);
+
+struct Bookmark {
+    StreamPosition position;
+    std::uint64_t restores = 0;
+    std::optional<Issuer> issuer;  // From `protocol_of_true_answers` on.
+};
+
+// What the shards say of a consumer.
+struct ConsumerHistory {
+    std::uint64_t restores = 0;
+    std::optional<Issuer> issuer;
+    Stamp restored_birth = 0;
+    Stamp restored_from = 0;
+    Stamp reached = 0;  // By every shard.
+};
+
+struct Standing {
+    // Otherwise records before the position may be ones that the reader has not seen.
+    bool is_position_good = true;
+    bool has_seen_other_history = false;
+};
+Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here);
+
+}  // namespace tandem

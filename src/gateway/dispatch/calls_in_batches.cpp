@@ -1,0 +1,37 @@
+// How a gateway has shards keep a batch's lines in order, with no round trip between them.
+#include "gateway/dispatch/calls.hpp"
+
+namespace tandem {
+namespace {
+
+template <class... Kinds>
+bool is_any_of(const answer::Any& answer) {
+    return (std::holds_alternative<Kinds>(answer) || ...);
+}
+
+}  // namespace
+
+// The result lasts until the next request is made.
+ByteView Calls::with_place_in_batch(const Call& call, ByteView payload) {
+    if (!call.caller->batch_ || !speaks(protocol_of_true_answers)) return payload;
+    payload_.clear();
+    payload_.append(payload);
+    const bool is_resent = call.attempts.are_several();
+    wire::put_frame<input_note::Any>(payload_, call.caller->batch_->note_for(call.number, is_resent));
+    return payload_.view();
+}
+
+bool Calls::follows_line_given_up(const Call& call) {
+    if (!call.caller->batch_) return false;
+    const std::optional<std::uint64_t> earlier = call.caller->batch_->before(call.number);
+    return earlier && slots_.find(*earlier) == no_slot;
+}
+
+void Calls::settle_line(const Call& call, const answer::Any& answer) {
+    using namespace tandem::answer;  // NOLINT(google-build-using-namespace)
+    if (call.caller->batch_ && is_any_of<Saved, Duplicate, Refused, NotFound, Full, Gap, Reused>(answer)) {
+        call.caller->batch_->settle(call.number);
+    }
+}
+
+}  // namespace tandem

@@ -1,0 +1,44 @@
+// Keeps the lines of a batch to one process in order. An input that is no such line passes every test.
+#pragma once
+
+#include "protocol/input_notes.hpp"
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+
+class BatchLine {
+public:
+    BatchLine(ShardState& shard, Endpoint gateway, ByteView process, const input_note::InBatch& note)
+        : batches_(shard.later.batches), note_(note), can_be_noted_(shard.protocol >= protocol_of_true_answers) {
+        if (note.line == 0) return;
+        key_ = wire::Fixed64{hash64(process, hash64(wire::encode(gateway), note.batch))};
+        if (note.after != 0 || note.is_resent) progress_ = batches_.find(key_);
+    }
+
+    [[nodiscard]] bool must_wait() const { return note_.after > latest_line(); }
+    // For an input that has not been applied: an earlier copy was refused, and a later line has had its turn since.
+    [[nodiscard]] bool has_missed_its_turn() const { return latest_line() > note_.line; }
+
+    template <class Answer>
+    void on_answer(const Answer& /*answer*/) {
+        using namespace answer;  // NOLINT(google-build-using-namespace)
+        if (!is_any_of<Answer, Saved, Duplicate, Withheld, Refused, NotFound, Full>) return;
+        if (note_.line == 0 || must_wait() || !can_be_noted_) return;
+        if (progress_ == nullptr) return batches_.add({key_, note_.line});
+        progress_->line = std::max(progress_->line, note_.line);
+    }
+
+private:
+    template <class Kind, class... Kinds>
+    static constexpr bool is_any_of = (std::is_same_v<Kind, Kinds> || ...);
+
+    [[nodiscard]] std::uint64_t latest_line() const { return progress_ == nullptr ? 0 : progress_->line; }
+
+    RecentBatches& batches_;
+    const input_note::InBatch& note_;
+    bool can_be_noted_;
+    wire::Fixed64 key_{};
+    RecentBatches::Progress* progress_ = nullptr;
+};
+
+}  // namespace tandem::runtime

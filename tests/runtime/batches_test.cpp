@@ -1,0 +1,49 @@
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class Batches : public Story {
+protected:
+    answer::Any line(std::string_view producer, std::uint64_t seq, std::int64_t amount, const InputNotes& notes) {
+        return rig.ask(request::Input{a, producer_id(producer), seq, encode_message(Script{{{add, amount}}})}, notes);
+    }
+    static InputNotes place(std::uint64_t line, bool is_resent = false) {
+        return {.in_batch = {7, line, line - 1, is_resent}};
+    }
+};
+
+TEST_F(Batches, NoLineIsAppliedAheadOfOneThatWasLost) {
+    EXPECT_TRUE(is<answer::Busy>(line("till", 1, 2, place(2))));
+    EXPECT_TRUE(is<answer::Saved>(line("office", 1, 1, place(1, true))));
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Saved>(line("till", 1, 2, place(2, true))));
+}
+
+TEST_F(Batches, NorBehindALostLineThatReusesANumberEvenWithATrueRepeatBetween) {
+    line("p", 1, 1, {});
+    line("p", 2, 2, {});
+    EXPECT_TRUE(is<answer::Duplicate>(line("p", 2, 2, place(2))));
+    EXPECT_TRUE(is<answer::Busy>(line("p", 3, 300, place(3))));
+    EXPECT_TRUE(is<answer::Reused>(line("p", 1, 100, place(1, true))));
+    EXPECT_TRUE(is<answer::Busy>(line("p", 3, 300, place(3, true))));
+    EXPECT_EQ(rig.state(a).total, 3);
+}
+
+TEST_F(Batches, ARefusedLineIsNotAppliedAfterALaterOne) {
+    InputNotes refused = place(1);
+    refused.outdated = "not yet";
+    EXPECT_TRUE(is<answer::Refused>(line("till", 1, 500, refused)));
+    EXPECT_TRUE(is<answer::Saved>(line("office", 1, 1, place(2))));
+    EXPECT_TRUE(is<answer::Refused>(line("till", 1, 500, place(1, true))));
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
+TEST_F(Batches, ARepeatMatchesTheDigestThatAnEarlierVersionGaveIt) {
+    line("p", 1, 1, {.digest = 5});
+    EXPECT_TRUE(is<answer::Duplicate>(line("p", 1, 1, {.digest = 6, .former_digest = 5})));
+    EXPECT_TRUE(is<answer::Reused>(line("p", 1, 1, {.digest = 6, .former_digest = 7})));
+}
+
+}  // namespace
+}  // namespace tandem::rig

@@ -1,0 +1,71 @@
+#include "runtime/consume/backlog.hpp"
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class ConsumerStreams : public Story {
+protected:
+    answer::Followed follow(std::uint64_t stream) {
+        return std::get<answer::Followed>(
+            rig.ask(0, request::FollowBacklog{{.consumer = "c", .page_bytes = 1'000'000}, stream}));
+    }
+    std::vector<RecordNumber> numbers(std::uint64_t stream) {
+        std::vector<RecordNumber> found;
+        runtime::for_each_kept(follow(stream).page.records, [&](const KeptRecord& record, ByteView /*bytes*/) {
+            found.push_back(record.number);
+            last = record.position();
+        });
+        return found;
+    }
+    std::uint64_t backlog() {
+        return std::get<answer::Backlogs>(rig.ask(0, request::ListConsumers{})).backlogs.at(0).records;
+    }
+
+    StreamPosition last;
+};
+
+TEST_F(ConsumerStreams, AnOpenOneGetsWhatAnotherReaderAcknowledgesAndANewOneDoesNot) {
+    rig.ask(0, request::PutConsumer{{"c"}});
+    follow(2);
+    rig.run(a, {{emit, 1}, {emit, 1}});
+    EXPECT_THAT(numbers(1), ElementsAre(1, 2));
+    rig.ask(0, request::Acknowledge{"c", "", last});
+    rig.run(a, {{emit, 1}});
+    restart_from_snapshots();
+    EXPECT_EQ(backlog(), 1);
+    EXPECT_THAT(numbers(3), ElementsAre(3));
+    EXPECT_THAT(numbers(2), ElementsAre(1, 2, 3));
+}
+
+TEST_F(ConsumerStreams, OneThatLagsFillsNoQuotaAndLearnsWhatItLost) {
+    rig.ask(0, request::PutConsumer{{.name = "c", .quota_bytes = 40}});
+    follow(2);
+    rig.run(a, {{emit, 1}});
+    EXPECT_THAT(numbers(1), ElementsAre(1));
+    rig.ask(0, request::Acknowledge{"c", "", last});
+    EXPECT_EQ(follow(2).from, last);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(a, {})));
+}
+
+TEST_F(ConsumerStreams, AConsumerThatIsMadeAgainHasAnotherBirth) {
+    rig.ask(0, request::PutConsumer{{"c"}});
+    const Stamp first = follow(1).birth;
+    rig.pass(100ms);
+    rig.ask(0, request::PutConsumer{{"c"}});
+    EXPECT_EQ(follow(1).birth, first);
+    rig.ask(0, request::DeleteConsumer{"c"});
+    rig.ask(0, request::PutConsumer{{"c"}});
+    EXPECT_NE(follow(1).birth, first);
+}
+
+TEST_F(ConsumerStreams, APrefixStreamOutlastsAStepOfTheClockButNotItsReader) {
+    rig.ask(0, request::PutConsumer{{.name = "c", .is_transient = true}});
+    rig.jump(32s);
+    EXPECT_TRUE(is<answer::Backlog>(rig.ask(0, request::ReadBacklog{"c"})));
+    rig.serve(100s);
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(0, request::ReadBacklog{"c"})));
+}
+
+}  // namespace
+}  // namespace tandem::rig
