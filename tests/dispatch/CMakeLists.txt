@@ -1,1 +1,1 @@
-tandem_test(dispatch tandem_dispatch)
+tandem_test(dispatch tandem_cluster tandem_dispatch)

@@ -32,7 +32,13 @@ public:
     Rollout(Deployer& deployer, DeployOrder order, Done done)
         : deployer_(deployer), order_(std::move(order)), hash_(hash_of_module(order_.module)), done_(std::move(done)) {}
 
-    void check() { ask_all(request::Check{hash_, order_.drops}, &Rollout::on_checked); }
+    // In waves that double, since a hook that crashes restarts the nodes of each shard that tries it.
+    void check() {
+        const ShardId end = std::min<ShardId>(2 * checked_ + 1, deployer_.dispatcher_.calls().shard_count());
+        std::vector<ShardId> wave;
+        while (checked_ < end) wave.push_back(checked_++);
+        ask(wave, request::Check{hash_, order_.drops}, &Rollout::on_checked);
+    }
 
     // `map` names the module as deploying.
     void prepare(const Map& map) {
@@ -42,9 +48,13 @@ public:
 
 private:
     void ask_all(const request::Any& request, void (Rollout::*next)(std::size_t silent)) {
-        Calls& calls = deployer_.dispatcher_.calls();
+        ask(gateway::every_shard(deployer_.dispatcher_.calls()), request, next);
+    }
+
+    void ask(const std::vector<ShardId>& shards, const request::Any& request,
+             void (Rollout::*next)(std::size_t silent)) {
         gateway::ask_shards(
-            calls, gateway::every_shard(calls), request,
+            deployer_.dispatcher_.calls(), shards, request,
             [this](ShardId /*shard*/, const answer::Any& answer) {
                 if (const auto* refused = std::get_if<answer::Refused>(&answer)) refusal_ = refused->detail;
                 if (const auto* modules = std::get_if<answer::Modules>(&answer)) running_.insert(modules->current);
@@ -63,14 +73,34 @@ private:
         return running != order_.assumes->current && running != order_.assumes->deploying;
     }
 
+    // The command may have begun this deploy at a box that then died, and it will go on whatever a check says now.
+    // Only the coordinator knows, so it is asked to join that deploy, which begins no other.
+    void refuse_unless_begun() {
+        const auto& map = deployer_.dispatcher_.map();
+        if (order_.only_check || (map && map->modules.current == order_.module)) return refuse(Kind::refused);
+        change_map(change::BeginDeploy{order_.module, order_.drops, order_.module}, &Rollout::on_asked_to_join,
+                   order_.is_wanted);
+    }
+
+    void on_asked_to_join(const ChangeResult& joined) {
+        if (joined.kind != ChangeResult::Kind::made)
+            return refuse(joined.kind == ChangeResult::Kind::refused ? Kind::refused : Kind::unknown);
+        refusal_.reset();
+        on_begun(joined);
+    }
+
+    void refuse(Kind kind) const { done_({kind, refusal_.value_or("")}); }
+
     void on_checked(std::size_t silent) {
+        if (!refusal_ && silent == 0 && checked_ < deployer_.dispatcher_.calls().shard_count()) return check();
         if (is_outdated()) return done_({Kind::outdated, "this box has not yet heard of the latest deploy: try again"});
-        if (refusal_) return done_({Kind::refused, *refusal_});
+        if (refusal_) return refuse_unless_begun();
         if (silent > 0) {
-            return done_({Kind::unknown,
-                          fmt::format("nothing has switched, because {} shards did not answer, or still have messages "
-                                      "on their way from before the last deploy. See tandem status, and try again",
-                                      silent)});
+            return done_(
+                {Kind::unknown,
+                 fmt::format("nothing has switched, because at least {} shards did not answer, or still have messages "
+                             "on their way from before the last deploy. See tandem status, and try again",
+                             silent)});
         }
         if (order_.only_check) return done_({});
         // Shards that differ are in the middle of a deploy, which this one may only join.
@@ -112,6 +142,7 @@ private:
     DeployOrder order_;
     ModuleHash hash_;
     Done done_;
+    ShardId checked_ = 0;  // The shards below have been asked.
     std::uint64_t version_ = 0;
     std::optional<std::string> refusal_;
     std::set<ModuleHash> running_;

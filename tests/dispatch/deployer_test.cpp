@@ -1,0 +1,39 @@
+#include "gateway/dispatch/deployer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "rig.hpp"
+
+namespace tandem {
+namespace {
+
+struct Deployers : testing::Test, Rig {
+    // Its check is refused.
+    void deploy() {
+        deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
+        answer(sent().at(0).id, answer::Refused{"a field has data"});
+    }
+
+    const std::string next = name_of_module(ModuleHash{2});
+    Map agreed;  // The gateway's own map lags behind it.
+    Deployer deployer{dispatcher, [this](const change::Any& change, const auto& done, const auto& /*is_wanted*/) {
+                          const std::optional<std::string> refusal = apply_change(agreed, change);
+                          done(ChangeResult::of(refusal, std::make_shared<const Map>(agreed)));
+                      }};
+    std::vector<DeployResult::Kind> results;
+};
+
+TEST_F(Deployers, JoinADeployThatHasBegunThoughItsCheckNowFails) {
+    agreed.modules.current = name_of_module(ModuleHash{1});
+    deploy();
+    EXPECT_THAT(results, testing::ElementsAre(DeployResult::Kind::refused));
+    EXPECT_EQ(agreed.modules.deploying, "");
+
+    agreed.modules.deploying = next;
+    deploy();
+    EXPECT_EQ(results.size(), 1);
+    EXPECT_TRUE(sent().at(0).is<request::Prepare>());
+}
+
+}  // namespace
+}  // namespace tandem
