@@ -6,6 +6,7 @@
 
 #include "module/module.hpp"
 #include "module/module_file.hpp"
+#include "module/numbered_enums.hpp"
 #include "module/stored_file.hpp"
 
 namespace tandem {
@@ -38,7 +39,10 @@ int run_check_module(const std::filesystem::path& file) {
 }
 
 int run_describe_module(const std::filesystem::path& file) {
-    return run([&] { std::cout << Module::load(copy_to_memory(read_module_file(file)))->schema().encoded(); });
+    return run([&] {
+        const std::string content = read_module_file(file);
+        std::cout << describe_with_far_numbers({content, Module::load(copy_to_memory(content))->schema()});
+    });
 }
 
 }  // namespace tandem

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <boost/algorithm/string/erase.hpp>
 
+#include <tandem/encoding.hpp>
 #include <tandem/names.hpp>
 
 #include "module/elf_file.hpp"
+#include "module/schema/enums.hpp"
 
 namespace tandem {
 namespace {
@@ -16,10 +18,6 @@ namespace {
 std::string without_anonymous_namespaces(std::string name) {
     for (const char* anonymous : {"{anonymous}::", "(anonymous namespace)::"}) boost::erase_all(name, anonymous);
     return name;
-}
-
-std::uint64_t mask_of(const schema::Schema& schema, schema::TypeId type) {
-    return ~std::uint64_t{0} >> (64 - 8 * schema.type(type).size);
 }
 
 // An enum that a state or a message holds.
@@ -159,6 +157,22 @@ bool contradicts(const ElfEnum& declared, const description::Enumerator& describ
 }
 
 }  // namespace
+
+std::string describe_with_far_numbers(DescribedFile file) {
+    description::Module module;
+    if (!file.schema.has_remarks() || file.schema.enums().empty() || !decode_value(file.schema.encoded(), module))
+        return file.schema.encoded();
+    Declared declared = declared_in(file, file.schema);
+    for (const schema::Enum& described : file.schema.enums()) {
+        const std::string name = without_anonymous_namespaces(described.name);
+        if (!declared.all.contains(name)) continue;
+        std::set<std::uint64_t> numbers;
+        for (const auto& far : declared.far[name]) numbers.insert(far.second & mask_of(file.schema, described.type));
+        module.types.back().parts.push_back(
+            {std::string(schema::far_numbers_remark), described.type, encode_value(numbers)});
+    }
+    return encode_value(module);
+}
 
 bool stores_enums(const schema::Schema& schema) {
     return !stored_enums(schema, schema).empty();

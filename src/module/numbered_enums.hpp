@@ -21,4 +21,7 @@ struct DescribedFile {
 // first name of a number.
 [[nodiscard]] schema::Problem check_far_enumerators(DescribedFile running, DescribedFile next, schema::Drops drops);
 
+// The module's description for a gateway, which can then refuse any number that an enum lacks.
+[[nodiscard]] std::string describe_with_far_numbers(DescribedFile file);
+
 }  // namespace tandem

@@ -56,6 +56,8 @@ TEST_F(Deploys, AClosedSwitchStaysClosedWhenAnEnumeratorIsPutBeforeIt) {
 
 TEST_F(Deploys, AnEnumeratorWithALargeNumberMustKeepIt) {
     cluster.send("switch/1", "Reading", R"({"watts":1})");
+    EXPECT_THAT(cluster.tandem({"send", "switch/1", "Move", R"({"cause":5002})"}), fails_with("no number 5002"));
+    for (const char* known : {R"({"cause":5001})", R"({"cause":-300})"}) cluster.send("switch/1", "Move", known);
     EXPECT_THAT(cluster.tandem({"deploy", SWITCHGEAR8}), fails_with("Cause::overheating would no longer be 5001"));
     ASSERT_THAT(cluster.tandem({"deploy", SWITCHGEAR8, "--drop", "Cause.overheating"}), prints("have switched"));
     EXPECT_EQ(cluster.state("switch/1").at("cause"), 5001);

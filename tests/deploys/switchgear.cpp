@@ -41,8 +41,9 @@ enum class Mode : std::uint8_t { first, manual = first, remote, last = remote };
 struct Move {
     Position position{};
     std::uint32_t padding = 0;
+    Cause cause{};
 };
-TANDEM_FIELDS(Move, position, padding)
+TANDEM_FIELDS(Move, position, padding, cause)
 
 struct ReadingV1 {
     std::int64_t watts = 0;

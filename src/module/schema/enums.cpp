@@ -80,6 +80,15 @@ std::optional<std::uint64_t> renumber_named_flags(const Enum& from, const Enum& 
     return may_be_plain(from) && may_be_plain(to) ? std::nullopt : by_bits;
 }
 
+bool may_be_far_enumerator(const Schema& schema, const Enum& named, std::uint64_t bits) {
+    for (const auto& [what, on, detail] : schema.remarks()) {
+        std::set<std::uint64_t> numbers;
+        if (on == named.type && what == far_numbers_remark && decode_value(detail, numbers))
+            return numbers.contains(bits & mask_of(schema, on));
+    }
+    return true;
+}
+
 }  // namespace
 
 const Enumerator* find_number(const Enum& named, std::uint64_t bits) {
@@ -108,10 +117,11 @@ std::uint64_t number_named(const Enum& named, std::string_view name) {
     throw BadValue(fmt::format("{} has no {}; it has: {}", named.name, in_quotes(name), names_in(named.enumerators)));
 }
 
-void require_enumerator(const Enum& named, std::uint64_t bits) {
+void require_enumerator(const Schema& schema, const Enum& named, std::uint64_t bits) {
     const auto number = static_cast<std::int64_t>(bits);
     const bool was_looked_for = number >= detail::lowest_enumerator && number <= detail::highest_enumerator;
-    if (!was_looked_for || find_number(named, bits) != nullptr || is_flags(named)) return;
+    if (find_number(named, bits) != nullptr || is_flags(named)) return;
+    if (!was_looked_for && may_be_far_enumerator(schema, named, bits)) return;
     throw BadValue(fmt::format("{} has no number {}; it has: {}", named.name, number, names_in(named.enumerators)));
 }
 

@@ -20,9 +20,17 @@ const description::Enumerator* find_number(const Enum& named, std::uint64_t bits
 // Its name, or else its number.
 std::string spell_enumerator(const Enum& named, std::uint64_t bits);
 
+// A remark that only a gateway's description has, since it comes from debug information. Its `initial` is an encoded
+// std::set<std::uint64_t>: the numbers of the enumerators that the compiler did not try, cut to the enum's width.
+inline constexpr std::string_view far_numbers_remark = "far numbers";
+
+inline std::uint64_t mask_of(const Schema& schema, TypeId integer) {
+    return ~std::uint64_t{0} >> (64 - 8 * schema.type(integer).size);
+}
+
 // These throw BadValue.
 std::uint64_t number_named(const Enum& named, std::string_view name);
 // Lets any number pass if the enum is a set of flags, or if an enumerator of that number could not have been found.
-void require_enumerator(const Enum& named, std::uint64_t bits);
+void require_enumerator(const Schema& schema, const Enum& named, std::uint64_t bits);
 
 }  // namespace tandem::schema

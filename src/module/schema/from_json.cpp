@@ -98,7 +98,7 @@ private:
         if (const Enum* const named = schema_.enum_of(id)) {
             const bool by_name = json_.peek() == JsonKind::string;
             const std::uint64_t bits = by_name ? number_named(*named, json_.string()) : integer(type);
-            if (is_from_client()) require_enumerator(*named, bits);
+            if (is_from_client()) require_enumerator(schema_, *named, bits);
             write_integer(out_, type, width, bits);
         } else if (is_integer(type) && is_calendar(type)) {
             write_integer(out_, type, width, calendar(type));
@@ -302,7 +302,7 @@ private:
         if (bits && is_calendar(schema_.type(id))) require_in_calendar(schema_.type(id), *bits);
         if (const Enum* const named = schema_.enum_of(id)) {
             if (!bits) return number_named(*named, key);
-            if (is_from_client()) require_enumerator(*named, *bits);
+            if (is_from_client()) require_enumerator(schema_, *named, *bits);
         }
         if (bits) return *bits;
         throw BadValue(fmt::format("the key {} is not a valid {}", in_quotes(key), describe(schema_.type(id))));

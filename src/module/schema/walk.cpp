@@ -123,7 +123,7 @@ ByteView skip_value(const Schema& schema, TypeId id, Width width, Input& in, Pat
         const std::uint64_t bits = read_integer(in, type, width);
         // Zero is what a C++ client's field holds until it is set.
         const Enum* const named = bits == 0 ? nullptr : enum_to_check(schema, id, path);
-        if (named != nullptr) require_enumerator(*named, bits);
+        if (named != nullptr) require_enumerator(schema, *named, bits);
         if (is_date_to_check(type, path)) require_in_calendar(type, bits);
     } else if (type.kind == Kind::floating) {
         in.take(type.size);
