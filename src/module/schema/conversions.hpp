@@ -25,7 +25,11 @@ inline std::string explain_change(const Type& from, const Type& to) {
 Problem explain_retyping(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
 
 inline bool is_dropped(Drops drops, const Type& structure, std::string_view field) {
-    return !drops.empty() && is_dropped(drops, fmt::format("{}.{}", structure.name, field));
+    return std::ranges::any_of(drops, [&](std::string_view drop) {
+        const std::size_t dot = structure.name.size();
+        return drop.size() == dot + 1 + field.size() && drop[dot] == '.' && drop.starts_with(structure.name) &&
+               drop.ends_with(field);
+    });
 }
 
 inline std::string explain_removal(const Type& structure, std::string_view field) {

@@ -100,6 +100,8 @@ private:
 
     void structure(Input& in, const Type& from, const Type& to) {
         if (from.parts.empty() && in.flag()) in.fail();
+        // Of two problems it may find another first, which a replay must not.
+        if (rules_.edition == Edition::current && only_gains_fields(from, to)) return fields_in_order(in, from, to);
         boost::container::small_vector<ByteView, 16> values;
         for (const auto& field : from.parts) {
             path_.enter(field.name);
@@ -114,6 +116,31 @@ private:
                 const ByteView bytes = values[static_cast<std::size_t>(earlier - from.parts.data())];
                 is_dropped(rules_.drops, from, field.name) ? carry_or_reset(bytes, earlier->type, field)
                                                            : whole(bytes, earlier->type, field.type);
+            } else {
+                add(from, to, field);
+            }
+            path_.leave();
+        }
+    }
+
+    [[nodiscard]] bool only_gains_fields(const Type& from, const Type& to) const {
+        auto earlier = from.parts.begin();
+        for (const auto& field : to.parts) {
+            if (earlier != from.parts.end() && earlier->name == field.name &&
+                !is_dropped(rules_.drops, from, field.name))
+                ++earlier;
+        }
+        return earlier == from.parts.end();
+    }
+
+    // In one pass. Finding the fields first reads a value once for each struct around it, while its whole shard waits.
+    void fields_in_order(Input& in, const Type& from, const Type& to) {
+        if (to.parts.empty()) write_raw(out_, false);
+        auto earlier = from.parts.begin();
+        for (const auto& field : to.parts) {
+            path_.enter(field.name);
+            if (earlier != from.parts.end() && earlier->name == field.name) {
+                value(in, (earlier++)->type, Width::compact, field.type, Width::compact);
             } else {
                 add(from, to, field);
             }
