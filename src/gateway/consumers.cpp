@@ -149,7 +149,12 @@ void check_filter(const Services& services, const Token& token, const ConsumerSp
         throw Refusal("prefix: " + schema::explain_unknown_process(*schema, take_until(prefix, '/')));
     }
     for (const std::string& type : spec.types) {
-        if (std::ranges::count(schema->messages(), type, &schema::Message::name) == 0) {
+        // An earlier module counts, or a reader could not repeat its PUT and reach the records that it has left.
+        const auto has_it = [&](const std::string& module) {
+            const schema::Schema* const known = services.catalog.find(hash_of_module(module));
+            return known != nullptr && std::ranges::count(known->messages(), type, &schema::Message::name) != 0;
+        };
+        if (std::ranges::none_of(services.map().modules.known, has_it)) {
             throw Refusal(fmt::format("types: the module has no message named {}", excerpt(type)));
         }
     }

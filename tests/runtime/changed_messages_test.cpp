@@ -140,6 +140,17 @@ TEST_F(ChangedMessage, ATableThatCannotBeLoadedIsNeitherCarriedOverNorSet) {
     EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 1, encode_message(priced::Shed{1, {"3"}})})));
 }
 
+TEST_F(ChangedMessage, ATableThatWouldEscapeACheckWaitsForTheDeploy) {
+    deploy(version<has_table<second::Shed>>());
+    ASSERT_EQ(check(version<has_table<priced::Shed>>()), "");
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 1, encode_message(second::Shed{1, "3"})})));
+    rig.pass(1s);
+    const std::string unfit = encode_message(second::Shed{1, "x"});
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(0, request::SetTable{"t", 2, unfit})));
+    rig.pass(15s);
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 2, unfit})));
+}
+
 struct Query {};
 TANDEM_FIELDS(Query)
 struct Total {};

@@ -63,6 +63,28 @@ TEST_F(ChangedState, ARollbackPastAHookIsRefusedThoughEveryFieldKeptItsName) {
     EXPECT_EQ(check(version<plain<Watts, Touch>>(), {"Watts"}), "");
 }
 
+int hook_runs = 0;
+
+struct Counting {
+    static void upgrade(const Watts& /*watts*/) { ++hook_runs; }
+    void on(Context& /*context*/, const Touch& /*touch*/) {}
+};
+TANDEM_FIELDS(Counting)
+
+TEST_F(ChangedState, ACheckThatIsSentAgainIsNotRunAgain) {
+    deploy(version<plain<Watts, Touch>>());
+    rig.input(p, Touch{});
+    Buffer payload;
+    wire::put_frame<request::Any>(payload, request::Check{version<hooked<Counting, Watts, Touch>>()});
+    const event::Request request{.id = 1'000'000, .payload = payload.view()};
+    rig.log(0, request);
+    restart_from_snapshots();
+    ASSERT_GT(std::exchange(hook_runs, 0), 0);
+    rig.log(0, request);
+    EXPECT_EQ(hook_runs, 0);
+    EXPECT_THAT(rig.answers_to(request.id), SizeIs(2));
+}
+
 template <class Value>
 struct Holder {
     Value value{};
@@ -116,6 +138,34 @@ TEST_F(ChangedState, KeptOutputIsCutShortOnlyOnRequest) {
     EXPECT_THAT(check(version<plain<Emitter, Touch>>()), HasSubstr("--drop p.output"));
     EXPECT_EQ(deploy(version<plain<Emitter, Touch>>(), {"p.output"}), "");
     EXPECT_EQ(check(version<keeps_a_day>()), "");
+}
+
+struct Bill {};
+TANDEM_FIELDS(Bill)
+
+// Modules that are linked into one program share what they emit, so this one knows its record by accepting it.
+struct Biller {
+    void on(Context& /*context*/, const Bill& /*bill*/) {}
+};
+TANDEM_FIELDS(Biller)
+
+TEST_F(ChangedState, AConsumerIsCutOffFromItsRecordsOnlyOnRequest) {
+    deploy(version<plain<Biller, Bill>>());
+    rig.ask(0, request::PutConsumer{{.name = "billing", .prefix = "p/", .types = {"Bill"}}});
+    EXPECT_THAT(check(version<plain<Emitter, Touch>>()), HasSubstr("--drop billing.Bill"));
+    EXPECT_EQ(check(version<plain<Emitter, Touch>>(), {"billing.Bill"}), "");
+}
+
+using KnownBugDeploys = Versions;
+
+TEST_F(KnownBugDeploys, AStateThatChangesAfterTheCheckDoesNotPark) {
+    deploy(version<plain<Holder<Totals>, Touch>>());
+    const ModuleHash next = version<plain<Holder<TotalsBySize>, Touch>>();
+    ASSERT_EQ(check(next), "");
+    rig.input(p, Touch{});
+    prepare(next);
+    rig.ask(0, request::Switch{next, deploys});
+    EXPECT_FALSE(rig.summary(p).parked);
 }
 
 }  // namespace

@@ -120,6 +120,17 @@ schema::Problem check_value(const ShardState& shard, const request::SetTable& se
     return fmt::format("all tables together may have at most {} MiB", limits::table_bytes / limits::mib);
 }
 
+// A deploy cannot refuse once it has passed its check, so a value that it could not take waits to see whether it comes.
+bool would_escape_check(Turn& turn, const request::SetTable& set) {
+    constexpr Duration longest_until_prepared = std::chrono::seconds(15);
+    const std::optional<LatestCheck>& check = turn.shard.later.latest_check;
+    if (!check || check->problem || check->module == turn.shard.latest_deploy.module ||
+        turn.shard.served() - check->served > longest_until_prepared || schema::is_dropped(check->drops, set.name))
+        return false;
+    const Program& next = turn.workspace.programs.get(check->module);
+    return convert(turn, {set.name, set.version, set.message}, next, {.drops = check->drops}).has_value();
+}
+
 bool has_begun(const ShardState& shard, const request::SetTable& set) {
     if (is_changing_a_table(shard)) {
         const Tables::Change& change = *shard.tables->change;
@@ -164,6 +175,7 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
     if (const schema::Problem problem =
             check_loadable(turn, *shard.program->table_named(set.name), set.message, std::nullopt))
         return turn.answer(client, answer::Refused{fmt::format("the table cannot be loaded: {}", *problem)});
+    if (would_escape_check(turn, set)) return turn.answer(client, answer::Busy{});
     // Each change takes roll calls, so no two have the same id.
     const std::uint64_t id = ensure(shard.roll_call).logged.id + 1;
     ensure(shard.tables).change = {id, std::string(set.name), set.version, std::string(set.message)};

@@ -188,6 +188,46 @@ private:
     bool is_current_ = edition_of(turn_.shard) == schema::Edition::current;
 };
 
+// A consumer knows its records by their names, and would get no more of one that is renamed.
+schema::Problem check_consumers(const ShardState& shard, const Program& program, schema::Drops drops) {
+    if (!shard.consumers || shard.protocol < protocol_of_true_answers) return std::nullopt;
+    const auto has = [](const Program& one, const std::string& type) {
+        return std::ranges::count(one.schema().messages(), type, &schema::Message::name) != 0;
+    };
+    for (const auto& [name, consumer] : shard.consumers->by_name) {
+        if (consumer.spec.is_transient) continue;
+        for (const std::string& type : consumer.spec.types) {
+            if (!has(*shard.program, type) || has(program, type) ||
+                schema::is_dropped(drops, fmt::format("{}.{}", name, type)))
+                continue;
+            return fmt::format(
+                "the consumer {0} keeps {1}, and the module has no message of that name. Keep the name, or "
+                "allow the loss with --drop {0}.{1}",
+                name, type);
+        }
+    }
+    return std::nullopt;
+}
+
+schema::Problem try_module(Turn& turn, const request::Check& check) {
+    const ShardState& shard = turn.shard;
+    if (shard.program == nullptr || shard.program->hash() == check.module) return std::nullopt;
+    const Program& program = turn.workspace.programs.get(check.module);
+    const schema::Schema& running = shard.program->schema();
+    if (auto problem = schema::check_upgrade(running, program.schema(), check.drops, edition_of(shard))) return problem;
+    if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops, edition_of(shard)))
+        return problem;
+    if (auto problem = check_consumers(shard, program, check.drops)) return problem;
+
+    const AllowedLoss loss{.drops = check.drops};
+    if (auto problem = check_tables(turn, program, loss)) return problem;
+    Trial trial(turn, program, loss);
+    shard.processes.peek_at_each([&](const Process& process) { trial.process(process); });
+    for_each_message_on_its_way(
+        shard, [&](const letter::Message& letter) { trial.message("a message to", letter.to, letter.message); });
+    return trial.problem;
+}
+
 }  // namespace
 
 bool has_settled(const ShardState& shard) {
@@ -202,22 +242,12 @@ bool has_settled(const ShardState& shard) {
     return settled;
 }
 
-schema::Problem check_deploy(Turn& turn, const request::Check& check) {
-    const ShardState& shard = turn.shard;
-    if (shard.program == nullptr || shard.program->hash() == check.module) return std::nullopt;
-    const Program& program = turn.workspace.programs.get(check.module);
-    const schema::Schema& running = shard.program->schema();
-    if (auto problem = schema::check_upgrade(running, program.schema(), check.drops, edition_of(shard))) return problem;
-    if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops, edition_of(shard)))
-        return problem;
-
-    const AllowedLoss loss{.drops = check.drops};
-    if (auto problem = check_tables(turn, program, loss)) return problem;
-    Trial trial(turn, program, loss);
-    shard.processes.peek_at_each([&](const Process& process) { trial.process(process); });
-    for_each_message_on_its_way(
-        shard, [&](const letter::Message& letter) { trial.message("a message to", letter.to, letter.message); });
-    return trial.problem;
+schema::Problem check_deploy(Turn& turn, Subscriber client, const request::Check& check) {
+    if (turn.shard.protocol < protocol_of_true_answers) return try_module(turn, check);
+    std::optional<LatestCheck>& latest = turn.shard.later.latest_check;
+    if (!latest || Subscriber{latest->gateway, latest->request} != client || latest->module != check.module)
+        latest = {client.gateway, client.id, check.module, check.drops, try_module(turn, check), turn.shard.served()};
+    return latest->problem;
 }
 
 }  // namespace tandem::runtime

@@ -1,4 +1,5 @@
-// Finds out whether a module can take over all that a shard holds, by converting it on trial. Nothing changes.
+// Finds out whether a module can take over all that a shard holds, by converting it on trial.
+// Nothing changes but its memory of the latest check.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
@@ -10,6 +11,6 @@ namespace tandem::runtime {
 [[nodiscard]] bool has_settled(const ShardState& shard);
 
 // Of states, timers, mail, and messages on their way.
-[[nodiscard]] schema::Problem check_deploy(Turn& turn, const request::Check& check);
+[[nodiscard]] schema::Problem check_deploy(Turn& turn, Subscriber client, const request::Check& check);
 
 }  // namespace tandem::runtime

@@ -30,4 +30,15 @@ struct LatestDeploy {
     std::uint64_t version = 0;
 };
 
+// A gateway repeats a request that takes long. To run each repeat would add another pause, or another crash in a hook.
+struct LatestCheck {
+    Endpoint gateway;
+    std::uint64_t request = 0;
+    ModuleHash module{};
+    std::vector<std::string> drops;
+    schema::Problem problem;
+    WallTime served;
+    friend bool operator==(const LatestCheck&, const LatestCheck&) = default;
+};
+
 }  // namespace tandem::runtime

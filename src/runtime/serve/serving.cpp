@@ -112,7 +112,7 @@ public:
 
     void operator()(const request::Check& check) {
         if (awaits_backup(shard_)) return answer_deploy(std::nullopt);
-        has_settled(shard_) ? answer_deploy(check_deploy(turn_, check)) : answer(answer::Busy{});
+        has_settled(shard_) ? answer_deploy(check_deploy(turn_, client_, check)) : answer(answer::Busy{});
     }
     void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }

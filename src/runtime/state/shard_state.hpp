@@ -41,6 +41,7 @@ struct LaterState {
     RecentCommands commands;
     RecentBatches batches;
     std::vector<ConsumerLife> consumers;  // By name. Filled only while a snapshot is saved or loaded.
+    std::optional<LatestCheck> latest_check;
     friend bool operator==(const LaterState&, const LaterState&) = default;
 };
 
