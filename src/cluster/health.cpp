@@ -45,7 +45,7 @@ void count_shard(const Map& map, ShardId shard, Health& health, std::set<BoxId>&
     const bool is_lost = std::ranges::binary_search(map.lost, shard);
     // A term of this epoch has committed, so the claim that the line-ups call for has been made.
     const bool can_be_led = slack >= 0 || (complete > 0 && epoch_of(plan.led) == plan.epoch);
-    if (is_lost || !can_be_led || serving < copies_per_shard) {
+    if (is_lost || map.is_set_back(shard) || !can_be_led || serving < copies_per_shard) {
         ++(is_lost ? health.lost : health.stopped);
         health.halted.push_back(shard);
         for (const BoxId box : last_holders(map, plan)) awaited.insert(box);

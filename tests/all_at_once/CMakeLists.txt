@@ -1,4 +1,4 @@
-tandem_test(all_at_once tandem_test_cluster tandem_sim UNITS DeployRace.*)
+tandem_test(all_at_once tandem_test_cluster tandem_sim UNITS DeployRace.*:EmptiedShard.*)
 
 tandem_add_module(town town.cpp)
 target_compile_definitions(all_at_once_test PRIVATE TOWN="$<TARGET_FILE:town>")

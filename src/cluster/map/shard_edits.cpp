@@ -49,6 +49,9 @@ void fork_history(Map& map, ShardId shard) {
     plan.may_lose = false;
     if (shard >= map.first_shard_count() && shard < map.shard_count()) plan.birth = Birth::orphaned;
     std::erase(map.lost, shard);
+    if (map.protocol < protocol_of_true_answers || shard >= map.shard_count()) return;
+    std::erase_if(map.later.set_back, [&](const SetBack& earlier) { return earlier.shard == shard; });
+    map.later.set_back.push_back({shard, map.version});
 }
 
 }  // namespace tandem
