@@ -6,4 +6,6 @@ Three models found it apart, testing deploys, the gateway and the runtime. A fir
 
 **Fix.** From protocol 8 the start is undone. No handler has run, so nobody is told of an exit.
 
-**Test.** `Lives.AnInputThatTheModuleCannotDecodeStartsNone` in `tests/runtime`.
+At a parked process the same input was `saved`, and parked it again later. The module now decodes an input before it joins the mail. A module that was built with 0.5.0 has no function for that, and must be built again.
+
+**Tests.** `Lives.AnInputThatTheModuleCannotDecodeStartsNone` and `Answers.AParkedProcessRefusesAnInputThatTheModuleCannotDecode` in `tests/runtime`.

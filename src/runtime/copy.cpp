@@ -89,6 +89,7 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
     if (turn.finding) report_finding(turn, *turn.finding, out);
     if (leading_) {
         if (turn.ticked) wake_ = never;
+        for (const TimedBacklog& timed : turn.timed_backlogs) planner_.learn(timed);
         if (state_.now > entry.time) reports_.put(out, from_node::ClockMoved{state_.id, generation_, state_.now});
         if (turn.has_inherited) {
             reports_.put(out, from_node::Inherited{state_.id, generation_, state_.taken.list(),

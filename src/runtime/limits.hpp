@@ -37,6 +37,11 @@ inline constexpr Duration slice_time = std::chrono::milliseconds(10);
 inline constexpr Duration slice_period = std::chrono::milliseconds(15);
 inline constexpr Duration timer_overtakes_mail_after = std::chrono::seconds(1);
 inline constexpr Duration slice_arrears = std::chrono::milliseconds(250);
+// So many events in a second, beyond twice those of the second before, put a process on trial (flow/pacing.hpp).
+inline constexpr std::uint32_t surge_events = 256;
+// Between two Ticks, a process that is paced or on trial takes this many slices of inputs, or else this many inputs.
+inline constexpr std::uint32_t input_slices_per_tick = 10;
+inline constexpr std::uint32_t least_inputs_per_tick = 64;
 
 inline constexpr Duration output_age = std::chrono::minutes(5);
 inline constexpr std::uint64_t output_records = 1000;
@@ -87,6 +92,8 @@ inline constexpr std::uint64_t press_unsettled_bytes = 16 * mib;
 inline constexpr std::uint64_t park_unsettled_bytes = 128 * mib;
 inline constexpr std::uint64_t press_mail_bytes = 4 * mib;
 inline constexpr std::uint64_t park_senders_mail_bytes = 64 * mib;
+inline constexpr std::uint64_t park_all_senders_mail_bytes = 256 * mib;
+inline constexpr Duration hold_query_interval = std::chrono::seconds(5);
 inline constexpr std::uint8_t pressure_hops = 4;
 
 }  // namespace tandem::runtime::limits

@@ -179,6 +179,24 @@ TEST(Node, ReportsAnEndlessLoop) {
 }
 
 // Which limit comes first depends on how quickly the machine hands out memory.
+TEST(KnownBugNode, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
+    const auto began = std::chrono::steady_clock::now();
+    const auto feed = [](RealNode& node) {
+        for (int looper = 0; looper < 6; ++looper) node.input("wrecker/" + std::to_string(looper), Way::loops);
+        node.input("wrecker/neighbour", Way::none);
+    };
+    std::vector<event::Park> parks;
+    while (parks.size() < 6) {
+        RealNode node(parks);
+        feed(node);
+        parks.push_back(node.await_fault());
+    }
+    RealNode node(parks);
+    feed(node);
+    EXPECT_TRUE(node.has_executed_all());
+    EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(5));
+}
+
 TEST(Node, ReportsEndlessAllocation) {
     EXPECT_THAT(reason_for(Way::allocates), AnyOf(HasSubstr("1 GiB"), HasSubstr("CPU time")));
 }

@@ -55,7 +55,7 @@ TEST_F(Answers, NoneIsAcknowledgedWhileAResumedProcessHasInputsToRun) {
     EXPECT_TRUE(is<answer::Withheld>(submit(1, refusing)));
     EXPECT_TRUE(is<answer::Withheld>(submit(0, asking)));
     EXPECT_TRUE(is<answer::Busy>(submit(2, asking)));
-    rig.tick(0);
+    for (int tick = 0; tick < 2; ++tick) rig.tick(0);
     EXPECT_TRUE(has(submit(1, refusing), Kind::refused));
     EXPECT_EQ(report_in(submit(0, asking)), (Report{1, ""}));
     EXPECT_EQ(report_in(submit(2, asking)), (Report{2, ""}));
@@ -74,6 +74,15 @@ TEST_F(Answers, ARepeatOfAnInputThatAnOperatorDroppedIsRefused) {
     EXPECT_TRUE(has(submit(1, refusing), Kind::refused));
     EXPECT_TRUE(has(submit(3, asking), Kind::refused));
     EXPECT_TRUE(has(submit(0, asking), Kind::refused));
+}
+
+TEST_F(Answers, AParkedProcessRefusesAnInputThatTheModuleCannotDecode) {
+    park_with_mail();
+    EXPECT_TRUE(is<answer::Refused>(rig.input(a, AddEven{{1}})));
+    EXPECT_TRUE(has(rig.input(a, AddEven{{2}}), Kind::parked));
+    skip();
+    rig.work_off();
+    EXPECT_EQ(rig.state(a).total, 2);
 }
 
 TEST_F(Answers, SmallRepliesPushOutNoLargeOneThatTheGatewayMayLack) {

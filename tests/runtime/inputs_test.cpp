@@ -60,6 +60,14 @@ TEST_F(Inputs, ADifferentInputUnderTheFirstOrLatestNumberIsNotAcknowledged) {
     EXPECT_TRUE(is<answer::Duplicate>(submit("p", 1, {{add, 10}})));
 }
 
+TEST_F(Inputs, ARecentNumberIsToldByTheWholeDigest) {
+    for (const std::uint64_t seq : {1, 2, 3}) submit("p", seq, {}, {.digest = 0x1'0007});
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Duplicate>(submit("p", 2, {}, {.digest = 0x1'0007})));
+    for (const InputDigest other : {0x2'0007, 0x1'0008})
+        EXPECT_TRUE(is<answer::Reused>(submit("p", 2, {}, {.digest = other})));
+}
+
 TEST_F(Inputs, AnOutdatedInputIsAcknowledgedOnlyAsARepeat) {
     submit("p", 1, asking, {.digest = 7});
     const auto outdated = [&](std::uint64_t seq) {

@@ -74,6 +74,13 @@ TEST_F(Outputs, FiveMinutesAndAThousandRecordsAreKept) {
     EXPECT_EQ(late.after + reports_in(late.records).size(), 3000);
 }
 
+TEST_F(Outputs, ANewLifeShowsTheNumberOfALastRecordThatHasExpired) {
+    rig.run(a, {{emit, 3}, {exit}});
+    rig.serve(7min);
+    rig.run(a, {});
+    EXPECT_EQ(rig.summary(a).records, 3);
+}
+
 TEST_F(Outputs, AForkIsFoundHoweverManyFailoversFollowIt) {
     for (int era = 0; era < 40; ++era) {
         rig.run(a, {{emit, 2}});

@@ -86,6 +86,38 @@ TEST_F(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
     EXPECT_FALSE(is_pressed(a));
 }
 
+TEST_F(Pressure, TwoThatHaveFilledEachOthersMailWorkItOff) {
+    rig.stopped = {0, 1};
+    for (const auto& [from, to] : {std::pair(a, b), std::pair(b, a)}) {
+        rig.run(from, {{send_each, 70, to}, megabyte});
+        rig.log(first_shard_of(from, shard_count), event::Divergence{from, "so that its mail gathers"});
+    }
+    rig.stopped.clear();
+    rig.work_off();
+    for (const std::string& process : {a, b}) rig.ask(request::Resume{process, false, rig.fresh_key()});
+    rig.pass(500ms);
+    for (const std::string& process : {a, b}) EXPECT_EQ(rig.state(process).total, 70);
+}
+
+TEST_F(Pressure, AHoldEndsThoughItsReceiversShardHasGoneBack) {
+    const LogIndex before = rig.shards[1].position.index;
+    rig.run(b, {{fail}});
+    rig.run(c, {{after, 1000}, {add, 1}});
+    for (const std::string& feeder : {a, c}) rig.run(feeder, {{send_each, 5, b}, megabyte});
+    rig.work_off();
+    rig.serve(2min);
+    EXPECT_TRUE(is_pressed(a));
+    EXPECT_TRUE(is_pressed(a));
+    EXPECT_EQ(rig.state(c).total, 0);
+
+    rig.go_back_to(1, before);
+    rig.pass(5s);
+    is_pressed(a);  // A gateway tries again.
+    EXPECT_FALSE(is_pressed(a));
+    rig.pass(31s, 1s);
+    EXPECT_EQ(rig.state(c).total, 1) << "a feeder that gets no input is freed too";
+}
+
 TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
     rig.stopped = {1};
     rig.run(a, {{send_each, 70, b}, megabyte});

@@ -6,11 +6,11 @@ namespace {
 using RollCalls = Story;
 
 TEST_F(RollCalls, ADeadlineWaitsForTheUnsentLettersOfANeighbour) {
-    constexpr std::int64_t bids = 8000;
+    constexpr std::int64_t bids = 12'000;
     rig.run(beside_a, {{send_each, bids, a}, {add, 1, std::string(1000, 'x')}});
     rig.run(a, {{deadline, 1}, {emit, 1}});
     rig.jump(1ms);
-    rig.tick(0);
+    for (int tick = 0; tick < 2; ++tick) rig.tick(0);  // The first was planned before the deadline was set.
     // The last letters are on their way through the log while the deadline's process has nothing else to do.
     rig.stopped = {0};
     rig.work_off();

@@ -107,6 +107,9 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
         case Verb::defer:
             context.send(action.text, Due{context.defer()});
             break;
+        case Verb::keep_odd:
+            worker.even.value = 1;
+            break;
         case Verb::settle:
             context.send(worker.askers.at(0).process, Due{worker.askers.at(0), action.number});
             worker.askers.erase(worker.askers.begin());

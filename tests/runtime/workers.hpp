@@ -37,6 +37,7 @@ enum class Verb : std::uint8_t {
     refuse,            // For the reason in `text`.
     defer,             // Sends the asker to the process `text`, which returns it when it is told to `settle`.
     settle,            // Has the oldest asker that it was sent answered with `number`.
+    keep_odd,          // Leaves a state that is saved, and cannot be loaded.
 };
 
 struct Action {
@@ -91,6 +92,7 @@ struct Worker {
     TimerId timer;
     std::string ballast;
     std::vector<Asker> askers;
+    Even even;
 
     void on(Context& context, const Script& script);
     void on(Context& context, const Report& report) { context.emit(report); }
@@ -100,7 +102,7 @@ struct Worker {
         due.answer ? context.reply(due.asker, Report{*due.answer, ""}) : askers.push_back(due.asker);
     }
 };
-TANDEM_FIELDS(Worker, total, timer, ballast, askers)
+TANDEM_FIELDS(Worker, total, timer, ballast, askers, even)
 
 // Three versions of an account, for deploys.
 namespace v1 {

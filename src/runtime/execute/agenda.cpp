@@ -7,12 +7,20 @@ namespace tandem::runtime {
 namespace {
 
 constexpr WallTime never = WallTime::max();
+constexpr std::uint32_t steps_of_quick = limits::slice_time / slow_event;
+
+// What protocol 8 added.
+struct LaterAgenda {
+    std::vector<std::uint32_t> most_steps;  // For each of the backlogs.
+    friend bool operator==(const LaterAgenda&, const LaterAgenda&) = default;
+};
 
 struct Agenda {
     std::optional<TimerKey> last_timer;  // A process whose earliest timer comes after this waits for a later Tick.
     std::vector<ByteView> backlogs;      // These processes share one Tick's steps and bytes.
     bool calls_roll = false;
     std::optional<WallTime> last_broadcast;  // Those that arrived by then are finished.
+    wire::Tail<LaterAgenda> later;
 };
 
 // They are all chosen first, so that a timer which sets another cannot keep the Tick going.
@@ -33,7 +41,34 @@ WallTime when_ready(const Process* process, WallTime now) {
     if (process->has_timer_to_fire(now)) return now;
     const Ties* const ties = process->ties.get();
     if (ties == nullptr || !ties->has_backlog()) return never;
-    return ties->unsent.empty() && ties->has_used_slice() ? std::max(ties->slice_ends, now) : now;
+    return !ties->needs_tick_at_once() && ties->has_used_slice() ? std::max(ties->slice_ends, now) : now;
+}
+
+// A Tick shows that the node has caught up, and its steps show whether the primary has found the process quick.
+void ease_hold(ShardState& shard, std::string_view name, std::int64_t most_steps) {
+    Process* const process = shard.processes.find(name);
+    if (process == nullptr || !process->ties) return;
+    Ties& ties = *process->ties;
+    ties.inputs_since_tick = 0;
+    if (ties.mail.empty() || most_steps >= steps_of_quick) ties.on_trial = false;
+    shard.processes.tidy(*process);
+}
+
+void run_backlogs(Turn& turn, const Agenda& agenda) {
+    const std::vector<std::uint32_t>& bounds = agenda.later.most_steps;
+    for (std::size_t place = 0; place < agenda.backlogs.size(); ++place) {
+        const ByteView process = agenda.backlogs[place];
+        const std::int64_t most_steps = place < bounds.size() ? bounds[place] : limits::steps_per_tick;
+        const std::uint32_t steps_before = turn.steps;
+        const Instant started = turn.workspace.stopwatch.start();
+        run_backlog(turn, process, std::min(most_steps, limits::steps_per_tick / std::ssize(agenda.backlogs)),
+                    limits::send_bytes_per_entry / agenda.backlogs.size());
+        if (turn.shard.protocol < protocol_of_true_answers) continue;
+        ease_hold(turn.shard, process, most_steps);
+        if (turn.outputs == nullptr || turn.steps == steps_before) continue;
+        turn.timed_backlogs.push_back(
+            {std::string(process), turn.steps - steps_before, turn.workspace.stopwatch.since(started)});
+    }
 }
 
 }  // namespace
@@ -46,10 +81,21 @@ void run_agenda(Turn& turn, ByteView encoded) {
     if (turn.shard.broadcasts) step_broadcasts(turn, agenda->last_broadcast);
     if (turn.shard.roll_call) spread_table(turn);
     if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
-    for (const ByteView process : agenda->backlogs) {
-        run_backlog(turn, process, limits::steps_per_tick / std::ssize(agenda->backlogs),
-                    limits::send_bytes_per_entry / agenda->backlogs.size());
-    }
+    run_backlogs(turn, *agenda);
+}
+
+void Planner::learn(const TimedBacklog& timed) {
+    const std::int64_t in_a_slice = limits::slice_time * timed.steps / std::max(timed.took, Duration{1});
+    steps_[timed.process] = static_cast<std::uint32_t>(std::clamp<std::int64_t>(in_a_slice, 2, limits::steps_per_tick));
+}
+
+std::uint32_t Planner::steps_for(const Process& process) const {
+    const auto known = steps_.find(process.name);
+    const std::uint32_t timed = known == steps_.end() ? limits::steps_per_event : known->second;
+    if (!process.is_behind()) return timed;
+    // A paced process may have slices to make up.
+    constexpr std::uint32_t most_slices = 1 + limits::slice_arrears / (2 * limits::slice_period);
+    return std::max(timed, std::min(most_slices * process.ties->slice, steps_of_quick - 1));
 }
 
 WallTime Planner::next_backlog(ShardState& shard) {
@@ -83,6 +129,12 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
         agenda.backlogs.emplace_back(*name++);
     }
     if (!agenda.backlogs.empty()) last_named_ = agenda.backlogs.back();
+    if (shard.protocol >= protocol_of_true_answers) {
+        if (steps_.size() <= most_backlogs || steps_.size() > 2 * waiting.size())
+            std::erase_if(steps_, [&](const auto& known) { return !waiting.contains(known.first); });
+        for (const ByteView process : agenda.backlogs)
+            agenda.later.most_steps.push_back(steps_for(*shard.processes.find(process)));
+    }
     agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= std::max(at, shard.now);
     if (shard.broadcasts) agenda.last_broadcast = latest_small_broadcast(shard);
     if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast)

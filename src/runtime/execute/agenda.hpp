@@ -29,12 +29,15 @@ public:
     }
     // Appends the agenda for a Tick at that time.
     void plan(ShardState& shard, WallTime at, Buffer& out);
+    void learn(const TimedBacklog& timed);
 
 private:
     static WallTime next_backlog(ShardState& shard);
+    [[nodiscard]] std::uint32_t steps_for(const Process& process) const;
 
     std::uint64_t insertions_ = 0;
-    std::string last_named_;  // Those that await a Tick take turns.
+    std::string last_named_;                                   // Those that await a Tick take turns.
+    std::map<std::string, std::uint32_t, std::less<>> steps_;  // How many each of them can run in a slice's time.
 };
 
 }  // namespace tandem::runtime

@@ -307,6 +307,10 @@ void receive(Turn& turn, const letter::Pressure& letter) {
     on_pressure(turn, letter);
 }
 
+void receive(Turn& turn, const letter::HoldQuery& letter) {
+    on_hold_query(turn, letter);
+}
+
 void receive(Turn& turn, const letter::Seed& letter) {
     on_seed(turn, letter);
 }
@@ -340,6 +344,8 @@ bool receive_lone_message(Turn& turn) {
 }  // namespace
 
 bool deliver(Turn& turn, Process& process, const Event& event) {
+    if (process.rate.begins_surge(turn.shard.now)) [[unlikely]]
+        begin_trial(turn, process);
     if (process.must_keep(event.cause, turn.shard.protocol)) [[unlikely]] {
         keep_mail(turn, process, event, MailEnd::back);
     } else if (event.cause == Cause::input) {

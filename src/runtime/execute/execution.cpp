@@ -167,7 +167,8 @@ void expire(ShardState& shard, const Process& process) {
 }
 
 // Rides on whatever entry comes next, so that an idle shard wakes for it only while something is to expire.
-void sweep(ShardState& shard) {
+void sweep(Turn& turn) {
+    ShardState& shard = turn.shard;
     shard.next_sweep = shard.now + limits::sweep_interval;
     shard.has_expiring = false;
     shard.keys.expire(shard.served());
@@ -177,7 +178,13 @@ void sweep(ShardState& shard) {
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
     for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
-        if (const Process* const process = shard.processes.awake_at(place)) expire(shard, *process);
+        const Process* const process = shard.processes.awake_at(place);
+        if (process == nullptr) continue;
+        if (process->has_holds()) {
+            shard.has_expiring = true;
+            query_holds(turn, shard.processes.at(place));
+        }
+        expire(shard, *process);
     }
     shard.last_records.merge();
 }
@@ -222,7 +229,7 @@ void execute(Turn& turn, Entry entry) {
     if (shard.has_cuts) Cuts::begin_entry(turn, entry);
     if (shard.now >= shard.next_sweep) {
         const std::size_t before = shard.last_records.size();
-        sweep(shard);
+        sweep(turn);
         turn.workspace.has_freed_much |=
             shard.last_records.size() - before > std::max(shard.processes.size() / 4, limits::kib);
         turn.workspace.held_state.drop_if_abandoned(shard.now);

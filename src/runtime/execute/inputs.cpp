@@ -9,6 +9,7 @@
 #include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/replies.hpp"
+#include "runtime/flow/pressure.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -66,12 +67,14 @@ public:
         if (!notes_.outdated.empty()) return answer(answer::Refused{notes_.outdated});
         if (!shard_.in_format_2 && !finds_room()) return;
         if (input_.message.empty() && input_.seq != 0) return take_blank();
-        if ((process_ != nullptr && process_->pressed) || has_inputs_ahead() || must_await_switch(shard_, input_)) {
+        if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
+        if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) {
             return answer(answer::Busy{});
         }
         if (!is_ready_for(process_, input_.message)) {
             if (shard_.consumers && has_full_backlog_for(turn_, input_.process)) return answer(answer::Busy{});
             if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
+            if (const schema::Problem problem = check_before_keeping()) return answer(answer::Refused{*problem});
             if (!finds_it_running() && !starts_on(turn_, *shard_.type_of(input_.process), input_.message)) {
                 return answer(answer::NotFound{});
             }
@@ -89,6 +92,16 @@ private:
     // Whether an input runs before it is acknowledged, unless its process is parked. Earlier it could join any mail.
     [[nodiscard]] bool runs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
 
+    [[nodiscard]] bool is_overloaded() const {
+        return process_ != nullptr && (process_->pressed || (process_->ties && process_->ties->has_had_its_inputs()));
+    }
+
+    void count_if_held_back(Ties& ties) {
+        if (!ties.is_held_back() || ties.parked || !runs_at_once()) return;
+        ++ties.inputs_since_tick;
+        if (ties.needs_tick_at_once()) shard_.awaiting_tick.insert(process_->name);
+    }
+
     // No new input joins them, so the wait ends however many messages the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
         return process_ != nullptr && process_->is_working_off_inputs() && runs_at_once();
@@ -96,6 +109,14 @@ private:
 
     [[nodiscard]] bool finds_it_running() const {
         return process_ != nullptr && (runs_at_once() ? process_->is_running() : process_->is_alive());
+    }
+
+    // After `check_input`. A parked process's handler would decode the input only once it had been acknowledged.
+    schema::Problem check_before_keeping() {
+        if (process_ == nullptr || !process_->is_parked() || !runs_at_once()) return std::nullopt;
+        const ProcessType& type = *shard_.type_of(input_.process);
+        const bool is_accepted = type.find_accepted(input_.message) != nullptr;
+        return check_decodable(turn_, type, is_accepted ? input_.message : turn_.workspace.converted.view());
     }
 
     // With no reply kept, it may be among the inputs that have yet to run.
@@ -189,7 +210,7 @@ private:
 
     void use_up_number() {
         process_->producers.advance(input_.producer, digest_);
-        if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_);
+        if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_, shard_.protocol);
         if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer);
     }
 
@@ -218,6 +239,7 @@ private:
         }
         if (input_.seq == 0 ? is_sealed(reply) : !reply.empty())
             keep_reply(turn_, *process_, key_.low, input_.seq, reply);
+        if (process_->ties) count_if_held_back(*process_->ties);
         acknowledge(answer::Saved{reply});
         shard_.processes.tidy(*process_);
     }

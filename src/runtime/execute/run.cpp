@@ -25,6 +25,7 @@ bool send_unsent(Turn& turn, Process& process) {
 
 bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     if (turn.budget <= 0 || !process.ties || process.ties->mail.empty() || process.is_parked()) return false;
+    if (process.ties->on_trial && !in_tick) return false;
     if (process.ties->has_used_slice() && !process.ties->try_next_slice(turn.shard.now, in_tick)) return false;
     --turn.budget;
     handle_first_mail(turn, process);
@@ -35,7 +36,7 @@ bool handle_mail(Turn& turn, Process& process, bool in_tick) {
 bool has_starved_timer(const Process& process, WallTime now) {
     const std::optional<TimerKey> earliest = process.timers ? process.timers->earliest() : std::nullopt;
     return earliest && earliest->due <= now - limits::timer_overtakes_mail_after && !process.pressed &&
-           !process.is_parked() && process.ties && process.ties->slice != 0;
+           !process.is_parked() && process.ties && process.ties->is_held_back();
 }
 
 bool fire_timer(Turn& turn, Process& process) {

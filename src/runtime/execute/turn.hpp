@@ -26,7 +26,8 @@ struct Turn {
     bool ticked = false;
     bool killed = false;
     bool has_inherited = false;
-    std::optional<Pace> new_pace;  // For the primary to propose.
+    std::optional<Pace> new_pace;              // For the primary to propose.
+    std::vector<TimedBacklog> timed_backlogs;  // For its Planner.
     std::optional<Finding> finding;
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }

@@ -5,13 +5,12 @@
 namespace tandem::runtime {
 
 std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
-    constexpr Duration slow{20};
     constexpr int enough = 8;
 
-    const Duration took = clock_() - started;
+    const Duration took = since(started);
     const std::uint32_t current = process.ties ? process.ties->slice : 0;
     if (!is_suspect(process)) {
-        if (took < slow && current == 0) return std::nullopt;
+        if (took < slow_event && current == 0) return std::nullopt;
         suspect_ = process.name;
         timed_ = 0;
         total_ = longest_ = {};
@@ -22,7 +21,8 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
 
     suspect_.clear();
     const Duration usual = (total_ - longest_) / (enough - 1);  // The node may have lost the CPU during one.
-    if (usual < slow) return current != 0 && usual < slow / 2 ? std::optional(Pace{process.name, 0}) : std::nullopt;
+    if (usual < slow_event)
+        return current != 0 && usual < slow_event / 2 ? std::optional(Pace{process.name, 0}) : std::nullopt;
     const auto slice = static_cast<std::uint32_t>(std::max<std::int64_t>(limits::slice_time / usual, 1));
     if (slice <= 2 * current && current <= 2 * slice) return std::nullopt;
     return Pace{process.name, slice};

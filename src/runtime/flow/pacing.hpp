@@ -2,6 +2,9 @@
 // note that gives a slow process a *slice*: so many messages, about 10 ms of work, and then none until 15 ms are up.
 // The rest wait as mail, which costs little and presses their senders. The timings never affect execution; the note
 // does.
+//
+// That note comes too late for a burst that is in the log already. So a process that has a surge of events is *on
+// trial*: its messages wait as mail, which only Ticks hand out, until the primary has seen how long they take.
 #pragma once
 
 #include <optional>
@@ -10,6 +13,15 @@
 #include "runtime/state/process.hpp"
 
 namespace tandem::runtime {
+
+inline constexpr Duration slow_event{20};
+
+// What one process's waiting work took in a Tick.
+struct TimedBacklog {
+    std::string process;
+    std::int64_t steps = 0;
+    Duration took{};
+};
 
 struct Pace {
     std::string process;
@@ -27,7 +39,8 @@ public:
         const bool is_sample = process.events % sample_interval == 0 && process.rate.per_second(now) >= sample_interval;
         return (is_sample || is_suspect(process)) && clock_ != nullptr;
     }
-    [[nodiscard]] Instant start() const { return clock_(); }
+    [[nodiscard]] Instant start() const { return clock_ == nullptr ? Instant{} : clock_(); }
+    [[nodiscard]] Duration since(Instant started) const { return start() - started; }
     // Returns a new pace, if the process needs one.
     std::optional<Pace> stop(const Process& process, Instant started);
 

@@ -10,6 +10,8 @@
 namespace tandem::runtime {
 namespace {
 
+using Halt = Signal::Halt;
+
 std::uint64_t bytes_of(const Event& mail) {
     constexpr std::uint64_t bookkeeping = 128;
     return bookkeeping + mail.sender.size() + mail.message.size();
@@ -21,25 +23,32 @@ bool is_congested(const Ties& ties) {
            ties.mail_bytes > limits::press_mail_bytes;
 }
 
-// Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
-Signal signal_of(const Ties& ties) {
-    if (is_congested(ties)) {
-        // Once on, a halt lasts until the mail is short again; otherwise each event could flip it for every feeder.
-        const std::uint64_t limit = ties.signal.halt ? limits::press_mail_bytes : limits::park_senders_mail_bytes;
-        return {1, ties.mail_bytes > limit};
-    }
-    std::uint8_t nearest = limits::pressure_hops;
-    for (const auto& [receiver, hold] : ties.holds) nearest = std::min(nearest, hold.hops);
-    return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1), false} : Signal{};
+// Once on, a halt lasts until the mail is much shorter; otherwise each event could flip it for every feeder.
+Halt halt_of(const Ties& ties, Protocol protocol) {
+    const Halt before = ties.signal.halt;
+    if (ties.mail_bytes <= (before == Halt::nobody ? limits::park_senders_mail_bytes : limits::press_mail_bytes))
+        return Halt::nobody;
+    if (protocol < protocol_of_true_answers) return Halt::all;
+    return ties.mail_bytes > limits::park_all_senders_mail_bytes / (before == Halt::all ? 2 : 1) ? Halt::all
+                                                                                                 : Halt::unless_halting;
 }
 
-std::optional<std::string> broken_quota(const Ties& ties) {
+// Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
+Signal signal_of(const Ties& ties, Protocol protocol) {
+    if (is_congested(ties)) return {1, halt_of(ties, protocol)};
+    std::uint8_t nearest = limits::pressure_hops;
+    for (const auto& [receiver, hold] : ties.holds) nearest = std::min(nearest, hold.hops);
+    return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1)} : Signal{};
+}
+
+std::optional<std::string> broken_quota(const Ties& ties, Protocol protocol) {
     if (std::cmp_greater(ties.debt.bytes, limits::park_unsettled_bytes)) {
         return fmt::format("over {} MiB of its sends are undelivered; it goes on by itself once they are",
                            limits::park_unsettled_bytes / limits::mib);
     }
     for (const auto& [receiver, hold] : ties.holds) {
-        if (!hold.halt) continue;
+        if (hold.halt == Halt::nobody) continue;
+        if (hold.halt == Halt::unless_halting && halt_of(ties, protocol) != Halt::nobody) continue;
         if (receiver.starts_with(consumer_hold)) {
             return fmt::format("the backlog of {} is at twice its quota; it goes on by itself once there is room",
                                receiver);
@@ -64,7 +73,8 @@ void clear_parked(Turn& turn, Process& process) {
 void enforce_quotas(Turn& turn, Process& process) {
     const std::optional<Parked>& parked = process.ties->parked;
     if (parked && parked->why != Parked::Why::quota) return;
-    std::optional<std::string> reason = process.is_alive() ? broken_quota(*process.ties) : std::nullopt;
+    std::optional<std::string> reason =
+        process.is_alive() ? broken_quota(*process.ties, turn.shard.protocol) : std::nullopt;
     if (reason && !parked) {
         TANDEM_RARE("parked at a quota");
         set_parked(turn, process, Parked::Why::quota, std::move(*reason));
@@ -90,9 +100,17 @@ void set_pace(Turn& turn, const Pace& pace) {
     if (process == nullptr || !process->instance) return;
     Ties& ties = ensure(process->ties);
     ties.slice = pace.slice;
+    // The quick events that lift a pace may be inputs, which say nothing of the mail that they overtook.
+    ties.on_trial = pace.slice == 0 && !ties.mail.empty() && turn.shard.protocol >= protocol_of_true_answers;
     ties.begin_slice(turn.shard.now);
     reconsider(turn, *process);
     turn.shard.processes.tidy(*process);
+}
+
+void begin_trial(Turn& turn, Process& process) {
+    if (turn.shard.protocol < protocol_of_true_answers || (process.ties && process.ties->is_held_back())) return;
+    ensure(process.ties).on_trial = true;
+    reconsider(turn, process);
 }
 
 void unpark(Turn& turn, Process& process) {
@@ -133,7 +151,7 @@ void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
     enforce_quotas(turn, process);
     process.pressed = is_congested(ties) || !ties.holds.empty();
-    if (const Signal signal = signal_of(ties); signal != ties.signal) {
+    if (const Signal signal = signal_of(ties, turn.shard.protocol); signal != ties.signal) {
         ties.signal = signal;
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
         if (signal.hops == 0) ties.feeders.clear();
@@ -168,8 +186,29 @@ void on_pressure(Turn& turn, const letter::Pressure& letter) {
         holds.erase(std::string(letter.from));
     } else {
         holds[std::string(letter.from)] = letter.signal;
+        turn.shard.has_expiring = true;  // A sweep asks whether it still stands.
     }
     reconsider(turn, process);
+    turn.shard.processes.tidy(process);
+}
+
+void query_holds(Turn& turn, Process& process) {
+    ShardState& shard = turn.shard;
+    Ties& ties = *process.ties;
+    if (shard.protocol < protocol_of_true_answers || shard.now < ties.holds_queried + limits::hold_query_interval)
+        return;
+    ties.holds_queried = shard.now;
+    for (const auto& [receiver, hold] : ties.holds) {
+        if (receiver.starts_with(consumer_hold) || shard.outbox.lags(turn.shard_of(receiver))) continue;
+        turn.post(letter::HoldQuery{receiver, process.name});
+    }
+}
+
+void on_hold_query(Turn& turn, const letter::HoldQuery& query) {
+    Process& process = turn.shard.processes.find_or_add(query.to);
+    Ties& ties = ensure(process.ties);
+    if (ties.signal.hops != 0) ties.feeders.emplace(query.from);
+    turn.post(letter::Pressure{query.from, query.to, ties.signal});
     turn.shard.processes.tidy(process);
 }
 

@@ -17,6 +17,8 @@ void raise_caution(ShardState& shard, const Ties& ties);
 
 // Holds a slow process to the pace that the log has set for it. pacing.hpp says how that is chosen.
 void set_pace(Turn& turn, const Pace& pace);
+// For a process that has a surge of events. It does nothing if that is paced.
+[[gnu::cold]] void begin_trial(Turn& turn, Process& process);
 
 // Keeps the event for later, behind the other mail, or ahead of it if it is the one that failed.
 enum class MailEnd : std::uint8_t { front, back };
@@ -33,6 +35,9 @@ bool feeds_congestion(const Turn& turn, const Process& process, std::string_view
 void press_feeder(Turn& turn, Process& process, std::string_view sender);
 
 void on_pressure(Turn& turn, const letter::Pressure& letter);
+// A recovery can take either shard back, and the hold would then never be lifted. So a held process asks now and then.
+void query_holds(Turn& turn, Process& process);
+void on_hold_query(Turn& turn, const letter::HoldQuery& query);
 void apply_debts(Turn& turn, const DebtChanges& changes);
 // For a process with ties that has come from another shard, whose outbox this one does not have.
 void owe_only_unsent(Turn& turn, Process& process);

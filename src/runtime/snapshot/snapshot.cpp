@@ -68,6 +68,9 @@ struct LatestTies {
     };
     std::vector<Told> told;
     std::vector<Claim> claims;
+    bool on_trial = false;
+    std::uint32_t inputs_since_tick = 0;
+    WallTime holds_queried;
     friend bool operator==(const LatestTies&, const LatestTies&) = default;
 };
 
@@ -133,7 +136,8 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
-    wire::Tail<LatestTies> latest{{{}, {ties.claims.begin(), ties.claims.end()}}};
+    wire::Tail<LatestTies> latest{
+        {{}, {ties.claims.begin(), ties.claims.end()}, ties.on_trial, ties.inputs_since_tick, ties.holds_queried}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -160,6 +164,9 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     const auto latest = format == 2 ? wire::Tail<LatestTies>{} : in.get<wire::Tail<LatestTies>>();
     for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
     ties.claims = {latest.claims.begin(), latest.claims.end()};
+    ties.on_trial = latest.on_trial;
+    ties.inputs_since_tick = latest.inputs_since_tick;
+    ties.holds_queried = latest.holds_queried;
     process.pressed = saved.pressed;
     if (ties.parked) shard.parked.insert(process.name);
     if (ties.has_backlog() && (!shard.in_format_2 || ties.has_used_slice())) shard.awaiting_tick.insert(process.name);

@@ -11,8 +11,15 @@ namespace tandem::runtime {
 
 // What a congested process asks of those that feed it.
 struct Signal {
+    // Who must stop running altogether, and not only taking inputs and timers.
+    enum class Halt : std::uint8_t {
+        nobody,
+        all,
+        unless_halting,  // One that halts its own feeders goes on, or processes in a cycle would wait for each other.
+    };
+
     std::uint8_t hops = 0;  // 1 at the congestion itself. Zero lifts the request.
-    bool halt = false;      // Stop running altogether, and not only taking inputs and timers.
+    Halt halt = Halt::nobody;
     friend bool operator==(const Signal&, const Signal&) = default;
 };
 
@@ -138,8 +145,14 @@ struct TableSwitch {
     std::uint64_t change = 0;
 };
 
+// Asks for a Pressure that tells whether a hold still stands. From protocol 8 on.
+struct HoldQuery {
+    ByteView to;
+    ByteView from;
+};
+
 using Any = std::variant<Message, WatchFormat2, ExitedFormat2, Pressure, Watch, Exited, Seed, Handover, Broadcast,
-                         RollCall, Present, Table, TableSwitch>;
+                         RollCall, Present, Table, TableSwitch, HoldQuery>;
 
 }  // namespace letter
 

@@ -38,6 +38,10 @@ public:
         if (age == 0) return std::max(counts_.latest, counts_.before);
         return age == 1 ? counts_.latest : 0;
     }
+    // True at one count only, so that a process has one trial for it.
+    [[nodiscard, gnu::always_inline]] bool begins_surge(WallTime now) const {
+        return counts_.latest == limits::surge_events + 2 * counts_.before && counts_.second == second_of(now);
+    }
     [[nodiscard]] std::chrono::seconds quiet_for(WallTime now) const {
         return std::chrono::seconds(second_of(now) - counts_.second);
     }
@@ -83,7 +87,7 @@ struct Process {
         if (!ties) return false;
         // An input overtakes waiting messages, since its answer must tell what its handler did.
         if (cause == Cause::input && protocol >= protocol_of_true_answers) return is_parked();
-        if (ties->slice == 0 || ties->parked) return is_behind();
+        if (ties->slice == 0 || ties->parked) return is_behind() || ties->on_trial;
         return cause == Cause::input ? ties->inputs_in_mail != 0 : is_behind() || ties->has_used_slice();
     }
     // It has been resumed, and has not yet run all the inputs that it took while it was parked.
@@ -92,6 +96,7 @@ struct Process {
         const std::optional<TimerKey> earliest = timers ? timers->earliest() : std::nullopt;
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
+    [[nodiscard]] bool has_holds() const { return ties && !ties->holds.empty(); }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
     [[nodiscard]] bool has_deadlines() const { return timers && timers->has_deadlines(); }
     [[nodiscard]] bool is_running() const { return instance || is_parked(); }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/version.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/limits.hpp"
@@ -14,11 +15,13 @@ namespace tandem::runtime {
 // Adding only appends, which costs no cache miss. Searching is slower, and is needed only for a repeat.
 class RecentInputs {
 public:
-    void add(const request::Input& input, InputDigest digest) {
-        if (items_.size() == 2 * limits::recent_inputs) {
-            items_.erase(items_.begin(), items_.begin() + limits::recent_inputs);
-        }
-        items_.push_back(key_of(input) | (digest & digest_mask));
+    void add(const request::Input& input, InputDigest digest, Protocol protocol) {
+        const bool is_whole = protocol >= protocol_of_true_answers;
+        const std::ptrdiff_t kept = (is_whole ? halves : 1) * limits::recent_inputs;
+        if (std::ssize(items_) >= 2 * kept) items_.erase(items_.begin(), items_.end() - kept);
+        const std::uint64_t key = key_of(input);
+        items_.push_back(key | (digest & digest_mask));
+        if (is_whole) items_.push_back(key_of_high_half(key) | (digest >> half_bits));
     }
 
     // False also if the input that had this number is no longer among them.
@@ -26,7 +29,11 @@ public:
         const std::uint64_t key = key_of(input);
         const auto found = std::find_if(items_.rbegin(), items_.rend(),
                                         [&](std::uint64_t item) { return (item ^ key) <= digest_mask; });
-        return found != items_.rend() && ((*found ^ digest) & digest_mask) != 0;
+        if (found == items_.rend()) return false;
+        if (((*found ^ digest) & digest_mask) != 0) return true;
+        if (found == items_.rbegin()) return false;
+        const std::uint64_t high_half = *std::prev(found) ^ key_of_high_half(key);
+        return high_half <= digest_mask && high_half != digest >> half_bits;
     }
 
     void save(Buffer& out) const {
@@ -34,13 +41,17 @@ public:
     }
     void load(wire::Reader& in) {
         const auto bytes = in.get<ByteView>();
-        items_.resize(std::min(bytes.size() / sizeof items_[0], 2 * limits::recent_inputs));
+        items_.resize(std::min(bytes.size() / sizeof items_[0], 2 * halves * limits::recent_inputs));
         bytes.copy(reinterpret_cast<char*>(items_.data()), items_.size() * sizeof items_[0]);
     }
 
 private:
     // The key has most of the bits, because a false match refuses an honest repeat.
     static constexpr std::uint64_t digest_mask = 0xffff;
+    static constexpr unsigned half_bits = 16;
+    static constexpr std::size_t halves = 2;
+
+    static std::uint64_t key_of_high_half(std::uint64_t key) { return key ^ ~digest_mask; }
 
     static std::uint64_t key_of(const request::Input& input) {
         constexpr std::uint64_t spread = 0x9e37'79b9'7f4a'7c15;
@@ -48,7 +59,8 @@ private:
                ~digest_mask;
     }
 
-    std::vector<std::uint64_t> items_;  // Oldest first. Each is a key, and the low bits of a digest.
+    // Oldest first. Each is a key and the low half of a digest. From protocol 8 on, the next has the high half.
+    std::vector<std::uint64_t> items_;
 };
 
 }  // namespace tandem::runtime

@@ -77,11 +77,14 @@ struct Ties {
     std::uint32_t slice = 0;  // How many messages it may handle before `slice_ends`. Zero: any number.
     std::uint32_t slice_used = 0;
     WallTime slice_ends;
+    bool on_trial = false;
+    std::uint32_t inputs_since_tick = 0;  // Counted only while it is held back.
 
     Debt debt;
     std::map<std::string, Signal, std::less<>> holds;  // What congested receivers have asked of it.
     Signal signal;                                     // What it asks of `feeders`.
     Names feeders;
+    WallTime holds_queried;
 
     std::map<std::string, std::uint64_t, std::less<>> watchers;  // Each with the id of its latest watch.
     std::map<std::string, WatchIds, std::less<>> watching;
@@ -107,7 +110,16 @@ struct Ties {
         return !has_used_slice();
     }
     [[nodiscard]] bool has_used_slice() const { return slice != 0 && slice_used >= slice; }
-    [[nodiscard]] bool has_backlog() const { return !unsent.empty() || (!mail.empty() && !parked); }
+    [[nodiscard]] bool is_held_back() const { return slice != 0 || on_trial; }
+    [[nodiscard]] std::uint32_t inputs_per_tick() const {
+        return std::max(limits::least_inputs_per_tick, limits::input_slices_per_tick * slice);
+    }
+    [[nodiscard]] bool has_had_its_inputs() const { return is_held_back() && inputs_since_tick >= inputs_per_tick(); }
+    // It asks early, so that inputs which trickle in never have to wait.
+    [[nodiscard]] bool needs_tick_at_once() const {
+        return !unsent.empty() || (on_trial && !parked) || 2 * inputs_since_tick >= inputs_per_tick();
+    }
+    [[nodiscard]] bool has_backlog() const { return needs_tick_at_once() || (!mail.empty() && !parked); }
     [[nodiscard]] std::size_t first_unsent_weight() const {
         return unsent.empty()
                    ? 0
@@ -115,7 +127,7 @@ struct Ties {
     }
 
     [[nodiscard]] bool empty() const {
-        return !parked && slice == 0 && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
+        return !parked && !is_held_back() && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
                holds.empty() && feeders.empty() && watchers.empty() && watching.empty() && told_of.empty() &&
                claims.empty() && log.lines.empty();
     }

@@ -1,0 +1,9 @@
+# Open: a different input under an old number is taken for a repeat
+
+The model that wrote [the check](../reused-numbers.md) recorded it. A client that gives a used number to another input, against the rules, gets `duplicate`, and that input is dropped.
+
+**Fixed in part.** For a shard's recent inputs only 16 bits of the digest were kept, so one such input in 65,536 passed. From protocol 8 all 32 are, for up to 32 KiB more in each shard.
+`Inputs.ARecentNumberIsToldByTheWholeDigest` shows it.
+
+**No fix exists for older numbers.** To tell any old number's input from another, a shard must keep some bits for every input ever taken, without bound. Refusing every repeat that it cannot check would tell an honest
+client that an applied input was not applied, which is worse. `KnownBugRuntime.ADifferentInputUnderAnOldNumberIsRefused` in `tests/runtime` shows it.

@@ -1,0 +1,82 @@
+// Each of these asserts what should hold, and fails. journal/bugs has their stories.
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class KnownBugRuntime : public Story {
+protected:
+    void TearDown() override {}  // The copies may differ, and only the test's own assertion is to fail.
+};
+
+TEST_F(KnownBugRuntime, ADifferentInputUnderAnOldNumberIsRefused) {
+    const auto submit = [&](std::uint64_t seq, InputDigest digest) {
+        return rig.ask(request::Input{a, producer_id("p"), seq}, {.digest = digest});
+    };
+    for (std::uint64_t seq = 1; seq <= 4200; ++seq) submit(seq, 7);
+    EXPECT_TRUE(is<answer::Reused>(submit(2, 8)));
+}
+
+TEST_F(KnownBugRuntime, AFailureThatComesOnlyOnReplayRepeatsNoSend) {
+    whim() = 1;
+    rig.run(a, {{follow_whim, 0, b}});
+    whim() = -1;
+    rig.restart(0);
+    whim() = 1;
+    rig.ask(request::Resume{a, false, rig.fresh_key()});
+    EXPECT_THAT(rig.records(b), SizeIs(1));
+}
+
+TEST_F(KnownBugRuntime, AFickleHandlerMovesNoNeighboursRecordInAConsumersStream) {
+    const auto last_stamp = [&] {
+        const auto page =
+            std::get<answer::Backlog>(rig.ask(0, request::ReadBacklog{.consumer = "all", .page_bytes = 10'000}));
+        KeptRecord last;
+        for (wire::Reader records(page.records); !records.done();) records.read(last);
+        return last.position().stamp;
+    };
+    rig.ask(0, request::PutConsumer{{.name = "all", .prefix = "w/", .quota_bytes = 1'000'000}});
+    whim() = 3;
+    rig.run(beside_a, {{after, 10}, {send_whim, 0, beside_a}, {emit, 1}});
+    rig.run(a, {{after, 20}, {emit, 1}});
+    rig.pass(20ms);
+    const Stamp first_run = last_stamp();
+    whim() = 5;
+    rig.restart(0);
+    EXPECT_EQ(last_stamp(), first_run);
+}
+
+TEST_F(KnownBugRuntime, AFickleHandlersReleasedRecordStands) {
+    rig.run(a, {{emit_unsteady}});
+    const std::vector<Report> released = rig.records(a);
+    rig.fail_over();
+    EXPECT_EQ(rig.records(a), released);
+}
+
+TEST_F(KnownBugRuntime, AStateThatCannotBeLoadedParksItsProcessAtOnce) {
+    rig.run(a, {{keep_odd}});
+    rig.pass(1s);
+    EXPECT_NE(rig.summary(a).parked, std::nullopt);
+}
+
+TEST_F(KnownBugRuntime, NothingIsKeptForGoodOfProcessesThatHaveEnded) {
+    const auto bytes_after_lives = [&](int first, int count) {
+        for (int key = first; key < first + count; ++key)
+            rig.run(b, {{send, 0, "w/x" + std::to_string(key)}, {emit, 1}, {exit}});
+        rig.serve(10min);
+        return rig.snapshot_of(0, true).size();
+    };
+    const std::size_t after_few = bytes_after_lives(0, 20);
+    EXPECT_LT(bytes_after_lives(20, 400), after_few + 100);
+}
+
+TEST_F(KnownBugRuntime, ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced) {
+    rig.run(b, {{send_each, 1000, a}});
+    rig.work_off();
+    const Instant before = handler_clock();
+    rig.run(b, {{send_each, 1000, a}, {toil, 10'000}});
+    EXPECT_LT(handler_clock() - before, 5s);
+}
+
+}  // namespace
+}  // namespace tandem::rig

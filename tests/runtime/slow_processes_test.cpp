@@ -1,0 +1,82 @@
+// However work reaches a slow process, no entry takes long, and all of the work gets done.
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class SlowProcesses : public Story {
+protected:
+    static Duration time_of(const auto& act) {
+        const Instant before = handler_clock();
+        act();
+        return (handler_clock() - before) / 2;  // Both copies move the clock.
+    }
+    Duration longest_tick_until_total(std::int64_t total) {
+        Duration longest{};
+        for (int tick = 0; tick < 10'000 && rig.state(a).total != total; ++tick)
+            longest = std::max(longest, time_of([&] { rig.pass(15ms); }));
+        EXPECT_EQ(rig.state(a).total, total);
+        return longest;
+    }
+    bool takes(std::uint64_t seq, std::int64_t microseconds) {
+        const std::string message = encode_message(Script{{{toil, microseconds}, {add, 1}}});
+        return is<answer::Saved>(rig.ask(request::Input{a, producer_id("p"), seq, message}));
+    }
+};
+
+TEST_F(SlowProcesses, ManyTimersThatAreDueTogetherAreSpreadOverTicks) {
+    whim() = 1500;
+    rig.run(a, {{after_whim, 1}, {toil, 10'000}, {add, 1}});
+    EXPECT_LT(longest_tick_until_total(1500), 500ms);
+}
+
+TEST_F(SlowProcesses, MessagesToItselfAreSpreadOverTicks) {
+    rig.run(a, {{send_each, 200, a}, {toil, 50'000}, {add, 1}});
+    EXPECT_LT(longest_tick_until_total(200), 1s);
+}
+
+TEST_F(SlowProcesses, AFirstBurstWaitsAsMail) {
+    EXPECT_LT(time_of([&] { rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}}); }), 500ms);
+    restart_from_snapshots();
+    EXPECT_LT(longest_tick_until_total(3000), 100ms);
+}
+
+TEST_F(SlowProcesses, AQuickOneIsFreedAfterTwoTicks) {
+    rig.run(b, {{send_each, 3000, a}, {add, 1}});
+    restart_from_snapshots();
+    for (int tick = 0; tick < 2; ++tick) rig.tick(0);
+    rig.run(b, {{send_each, 3000, a}, {add, 1}});
+    EXPECT_EQ(rig.state(a).total, 6000);
+}
+
+TEST_F(SlowProcesses, QuickInputsDoNotLetItsSlowMailLoose) {
+    rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}});
+    std::uint64_t seq = 1;
+    EXPECT_LT(time_of([&] {
+                  while (seq < 1000 && takes(seq, 0)) ++seq;
+              }),
+              100ms);
+    EXPECT_GT(rig.summary(a).mail, 2000);
+}
+
+TEST_F(SlowProcesses, ABatchOfInputsWaitsForTicks) {
+    for (std::uint64_t seq = 1; seq <= 1000; rig.pass(1ms)) {
+        const std::uint64_t first = seq;
+        EXPECT_LT(time_of([&] {
+                      while (seq <= 1000 && takes(seq, 1000)) ++seq;
+                  }),
+                  500ms);
+        ASSERT_GT(seq, first);
+        rig.reload_backup(0);
+    }
+}
+
+TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
+    for (std::uint64_t seq = 1; seq <= 1000; ++seq) {
+        ASSERT_TRUE(takes(seq, 1000));
+        if (seq % 10 == 0) rig.pass(15ms);
+    }
+}
+
+}  // namespace
+}  // namespace tandem::rig
