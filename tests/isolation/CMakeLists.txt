@@ -1,6 +1,7 @@
 tandem_add_module(meddler meddler.cpp)
 add_library(failed_look_up MODULE failed_look_up.cpp)
-target_compile_options(failed_look_up PRIVATE -fno-sanitize=all)
+# After a tail call, dlsym would take the loader for its caller, and crash in any program.
+target_compile_options(failed_look_up PRIVATE -fno-sanitize=all -fno-optimize-sibling-calls)
 target_link_options(failed_look_up PRIVATE -fno-sanitize=all)
 
 tandem_test(isolation tandem_test_cluster ALONE Memory.*)
