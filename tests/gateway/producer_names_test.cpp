@@ -8,11 +8,13 @@ using ProducerNames = GatewayTest;
 TEST_F(ProducerNames, OneThatLooksLikeAHashIsFoundAndForgotten) {
     const auto eventually_has = [&](const std::string& method, const std::string& target, const char* part,
                                     const std::string& body = "") {
-        return support::eventually([&] { return call(method, target, body).body.find(part) != std::string::npos; });
+        std::string got;
+        const auto has = [&] { return (got = call(method, target, body).body).find(part) != std::string::npos; };
+        return testing::AssertionResult(support::eventually(has)) << got;
     };
     const std::string path = "/v1/producers/~0123456789abcdef";
     ASSERT_TRUE(eventually_has("POST", "/v1/inputs", "reply_type",
-                               R"({"to":"tally/a","type":"Add","producer":"~0123456789abcdef","seq":1})"));
+                               R"({"to":"tally/a","type":"Add","body":{},"producer":"~0123456789abcdef","seq":1})"));
     ASSERT_TRUE(eventually_has("GET", path + "?process=tally/a", R"("next":2)"));
     ASSERT_TRUE(eventually_has("GET", path + "?prefix=tally/", R"("next":2)"));
     ASSERT_TRUE(eventually_has("DELETE", path, "forgotten"));
