@@ -10,12 +10,18 @@ struct Reviver::Round {
     MapPtr map;
     std::map<ShardId, answer::Modules> answered;
 
-    // The shards to copy from: one that was not set back, or else all, of which each may have kept something else.
+    // One that may yet be set back does not count, since it can have answered after that, under a later map.
+    [[nodiscard]] bool is_sound(ShardId shard) const {
+        return !map->is_set_back(shard) && !map->shards[shard].may_lose &&
+               !std::ranges::binary_search(map->lost, shard);
+    }
+
+    // The shards to copy from: a sound one, or all if all are set back, since each may have kept something else.
     [[nodiscard]] std::vector<ShardId> sources() const {
         std::vector<ShardId> all;
         for (const auto& [shard, modules] : answered) {
-            if (!map->is_set_back(shard)) return {shard};
-            all.push_back(shard);
+            if (is_sound(shard)) return {shard};
+            if (map->is_set_back(shard)) all.push_back(shard);
         }
         return all.size() == map->shard_count() ? all : std::vector<ShardId>();
     }
@@ -29,7 +35,7 @@ struct Reviver::Round {
             if (std::erase(ran, latest) != 0) ran.push_back(latest);
         }
         for (const auto& [shard, modules] : answered) {
-            if (!map->is_set_back(shard)) return modules.prepared ? ran : modules.known;
+            if (is_sound(shard)) return modules.prepared ? ran : modules.known;
         }
         return ran;
     }
@@ -169,7 +175,7 @@ void Reviver::tend(BoxId self) {
             if (const auto* const modules = std::get_if<answer::Modules>(&answer)) round->answered[shard] = *modules;
         },
         [this, round](const std::vector<ShardId>& /*silent*/) {
-            if (round->sources().empty()) return;
+            if (round->sources().empty() || dispatcher_.map()->later.set_back != round->map->later.set_back) return;
             for (const SetBack& set_back : round->map->later.set_back) {
                 if (round->answered.contains(set_back.shard))
                     std::make_shared<Revival>(*this, round, set_back)
