@@ -7,6 +7,6 @@
 **Cause.** Each reader asked for its page at once, and was sent it whether or not its connection had room.
 
 **Fix.** Feeds that may be behind take turns, with a bound on the pages under way, and a full reader asks for none. It keeps its place in the line, or the first readers of a connection would starve the last.
-Many readers therefore take several round trips to open.
+Many readers therefore take several round trips to open. A shard also answers Busy in place of a page, a log or a listing once an entry has 16 MiB of answers.
 
-**Test.** `CatchingUp.ReadersTakeTurnsAndNoneAsksWhileItIsFull`.
+**Test.** `CatchingUp.ReadersTakeTurnsAndNoneAsksWhileItIsFull` and `LargeAnswers.OneEntryGivesOutOnlySoManyPagesOfABacklog`.

@@ -94,9 +94,9 @@ public:
     // Ticks, with the clock standing still, until no shard asks for more.
     void work_off();
     template <class Event>
-    void log(ShardId shard, const Event& event) {
+    void log(ShardId shard, const Event& event, int times_in_entry = 1) {
         Buffer events;
-        wire::put_frame<event::Any>(events, event);
+        for (; times_in_entry > 0; --times_in_entry) wire::put_frame<event::Any>(events, event);
         append(shard, events.view());
         settle();
     }

@@ -8,6 +8,7 @@
 #include "gateway/binary/binary_consumers.hpp"
 #include "gateway/binary/old_clients.hpp"
 #include "gateway/dispatch/state_reader.hpp"
+#include "gateway/dispatch/weak_caller.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
@@ -164,25 +165,6 @@ private:
         bool knows_eras_;
     };
 
-    // Passes a read's outcome on to the session, and counts the reads that are pending by being shared among them.
-    class ReadCaller final : public Caller {
-    public:
-        explicit ReadCaller(std::weak_ptr<BinarySession> session) : session_(std::move(session)) {}
-
-        void on_answer(std::uint64_t id, const answer::Any& answer) override {
-            if (const auto session = session_.lock()) session->on_answer(id, answer);
-        }
-        void on_failure(std::uint64_t id, Failure failure) override {
-            if (const auto session = session_.lock()) session->on_failure(id, failure);
-        }
-        void on_large_state(std::uint64_t id, const std::shared_ptr<const answer::State>& state) override {
-            if (const auto session = session_.lock()) session->on_large_state(id, state);
-        }
-
-    private:
-        std::weak_ptr<BinarySession> session_;
-    };
-
     bool take_preamble(Buffer& input) {
         opened_ = input.size() >= client_preamble.size();
         if (!opened_) return false;
@@ -263,7 +245,7 @@ private:
         has_shown_token_ = true;
         producer_name_ = hello.producer;
         if (!hello.producer.empty()) producer_ = producer_id(hello.producer);
-        read_caller_ = std::make_shared<ReadCaller>(weak_from_this());
+        read_caller_ = std::make_shared<WeakCaller>(weak_from_this());
         const BoxConfig& config = services_.config;
         send(to_client::Welcome{config.boxes.at(config.self).name, config.shards});
     }
@@ -490,8 +472,8 @@ private:
     std::vector<const Schema*> sent_schemas_;
     std::map<CallId, Subscription> subscriptions_;
     BinaryConsumers consumers_{services_, *this};
-    std::shared_ptr<Caller> read_caller_;
-    Buffer frames_;  // This turn's batch.
+    std::shared_ptr<Caller> read_caller_;  // It counts the pending reads, by being shared among them.
+    Buffer frames_;                        // This turn's batch.
     Instant last_used_;
     bool opened_ = false;
     bool has_shown_token_ = false;  // Perhaps in a batch that is still arriving.

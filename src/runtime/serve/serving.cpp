@@ -44,7 +44,7 @@ public:
         const OutputLog& log = shard_.output_of(process).log;
         const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()));
         if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
-        answer(backlog);
+        if (backlog.records.empty() || has_room_to_answer()) answer(backlog);
     }
 
     void operator()(const request::Renew& /*renew*/) {
@@ -68,22 +68,22 @@ public:
     void operator()(const request::FindReply& find) { serve_reply(turn_, client_, find); }
 
     void operator()(const request::ReadLog& read) {
-        if (turn_.outputs == nullptr) return;
+        if (!has_room_to_answer()) return;
         const Process* const process = shard_.processes.find_to_read(read.process);
         if (process != nullptr && process->has_log()) return answer(answer::Log{process->ties->log.lines});
         if (find_running(read.process) != nullptr) answer(answer::Log{});
     }
 
     void operator()(const request::FindNumbers& query) {
-        if (turn_.outputs != nullptr) answer(find_numbers(shard_, query));
+        if (has_room_to_answer()) answer(find_numbers(shard_, query));
     }
 
     void operator()(const request::ListProducers& /*list*/) {
-        if (turn_.outputs != nullptr) answer(list_producers(shard_));
+        if (has_room_to_answer()) answer(list_producers(shard_));
     }
 
     void operator()(const request::List& list) {
-        if (turn_.outputs != nullptr) answer(list_processes(turn_, list));
+        if (has_room_to_answer()) answer(list_processes(turn_, list));
     }
 
     void operator()(const request::Kill& kill) {
@@ -169,6 +169,14 @@ public:
 
 private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    // For an answer that may be large. False if this copy sends none, or has answered Busy.
+    bool has_room_to_answer() {
+        if (turn_.outputs == nullptr) return false;
+        if (turn_.outputs->size() <= limits::answer_bytes) return true;
+        answer(answer::Busy{});
+        return false;
+    }
 
     void answer_read(const request::Read& read, std::size_t most_bytes) {
         const Process* const process = find_running(read.process);
