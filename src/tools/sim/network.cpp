@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr Duration retransmission_timeout = 200ms;
 constexpr Duration longest_retransmission = 800ms;
 constexpr std::size_t large_packet = 200;
+constexpr std::size_t wrong_mtu = 1400;
 
 std::uint64_t link_of(const Packet& packet) {
     std::uint64_t link = 0;
@@ -33,15 +34,40 @@ Weather Network::weather_between(BoxId one, BoxId other) const {
     Weather sum;
     for (const auto& [box, weather] : weather_) {
         if (one == other || (box != one && box != other)) continue;
-        sum = {sum.loss + weather.loss, sum.delay + weather.delay, sum.scramble + weather.scramble,
-               sum.garble + weather.garble, sum.per_kilobyte + weather.per_kilobyte};
+        sum = {sum.loss + weather.loss,
+               sum.delay + weather.delay,
+               sum.scramble + weather.scramble,
+               sum.garble + weather.garble,
+               sum.per_kilobyte + weather.per_kilobyte,
+               sum.loses_large_packets || weather.loses_large_packets};
     }
     return sum;
+}
+
+void Network::set_weather(BoxId box, Weather weather) {
+    weather_[box] = weather;
+    clear_jams();
+}
+
+bool Network::is_jammed(const Packet& packet) {
+    if (packet.bytes.size() > wrong_mtu) jams_.try_emplace(link_of(packet), packet.from.box, packet.to.box);
+    return jams_.contains(link_of(packet));
+}
+
+void Network::clear_jams() {
+    std::erase_if(jams_, [&](const auto& jam) {
+        const auto [from, to] = jam.second;
+        if (weather_between(from, to).loses_large_packets) return false;
+        receiver_.tell_link_broke(from, to);
+        receiver_.tell_link_broke(to, from);
+        return true;
+    });
 }
 
 void Network::carry(Packet packet) {
     Random& random = world_.random();
     const Weather weather = weather_between(packet.from.box, packet.to.box);
+    if (weather.loses_large_packets && is_jammed(packet)) return;
     Instant at = world_.now() + weather.delay + random.between(options_.network_delay / 4, options_.network_delay);
     for (const BoxId end : {packet.from.box, packet.to.box}) {
         if (const auto held = held_until_.find(end); held != held_until_.end()) at = std::max(at, held->second);
@@ -87,6 +113,7 @@ void Network::heal(BoxId from, BoxId to) {
 void Network::heal_all() {
     while (!cuts_.empty()) heal(cuts_.begin()->first.first, cuts_.begin()->first.second);
     weather_.clear();
+    clear_jams();
 }
 
 void Network::forget(BoxId box) {

@@ -27,6 +27,8 @@ struct Weather {
     double garble = 0;    // The share of large bulk packets in which a byte is flipped, past every link's checksum.
     Duration
         per_kilobyte{};  // Added to the time that a link takes to send, as when heavy loss keeps TCP's window small.
+    // As with a wrong MTU: a link works until it is given a large packet, and then carries nothing more.
+    bool loses_large_packets = false;
 };
 
 class Network {
@@ -50,7 +52,7 @@ public:
     void heal_all();
     // Drops what a dead box had yet to get through.
     void forget(BoxId box);
-    void set_weather(BoxId box, Weather weather) { weather_[box] = weather; }
+    void set_weather(BoxId box, Weather weather);
     // Nothing that is sent to or by the box from now on arrives before `end`.
     void hold_until(BoxId box, Instant end) { held_until_[box] = end; }
     [[nodiscard]] bool connected(BoxId one, BoxId other) const { return passes(one, other) && passes(other, one); }
@@ -71,12 +73,15 @@ public:
 private:
     [[nodiscard]] Weather weather_between(BoxId one, BoxId other) const;
     void carry(Packet packet);
+    bool is_jammed(const Packet& packet);
+    void clear_jams();
 
     World& world_;
     const Options& options_;
     Receiver& receiver_;
     std::map<std::pair<BoxId, BoxId>, std::vector<Packet>> cuts_;
     std::map<BoxId, Weather> weather_;
+    std::map<std::uint64_t, std::pair<BoxId, BoxId>> jams_;  // By link.
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
     boost::unordered_flat_map<BoxId, std::uint64_t> lane_bytes_to_;
