@@ -61,6 +61,11 @@ public:
     [[nodiscard]] virtual DiskAge age() const { return {}; }
     // Remembers the age of that box's disk, through restarts. True, once, if it has fallen but the disk is not new.
     virtual bool witness(BoxId /*box*/, DiskAge /*age*/) { return false; }
+    [[nodiscard]] virtual std::uint64_t witnessed(BoxId /*box*/) const { return 0; }
+    // For when another box has seen this disk further on. The first makes reads say `may_lack_entries` until the shard
+    // has that position. It is on disk no later than the age that the second gives.
+    virtual void doubt(ShardId /*shard*/, Position /*until*/) {}
+    virtual void skip_age_to(std::uint64_t /*age*/) {}
 
     // Leaves no byte of those entries, or of those shards' earlier snapshots, in any file. Each of the shards must have
     // been given a whole snapshot at or beyond its position, or have been dropped. One at a time.

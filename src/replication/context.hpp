@@ -15,6 +15,7 @@
 #include "replication/frames.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
+#include "replication/repair/own_disk.hpp"
 #include "replication/routes.hpp"
 #include "replication/tuning.hpp"
 
@@ -86,7 +87,7 @@ struct LaneContext {
     void add_heartbeat(Endpoint to, Buffer& outbox) {
         auto heartbeat = peers.on_sending(to, now);
         if (!heartbeat) return;
-        if (peers.is_partner(to)) heartbeat->disk = store.age();
+        if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
         wire::put_frame<peer::Any>(outbox, *heartbeat);
         constexpr std::size_t ethernet_bytes = 1500;
         if (peers.wants_padding(to.box))
@@ -126,6 +127,7 @@ struct LaneContext {
     SpareBuffers spare_buffers;
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
+    OwnDisk own_disk{*this};
     std::map<BinNumber, LentBin> lent_bins;
     std::size_t downloads = 0;  // Under way.
     Fifo<Unsynced> unsynced;

@@ -28,6 +28,14 @@ struct Padding {
     ByteView bytes;
 };
 
+// From a lane that has yet to tell the receiver its disk's age in this run. Answered by AgeSeen. From protocol 8 on.
+struct AskAgeSeen {};
+
+// The greatest age that the sender has seen of the receiver's disk.
+struct AgeSeen {
+    std::uint64_t age = 0;
+};
+
 // Primary to backup.
 struct Append {
     ShardId shard = 0;
@@ -207,7 +215,8 @@ constexpr bool may_be_relayed =
     boost::mp11::mp_contains<std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads>,
                              Frame>::value;
 
-using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
-                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding>;
+using Any =
+    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
+                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen>;
 
 }  // namespace tandem::peer

@@ -57,6 +57,7 @@ void Lane::sweep() {
     eraser_.sweep();
     lane_.peers.sweep(*lane_.map, lane_.now);
     lane_.relays.sweep();
+    lane_.own_disk.ask_if_due();
     lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, [](const Membership* membership) {
                            const peer::Readiness readiness = membership->replica.readiness();
                            return readiness == peer::Readiness::opening || readiness == peer::Readiness::behind;
@@ -189,6 +190,7 @@ void Lane::place_shards(const Map* before) {
         return true;
     });
     std::set<Endpoint> partners;
+    std::set<BoxId> witnesses;
     for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
         const ShardPlan& plan = map.shards[shard];
         const bool had_files = may_have_files_[shard];
@@ -211,8 +213,20 @@ void Lane::place_shards(const Map* before) {
         for (const Member& member : plan.members()) {
             if (plan.find(self) != nullptr && member.box != self) partners.insert({member.box, lane_.self.lane});
         }
+        for (const LineUp& line_up : plan.line_ups) {
+            for (const Member& member : line_up.members) witnesses.insert(member.box);
+        }
     }
     lane_.peers.follow(map, {partners.begin(), partners.end()}, lane_.now);
+    lane_.own_disk.follow(witnesses);
+}
+
+void Lane::on_age_seen(BoxId by, const peer::AgeSeen& seen) {
+    lane_.has_election = true;
+    if (!lane_.own_disk.on(by, seen)) return;
+    TANDEM_RARE("a disk learns that it has gone back");
+    for (Membership* membership : memberships_) membership->doubt_disk();
+    lane_.store.skip_age_to(seen.age);
 }
 
 NodeId Lane::node_for(ShardId shard) {
@@ -297,6 +311,10 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
             if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);
+        } else if constexpr (std::is_same_v<Frame, AskAgeSeen>) {
+            lane_.send(from, AgeSeen{lane_.store.witnessed(from.box)});
+        } else if constexpr (std::is_same_v<Frame, AgeSeen>) {
+            on_age_seen(from.box, frame);
         } else if constexpr (std::is_same_v<Frame, Leads>) {
             if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
                 lane_.routes.learn(frame.shard, frame.by, frame.is_new);
@@ -396,6 +414,7 @@ std::optional<LaneReport> Lane::take_report() {
 LaneFigures Lane::take_figures() {
     LaneFigures figures = lane_.figures;
     lane_.figures.longest_commit = {};
+    if (!old_disks_.alert().empty()) figures.alerts.push_back(old_disks_.alert());
     for (const Membership* membership : memberships_) {
         LaneFigures::Node& node = figures.nodes[membership->replica.node()];
         ++(membership->primary ? node.primaries : node.backups);

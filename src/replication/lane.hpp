@@ -60,6 +60,7 @@ private:
     Membership* touch(ShardId shard);
     [[nodiscard]] bool is_known(Endpoint peer) const;
     void place_shards(const Map* before);
+    void on_age_seen(BoxId by, const peer::AgeSeen& seen);
     NodeId node_for(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);
     template <class Frame>

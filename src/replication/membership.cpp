@@ -44,13 +44,30 @@ void Membership::on(BoxId from, const peer::Probe& probe) {
     if (Backup* backup = follow(from, probe.term)) backup->on(probe);
 }
 
+// No term of this run's epochs has an entry until a claim has found all that was committed before.
+void Membership::doubt_disk() {
+    replica.note_lost_entries();
+    lane_.store.doubt(replica.shard(), {term_of(voter_.first_epoch(), 0), LogIndex{}});
+}
+
+// Whether this disk may be the third bad one of a line-up, and has yet to hear if it is.
+bool Membership::awaits_witnesses() const {
+    const auto may_be_bad = [&](const Member& member) {
+        return (member.has_held && !member.complete) || lane_.map->boxes[member.box].state == BoxState::removed;
+    };
+    return !lane_.own_disk.is_checked() && std::ranges::any_of(plan().line_ups, [&](const LineUp& line_up) {
+        return line_up.since < voter_.first_epoch() &&
+               std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard);
+    });
+}
+
 bool Membership::could_lead() const {
     return is_member() && replica.has_state() && replica.reach() == replica.log().last_position();
 }
 
 void Membership::on(BoxId from, const peer::Claim& claim) {
     std::optional<Position> reach = replica.reach();
-    if (from != box_of(claim.term) || !reach) return;
+    if (from != box_of(claim.term) || !reach || awaits_witnesses()) return;
     if (TANDEM_PLANTED("promise-omits-unsynced")) reach = replica.log().position_at(replica.log().durable());
     voter_.note(claim.term);
     const auto refuse = [&](Term higher) { lane_.send(from, peer::Refusal{replica.shard(), higher, claim.term}); };
@@ -133,7 +150,7 @@ bool Membership::tend_role() {
         }
         missing_since_ = missing_since_.value_or(lane_.now);
         const bool is_turn = lane_.now >= std::max(*missing_since_ + wait_before_claiming(), claim_again_at_);
-        if (is_turn && replica.reach()) start_claim();
+        if (is_turn && replica.reach() && !awaits_witnesses()) start_claim();
     }
     if (claim_) advance_claim();
     return !primary || claim_ || new_epoch_;
@@ -143,20 +160,24 @@ bool Membership::tend_role() {
 // serve, or must splice a log from disks, come last.
 Duration Membership::wait_before_claiming() const {
     const BoxId self = lane_.self.box;
-    if (voter_.successor() == self) return {};
+    const std::optional<BoxId> successor = voter_.successor();
+    if (successor == self) return {};
     const auto rank = [&](BoxId box) { return std::pair(box != plan().home, mix(replica.shard(), box)); };
     auto turns = std::ranges::count_if(plan().members(), [&](const Member& member) {
         return rank(member.box) < rank(self) && member.box != voter_.leader() &&
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
     });
-    if (voter_.successor()) turns += most_members;
+    if (successor) turns += most_members;
     if (replica.readiness() != peer::Readiness::ready || replica.difference() ||
         lane_.map->boxes[self].state != BoxState::up)
         turns += most_members;
     const bool is_behind = !could_lead() || replica.log().last_position().term < plan().led;
     // Nobody waits for a shard that is not born yet, and any other first primary would have to hand it home.
     const bool awaits_home = plan().led == Term{} && replica.log().last() == LogIndex{} && self != plan().home;
-    return turns * lane_.tuning.claim_stagger + (is_behind ? lane_.tuning.idle_probe_after : Duration{}) +
+    // The successor's claim takes a round trip to come. A quicker one from here would win, at every hand-over.
+    const bool awaits_successor = successor && !lane_.peers.misses(*successor, lane_.now);
+    return turns * lane_.tuning.claim_stagger +
+           (is_behind || awaits_successor ? lane_.tuning.idle_probe_after : Duration{}) +
            (awaits_home ? lane_.tuning.settle : Duration{});
 }
 

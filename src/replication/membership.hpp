@@ -25,6 +25,8 @@ public:
     void on(BoxId from, const peer::Resign& resign);
     void on(BoxId from, const peer::Chunk& chunk);
     void on_map();
+    // The disk has gone back in time, so the copy may lack entries that it held in an earlier run.
+    void doubt_disk();
     void on_synced(WriteNumber through);
 
     // Claims, hands over or steps down, as is due. True while the shard has no settled primary, as this box sees it.
@@ -53,6 +55,7 @@ private:
     };
 
     [[nodiscard]] bool is_member() const { return plan().find(lane_.self.box) != nullptr; }
+    [[nodiscard]] bool awaits_witnesses() const;
     [[nodiscard]] bool could_lead() const;
     [[nodiscard]] Duration wait_before_claiming() const;
     [[nodiscard]] bool members_have_the_map() const;

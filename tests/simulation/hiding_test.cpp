@@ -201,5 +201,20 @@ TEST_P(EitherWay, TwoDeathsDuringOrJustAfterADrainAreSurvived) {
     }
 }
 
+// The successor's claim needs a round trip to reach the last primary, which must not claim the shard back meanwhile.
+TEST(HandOver, ReachesTheHomeBoxThoughARoundTripIsLongerThanTheTurnsToClaim) {
+    Options options = with_spares(0, with_boxes(5));
+    options.shards = 1;
+    options.network_delay = 12ms;
+    options.lane_tuning.claim_stagger = 500us;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    const BoxId home = story.member(0);
+    cluster.pause(home, 1s);
+    cluster.run_for(1s);
+    ASSERT_NE(story.member(0), home);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[home].serves() && cluster.at_rest(); }));
+}
+
 }  // namespace
 }  // namespace tandem::sim

@@ -1,4 +1,5 @@
 // A disk that has lost the end of a log says so, and one that has not never does.
+#include "io/storage/high_water.hpp"
 #include "base/page.hpp"
 #include "storage/bad_sector.hpp"
 #include "storage/store_fixture.hpp"
@@ -70,6 +71,65 @@ TEST_F(HighWaterTest, AnotherDiskThatHasGoneBackIsNoticedOnceAndAfterARestart) {
     EXPECT_TRUE(store->witness(3, {40, 60}));
     EXPECT_FALSE(store->witness(3, {40, 61}));
     EXPECT_TRUE(store->witness(4, {10, 11}));  // From a copy that was made while it was stopped.
+}
+
+TEST_F(HighWaterTest, AnIdleDiskRemembersOthersWithoutGrowingOlder) {
+    write_three_blocks();
+    std::uint64_t age = 0;
+    for (std::uint64_t seen = 50; seen < 54; ++seen) {
+        Completions completions;
+        HighWater mark(folder(), true, completions);
+        EXPECT_EQ(mark.witnessed(1), age == 0 ? 0 : seen - 1);
+        if (age == 0) age = mark.age().now;
+        EXPECT_EQ(mark.age().now, age);
+        mark.witness(1, {10, seen});
+    }
+}
+
+TEST_F(HighWaterTest, ADiskThatWasToldOfItsLossOwnsUpThroughRestarts) {
+    append(1);
+    settle();
+    store->doubt(1, {Term{2}, LogIndex{}});
+    store->skip_age_to(1000);
+    append(1);
+    settle();
+    EXPECT_TRUE(may_lack_after_restart(1));
+    EXPECT_GE(store->age().at_start, 1000U);
+    const Position later{Term{2}, LogIndex{3}};
+    appended = store->append(1, later, wire::encode(Entry{1, later}));
+    settle();
+    EXPECT_FALSE(may_lack_after_restart(1));
+}
+
+// The power fails as the write is reported, so the mark gets no further.
+TEST_F(HighWaterTest, DamageToAWriteThatWasJustReportedDoesNotPassForATornOne) {
+    for (int write = 0; write < 3; ++write) {
+        append(1, 6000);
+        settle();
+    }
+    const std::array marks{os::read_file(folder().high_water(0)), os::read_file(folder().high_water(1))};
+    store.reset();
+    for (const std::uint64_t turn : {0U, 1U}) os::replace_file(folder().high_water(turn), marks.at(turn));
+    flip(folder().segment(1), 5 * page_bytes);
+    EXPECT_TRUE(may_lack_after_restart(1));
+    EXPECT_EQ(indexes(1), range(1, 2));
+}
+
+TEST_F(HighWaterTest, NeitherFileOfTheMarkTakesARemovedSegmentForALoss) {
+    store.reset();
+    for (const std::uint64_t damaged : {0U, 1U}) {
+        for (const std::uint64_t turn : {0U, 1U}) fs::remove(folder().high_water(turn));
+        Completions completions;
+        {
+            HighWater mark(folder(), false, completions);
+            mark.add_segment(1, page_bytes);
+            mark.remove_segment(1);
+        }
+        flip(folder().high_water(damaged), 20);
+        HighWater mark(folder(), true, completions);
+        mark.settle({});
+        EXPECT_EQ(mark.inherited(1), Position{}) << damaged;
+    }
 }
 
 TEST_F(HighWaterTest, ATornWriteIsNoLoss) {

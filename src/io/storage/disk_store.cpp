@@ -148,8 +148,10 @@ public:
     }
 
     [[nodiscard]] int fd() const { return completions_.doorbell().fd(); }
-    [[nodiscard]] Duration unsynced_age(Instant now) const { return journal_.unsynced_age(now); }
-    [[nodiscard]] bool is_writing() const { return journal_.is_writing(); }
+    [[nodiscard]] Duration unsynced_age(Instant now) const {
+        return std::max(journal_.unsynced_age(now), synced_ < written_ ? high_water_.unsynced_age(now) : Duration{});
+    }
+    [[nodiscard]] bool is_writing() const { return journal_.is_writing() || synced_ < written_; }
 
     [[nodiscard]] StoreCounters counters() const {
         StoreCounters counters = counters_;
@@ -201,11 +203,11 @@ private:
     void deliver(StoreListener& listener) {
         const auto completions = completions_.take();
         if (const Journal::Written* const written = journal_.reap()) {
-            high_water_.note_synced(written->segment, written->end, written->positions);
+            high_water_.note_synced(written->write, written->segment, written->end, written->positions);
             segments_.at(written->segment)->bytes = written->end;
-            synced_ = written->write;
-            listener.on_synced(synced_);
+            written_ = written->write;
         }
+        if (const WriteNumber marked = high_water_.marked(); marked > synced_) listener.on_synced(synced_ = marked);
         for (const auto& completion : completions) completion(listener);
         while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
         if (const auto shard = due_.empty() ? std::nullopt : due_.take_turn(steady_now()))
@@ -408,7 +410,7 @@ private:
     const os::File lock_ = open_folder(folder_);
     const Listing found_ = folder_.list();
     Completions completions_;
-    HighWater high_water_{folder_, expects_high_water(folder_, found_), completions_.passing_on_failure()};
+    HighWater high_water_{folder_, expects_high_water(folder_, found_), completions_};
 
     // The keeper's, then the reader's.
     PastFiles past_;
@@ -418,7 +420,8 @@ private:
 
     // The lane's.
     Journal journal_{folder_.cluster, segment_files_.prepare(smallest_segment), completions_};
-    WriteNumber synced_ = 0;
+    WriteNumber written_ = 0;
+    WriteNumber synced_ = 0;  // Written, and covered by the high-water mark.
     Retention retention_;
     std::map<Serial, Lease> segments_;
     bool surveyed_ = false;
@@ -486,6 +489,18 @@ DiskAge DiskStore::age() const {
 
 bool DiskStore::witness(BoxId box, DiskAge age) {
     return parts_->high_water().witness(box, age);
+}
+
+std::uint64_t DiskStore::witnessed(BoxId box) const {
+    return parts_->high_water().witnessed(box);
+}
+
+void DiskStore::doubt(ShardId shard, Position until) {
+    parts_->high_water().doubt(shard, until);
+}
+
+void DiskStore::skip_age_to(std::uint64_t age) {
+    parts_->high_water().skip_age_to(age);
 }
 
 void DiskStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number) {

@@ -54,6 +54,9 @@ public:
     void drop(ShardId shard) override;
     [[nodiscard]] DiskAge age() const override;
     bool witness(BoxId box, DiskAge age) override;
+    [[nodiscard]] std::uint64_t witnessed(BoxId box) const override;
+    void doubt(ShardId shard, Position until) override;
+    void skip_age_to(std::uint64_t age) override;
     void purge(const std::vector<Erasure>& erasures, ErasureNumber number) override;
     [[nodiscard]] bool is_purging() const override;
     [[nodiscard]] ErasureNumber purged() const override;
@@ -67,7 +70,7 @@ public:
     // then stop, since the kernel may have dropped data that a later sync would seem to cover.
     void poll(StoreListener& listener);
 
-    // How long the write in flight has taken so far; zero if there is none. Safe from any thread.
+    // How long the sync that an entry waits for has taken so far; zero if there is none.
     [[nodiscard]] Duration unsynced_age(Instant now) const;
     [[nodiscard]] bool is_writing() const;
     [[nodiscard]] StoreCounters counters() const;

@@ -13,8 +13,7 @@ namespace {
 
 // They take turns, so that a torn write leaves the mark before it.
 constexpr std::uint64_t file_count = 2;
-constexpr Duration least_rest{100'000};
-constexpr int rest_per_write_time = 10;  // A slow disk keeps its time for the journal.
+constexpr Duration witness_delay{50'000};  // News of other disks waits this long for a mark that is due anyway.
 
 // Only a later term surpasses it.
 constexpr Position end_of(Term term) {
@@ -44,9 +43,10 @@ void HighWater::Positions::raise(ShardId shard, Position position) {
     kept = std::max(kept, position);
 }
 
-HighWater::HighWater(Folder folder, bool is_expected, os::Worker::OnFailure on_failure) : folder_(std::move(folder)) {
+HighWater::HighWater(Folder folder, bool is_expected, Completions& completions)
+    : folder_(std::move(folder)), completions_(completions) {
     if (!load() && is_expected) inherited_tails_ = {{.serial = 0, .allocated = page_bytes}};  // No segment is number 0.
-    writer_ = std::jthread([this, on_failure = std::move(on_failure)](const std::stop_token& stop) {
+    writer_ = std::jthread([this, on_failure = completions.passing_on_failure()](const std::stop_token& stop) {
         ::pthread_setname_np(::pthread_self(), "high-water");
         try {
             keep_writing(stop);
@@ -64,14 +64,17 @@ bool HighWater::load() {
         const auto block = parse_block(pages.view(), {folder_.cluster, turn, 0});
         auto stored = block ? wire::decode<Stored>(block->payload) : std::nullopt;
         if (!stored || block->header.write < writes_) continue;
-        writes_ = block->header.write;
+        // Two marks of one number differ only in what they have seen of other disks.
+        if (std::exchange(writes_, block->header.write) != block->header.write) witnessed_.clear();
+        for (const auto& [box, age] : stored->witnessed)
+            witnessed_[box] = std::ranges::max(witnessed_[box], age, {}, &DiskAge::now);
+        newest_file_ = turn;
         newest = std::move(stored);
     }
     if (!newest) return false;
     for (const auto& [shard, position] : newest->shards) inherited_.by_shard[shard] = position;
     inherited_.others = newest->others;
     inherited_tails_ = std::move(newest->tails);
-    for (const auto& [box, age] : newest->witnessed) witnessed_[box] = age;
     age_ = age_at_start_ = writes_;
     return true;
 }
@@ -110,8 +113,10 @@ void HighWater::settle(const Survey& survey) {
     note_change();
 }
 
-void HighWater::note_synced(Serial segment, std::uint64_t end, std::span<const ShardPosition> entries) {
+void HighWater::note_synced(WriteNumber write, Serial segment, std::uint64_t end,
+                            std::span<const ShardPosition> entries) {
     const std::lock_guard lock(mutex_);
+    synced_ = write;
     for (const auto& [shard, position] : entries) own_.raise(shard, position);
     std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial < segment; });
     own_tails_.front().marked = end;
@@ -135,8 +140,26 @@ void HighWater::drop(ShardId shard) {
 bool HighWater::witness(BoxId box, DiskAge age) {
     const std::lock_guard lock(mutex_);
     const DiskAge seen = std::exchange(witnessed_[box], age);
+    if (age.now != seen.now && !std::exchange(has_witnessed_, true)) on_change_.notify_one();
     // By now a restarted disk may have passed the age that it had lost.
     return age.at_start != 0 && (age.at_start == seen.at_start ? age.now : age.at_start) < seen.now;
+}
+
+std::uint64_t HighWater::witnessed(BoxId box) const {
+    const std::lock_guard lock(mutex_);
+    return witnessed_.contains(box) ? witnessed_.at(box).now : 0;
+}
+
+void HighWater::doubt(ShardId shard, Position until) {
+    const std::lock_guard lock(mutex_);
+    inherited_.raise(shard, until);
+    note_change();
+}
+
+void HighWater::skip_age_to(std::uint64_t age) {
+    const std::lock_guard lock(mutex_);
+    least_age_ = std::max(least_age_, age);
+    note_change();
 }
 
 Serial HighWater::highest_inherited_segment() const {
@@ -150,7 +173,7 @@ void HighWater::add_segment(Serial serial, std::uint64_t allocated) {
         const std::lock_guard lock(mutex_);
         own_tails_.push_back({serial, allocated});
     }
-    write();
+    write(true);
 }
 
 void HighWater::remove_segment(Serial serial) {
@@ -163,16 +186,15 @@ void HighWater::remove_segment(Serial serial) {
     const auto may_list_it = [&](const std::optional<std::vector<Tail>>& tails) {
         return !tails || std::ranges::count(*tails, serial, &Tail::serial) != 0;
     };
-    for (std::uint64_t turn = 0; turn < file_count && std::ranges::any_of(tails_on_disk_, may_list_it); ++turn) write();
+    for (std::uint64_t turn = 0; turn < file_count && std::ranges::any_of(tails_on_disk_, may_list_it); ++turn)
+        write(true);
 }
 
 void HighWater::note_change() {
     if (std::exchange(is_written_, false)) on_change_.notify_one();
 }
 
-HighWater::Stored HighWater::take_changes() {
-    const std::lock_guard lock(mutex_);
-    is_written_ = true;
+HighWater::Stored HighWater::contents() const {
     Positions all = inherited_;
     for (const auto& [shard, position] : own_.by_shard) all.raise(shard, position);
     Stored stored{.others = all.others, .tails = inherited_tails_};
@@ -184,9 +206,17 @@ HighWater::Stored HighWater::take_changes() {
     return stored;
 }
 
-void HighWater::write() {
-    const Stored stored = take_changes();
-    const std::uint64_t turn = ++writes_ % file_count;
+void HighWater::write(bool has_new_tails) {
+    write_began_ = steady_now();
+    std::unique_lock lock(mutex_);
+    const Stored stored = contents();
+    const WriteNumber covered = synced_;
+    has_witnessed_ = false;
+    // News of other disks does not age this one, or idle disks would keep each other writing.
+    if (!std::exchange(is_written_, true) || has_new_tails) writes_ = std::max(writes_ + 1, least_age_);
+    lock.unlock();
+
+    const std::uint64_t turn = newest_file_ = (newest_file_ + 1) % file_count;
     Pages block;
     begin_block(block);
     block.append(wire::encode(stored));
@@ -197,21 +227,22 @@ void HighWater::write() {
     if (is_new) os::sync_folder(folder_.path);
     tails_on_disk_.at(turn) = stored.tails;
     age_ = writes_;
+    write_began_ = Instant::max();
+    marked_ = covered;
+    completions_.doorbell().ring();
 }
 
-// It writes at once and rests afterwards, so a quiet lane's mark is hardly behind. A stop writes what is left.
+// A stop writes what is left.
 void HighWater::keep_writing(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (on_change_.wait(lock, stop, [&] { return !is_written_; })) {
+    while (on_change_.wait(lock, stop, [&] { return !is_written_ || has_witnessed_; })) {
+        on_change_.wait_for(lock, stop, witness_delay, [&] { return !is_written_; });
         lock.unlock();
-        const Instant began = steady_now();
         {
             const std::lock_guard writing(writing_);
-            write();
+            write(false);
         }
-        const Duration rest = std::max(least_rest, rest_per_write_time * (steady_now() - began));
         lock.lock();
-        on_change_.wait_for(lock, stop, rest, [] { return false; });
     }
 }
 

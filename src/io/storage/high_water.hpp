@@ -1,8 +1,8 @@
 // The high-water mark: how far each shard's log has gone on this disk, kept in files of its own. A journal that has
 // lost its tail looks like one that ended there, so only the mark can tell that synced entries are missing.
 //
-// No commit waits for it. It trails the journal by a moment and never runs ahead, so a torn write raises no alarm.
-// For that moment it lists the segments in use, each before its first write, so that the loss of one shows too.
+// It is written after each write of the journal, so a torn write raises no alarm, and before that write is reported as
+// synced, so damage never passes for a torn write. It also lists the segments in use, each before its first write.
 #pragma once
 
 #include <array>
@@ -16,7 +16,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/os/worker.hpp"
+#include "io/storage/completions.hpp"
 #include "io/storage/pages.hpp"
 #include "io/storage/scan.hpp"
 
@@ -31,7 +31,8 @@ struct ShardPosition {
 class HighWater {
 public:
     // Reads the mark that an earlier run left. If one `is_expected` and there is none, anything may have been lost.
-    HighWater(Folder folder, bool is_expected, os::Worker::OnFailure on_failure);
+    // It rings the doorbell after each mark.
+    HighWater(Folder folder, bool is_expected, Completions& completions);
 
     // The furthest that this disk may have reported as synced or saved.
     [[nodiscard]] Position of(ShardId shard) const;
@@ -41,13 +42,20 @@ public:
     void settle(const Survey& survey);
 
     // The segment is synced up to `end`, with those entries in it, and no earlier one will be written again.
-    void note_synced(Serial segment, std::uint64_t end, std::span<const ShardPosition> entries);
+    void note_synced(WriteNumber write, Serial segment, std::uint64_t end, std::span<const ShardPosition> entries);
+    // The last of those writes that the mark on disk covers.
+    [[nodiscard]] WriteNumber marked() const { return marked_; }
+    // How long the mark that is being written has taken so far.
+    [[nodiscard]] Duration unsynced_age(Instant now) const { return now - std::min(now, write_began_.load()); }
     void note_saved(ShardId shard, Position position);
     void drop(ShardId shard);
 
-    // As in Store. What it has seen of other disks is written with the next mark, and causes no write of its own.
+    // As in Store.
     [[nodiscard]] DiskAge age() const { return {age_at_start_, age_}; }
     bool witness(BoxId box, DiskAge age);
+    [[nodiscard]] std::uint64_t witnessed(BoxId box) const;
+    void doubt(ShardId shard, Position until);
+    void skip_age_to(std::uint64_t age);
 
     // No segment that an earlier run made, though its file be missing, has a higher serial.
     [[nodiscard]] Serial highest_inherited_segment() const;
@@ -74,11 +82,14 @@ private:
     bool load();
     [[nodiscard]] bool has_lost_a_tail(const Survey& survey) const;
     void note_change();
-    Stored take_changes();
-    void write();
+    [[nodiscard]] Stored contents() const;
+    void write(bool has_new_tails);
     void keep_writing(const std::stop_token& stop);
 
     const Folder folder_;
+    Completions& completions_;
+    std::atomic<WriteNumber> marked_ = 0;
+    std::atomic<Instant> write_began_ = Instant::max();
     WriteNumber age_at_start_ = 0;
     std::atomic<WriteNumber> age_ = 0;  // Of the latest mark that is on disk.
 
@@ -90,10 +101,14 @@ private:
     std::vector<Tail> own_tails_;
     std::set<ShardId> dropped_;  // In this run.
     std::map<BoxId, DiskAge> witnessed_;
+    WriteNumber synced_ = 0;
+    WriteNumber least_age_ = 0;
     bool is_written_ = true;
+    bool has_witnessed_ = false;  // Something that no file has yet.
 
-    std::mutex writing_;  // Guards the next two, and is taken before `mutex_`.
+    std::mutex writing_;  // Guards the next three, and is taken before `mutex_`.
     WriteNumber writes_ = 0;
+    std::uint64_t newest_file_ = 0;
     std::array<std::optional<std::vector<Tail>>, 2> tails_on_disk_;  // In each file, once this run has written it.
 
     std::jthread writer_;

@@ -44,6 +44,7 @@ public:
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
     [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+    void note_lost_entries() { has_lost_entries_ = true; }
     // Of the latest snapshot that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return last_saved_; }
     // What would give it state again.

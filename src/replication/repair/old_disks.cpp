@@ -17,10 +17,10 @@ void OldDisks::check(LaneContext& lane, BoxId box, DiskAge age) {
     std::vector<std::string_view> names;
     names.reserve(noticed_.size());
     for (const auto& [old, when] : noticed_) names.emplace_back(lane.map->boxes[old].name);
-    lane.alert(fmt::format(
+    alert_ = fmt::format(
         "the disks of {} have gone back in time. Unless each had caught up before the next returned, acknowledged "
         "inputs may be lost, and earlier messages lost or repeated. A restored backup is consistent",
-        fmt::join(names, ", ")));
+        fmt::join(names, ", "));
 }
 
 }  // namespace tandem

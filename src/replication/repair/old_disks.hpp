@@ -12,9 +12,12 @@ class OldDisks {
 public:
     // For each heartbeat of a lane that shares a shard with this one.
     void check(LaneContext& lane, BoxId box, DiskAge age);
+    // Kept apart from the lane's latest alerts, or those of the shards that stop would push it out. Empty if none.
+    [[nodiscard]] const std::string& alert() const { return alert_; }
 
 private:
     std::map<BoxId, Instant> noticed_;
+    std::string alert_;
 };
 
 }  // namespace tandem

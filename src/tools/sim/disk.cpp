@@ -74,6 +74,26 @@ void SimStore::drop(ShardId shard) {
     });
 }
 
+// It raises no alert, since a scrambled link brings old heartbeats.
+bool SimStore::witness(BoxId box, DiskAge age) {
+    std::uint64_t& seen = disk_.ages[lane_].witnessed[box];
+    seen = std::max(seen, age.now);
+    return false;
+}
+
+std::uint64_t SimStore::witnessed(BoxId box) const {
+    return disk_.ages[lane_].witnessed[box];
+}
+
+void SimStore::doubt(ShardId shard, Position until) {
+    Position& high_water = disk_.shards[shard].high_water;
+    high_water = std::max(high_water, until);
+}
+
+void SimStore::skip_age_to(std::uint64_t age) {
+    disk_.ages[lane_].own = std::max(disk_.ages[lane_].own, age);
+}
+
 void SimStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number) {
     is_purging_ = true;
     operations_.emplace_back([this, erasures, number] {
@@ -111,6 +131,7 @@ void SimStore::finish_write() {
         if (files.entries.size() % options_.entries_per_snapshot == 0) pinning.push_back(shard);
     }
     writing_.clear();
+    ++disk_.ages[lane_].own;
     listener_.on_synced(open_number_ - 1);
     for (const ShardId shard : pinning) listener_.on_snapshot_wanted(shard);
 }

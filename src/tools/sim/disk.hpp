@@ -22,7 +22,12 @@ struct Disk {
         std::vector<StoredEntry> entries;
         Position high_water;  // The furthest that was reported as synced or saved. Damage spares it.
     };
+    struct Ages {
+        std::uint64_t own = 0;
+        std::map<BoxId, std::uint64_t> witnessed;
+    };
     Blob map;
+    std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
     std::map<LaneId, ErasureNumber> purged;
 
@@ -49,6 +54,11 @@ public:
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
+    [[nodiscard]] DiskAge age() const override { return {age_at_start_, disk_.ages[lane_].own}; }
+    bool witness(BoxId box, DiskAge age) override;
+    [[nodiscard]] std::uint64_t witnessed(BoxId box) const override;
+    void doubt(ShardId shard, Position until) override;
+    void skip_age_to(std::uint64_t age) override;
     void purge(const std::vector<Erasure>& erasures, ErasureNumber number) override;
     [[nodiscard]] bool is_purging() const override { return is_purging_; }
     [[nodiscard]] ErasureNumber purged() const override { return disk_.purged[lane_]; }
@@ -83,6 +93,7 @@ private:
     LaneId lane_;
     Shelf& shelf_;
     StoreListener& listener_;
+    std::uint64_t age_at_start_ = disk_.ages[lane_].own;
     Write open_;
     Write writing_;
     WriteNumber open_number_ = 1;

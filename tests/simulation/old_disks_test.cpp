@@ -1,0 +1,73 @@
+// More disks go back in time than a shard can survive. It must stop, and not answer from what is left.
+#include "base/box_ids.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+void save_one_input(Story& story) {
+    Client& client = story.workload.client(0);
+    const std::size_t before = story.workload.acknowledged(client);
+    story.workload.send(client, story.cell);
+    ASSERT_TRUE(story.cluster.run_until([&] { return story.workload.acknowledged(client) > before; }));
+    story.cluster.run_for(500ms);
+}
+
+void black_out(Cluster& cluster, const std::map<BoxId, Disk>& put_back) {
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.power_off(box);
+    for (const auto& [box, disk] : put_back) cluster.machine(box).disk = disk;
+    cluster.end_faults();
+    cluster.run_for(4s);
+}
+
+void expect_a_stop_until_recovery(Story& story) {
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
+    black_out(cluster, {});
+    EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell))) << "after another restart";
+    EXPECT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    story.settle();
+    black_out(cluster, {});
+    story.settle();
+}
+
+TEST_P(EitherWay, AnOldDiskBesideTwoEmptyOnesStopsTheShard) {
+    Story story(boxes(5));
+    save_one_input(story);
+    std::map<BoxId, Disk> put_back{{story.member(0), {}}, {story.member(1), {}}};
+    for (const Member& member : story.cluster.plan_of(story.cell).members())
+        put_back.try_emplace(member.box, story.cluster.machine(member.box).disk);
+    save_one_input(story);
+    black_out(story.cluster, put_back);
+    expect_a_stop_until_recovery(story);
+}
+
+TEST(OldDisks, CopiesOfEveryDiskFromDifferentMomentsStopTheShards) {
+    Story story(with_boxes(5), {.cells = 40, .gap = 20ms});
+    story.workload.start();
+    std::map<BoxId, Disk> put_back;
+    for (const BoxId box : box_ids(5)) {
+        story.cluster.run_for(500ms);
+        put_back[box] = story.cluster.machine(box).disk;
+    }
+    story.finish();
+    black_out(story.cluster, put_back);
+    EXPECT_EQ(story.cluster.map().lost.size(), story.cluster.map().shards.size());
+    expect_a_stop_until_recovery(story);
+}
+
+TEST_P(EitherWay, DisksThatGoBackTwoAtATimeStopNothing) {
+    Story story(boxes(5));
+    story.promise_no_pause();
+    for (const BoxId one : box_ids(5)) {
+        const auto other = static_cast<BoxId>((one + 1) % 5);
+        const std::map<BoxId, Disk> put_back{{one, {}}, {other, story.cluster.machine(other).disk}};
+        save_one_input(story);
+        black_out(story.cluster, put_back);
+        ASSERT_TRUE(story.cluster.run_until([&] { return story.cluster.at_rest(); }));
+    }
+}
+
+}  // namespace
+}  // namespace tandem::sim
