@@ -1,6 +1,5 @@
 #include "gateway/dispatch/reviver.hpp"
 
-#include "base/rare.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 
 namespace tandem {
@@ -126,7 +125,6 @@ private:
             name = wanted_.begin()->first;
             wire::put_frame<request::Any>(command, request::PutConsumer{wanted_.extract(name).mapped()});
         } else {
-            TANDEM_RARE("a shard that was set back has caught up");
             return reviver_.change_map_(
                 change::CaughtUp{set_back_}, [round = round_](const ChangeResult&) {}, always_wanted);
         }
