@@ -127,7 +127,7 @@ struct Outcome {
     };
     Status status = Status::saved;
     std::string_view detail;
-    // A failover can lose the reply, though never the input, if a later input to the same process was already sent.
+    // If a saved input's reply is still deferred or no longer kept, this is empty and `detail` says so.
     Received reply;
     ClientError::Kind kind = ClientError::Kind::refused;  // Unless it is saved: what `call` would throw.
     bool parked = false;  // It is saved, but its process is parked, for the reason in `detail`.
@@ -175,6 +175,10 @@ struct ScannedMail {
 enum class ReaderId : std::uint64_t {};
 
 // Callbacks may send, follow, consume, acknowledge and unfollow, but must not poll or wait.
+//
+// A failure that no call is waiting for, and an exception from a callback, are kept in order. `poll` and `flush` throw
+// one each time. So does any other call before it starts to wait, and that call has then done nothing. A reader whose
+// callback threw gets the same record again, once all such failures have been thrown.
 class Client {
 public:
     using OnOutcome = std::function<void(const Outcome&)>;
@@ -210,15 +214,16 @@ public:
         exchange(process, client::local_type<Message>, encode_message(message));
     }
 
-    // The same, and returns the handler's reply. Throws ClientError if that is not a Reply.
+    // The same, and returns the handler's reply. Throws ClientError if that is not a Reply. Its kind is `unknown` if the
+    // process is parked, or the reply is still deferred or no longer kept.
     template <class Reply, class Message>
     Reply ask(std::string_view process, const Message& message) {
-        std::string why_parked;
-        const std::string reply = exchange(process, client::local_type<Message>, encode_message(message), &why_parked);
+        const std::string reply =
+            exchange(process, client::local_type<Message>, encode_message(message), /*wants_reply=*/true);
         if (auto value = received(reply).as<Reply>()) return std::move(*value);
-        throw ClientError(std::string(process) + " saved the input but did not reply with a " +
-                              std::string(name_of<Reply>) + (why_parked.empty() ? "" : ". It is parked: " + why_parked),
-                          ClientError::Kind::mismatch);
+        throw ClientError(
+            std::string(process) + " saved the input but did not reply with a " + std::string(name_of<Reply>),
+            ClientError::Kind::mismatch);
     }
 
     // The process's state, or nothing if it is not running. State needs only the fields that are wanted.
@@ -256,6 +261,7 @@ public:
     // Throws ClientError if the cluster turns down the token or a reader.
     void poll(std::chrono::microseconds wait = {});
     // Waits until every input and acknowledgement has its outcome, and every reader its starting position.
+    // It returns only when no failure is left to throw.
     void flush();
 
     // For a program with its own event loop: call `poll` when this is readable, and at least every 50 ms.
@@ -270,7 +276,7 @@ public:
 private:
     void submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done);
     std::string exchange(std::string_view process, const client::LocalType& type, std::string_view message,
-                         std::string* why_parked = nullptr);
+                         bool wants_reply = false);
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
     std::uint64_t scan_as(std::string_view prefix, const client::LocalType& type, const client::OnScanned& on_state,
                           const OnMail& on_mail);

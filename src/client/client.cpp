@@ -37,29 +37,40 @@ void Client::submit(std::string_view process, const client::LocalType& type, std
 
 // The result is shared with the callback, which lives on if the wait throws.
 std::string Client::exchange(std::string_view process, const client::LocalType& type, std::string_view message,
-                             std::string* why_parked) {
+                             bool wants_reply) {
     struct Result {
         std::optional<Outcome::Status> status;
         std::string reply;
         std::string detail;
         ClientError::Kind kind{};
+        bool parked = false;
     };
+    session().throw_earlier_failure();
     const auto result = std::make_shared<Result>();
     submit(process, type, message, [result](const Outcome& outcome) {
-        *result = {outcome.status, std::string(outcome.reply.message_), std::string(outcome.detail), outcome.kind};
+        *result = {outcome.status, std::string(outcome.reply.message_), std::string(outcome.detail), outcome.kind, outcome.parked};
     });
     session().wait_until([&] { return result->status.has_value(); }, ClientError::Kind::unknown);
-    if (why_parked != nullptr) *why_parked = result->detail;
-    if (result->status == Outcome::Status::saved) return result->reply;
-    throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->detail), result->kind);
+    if (result->status != Outcome::Status::saved) {
+        throw ClientError(fmt::format("the input to {} was not saved: {}", process, result->detail), result->kind);
+    }
+    if (!wants_reply || (!result->parked && result->detail.empty())) return result->reply;
+    throw ClientError(
+        fmt::format("{} saved the input, but {}{}", process, result->parked ? "it is parked: " : "", result->detail),
+        ClientError::Kind::unknown);
 }
 
 std::optional<std::string> Client::fetch_state(std::string_view process, const client::LocalType& type) {
+    session().throw_earlier_failure();
     std::optional<std::string> state;
+    client::Failures own;
     bool is_answered = false;
-    const CallId id = session().queries().read(process, [&](const to_client::State* answer) {
-        if (answer != nullptr) state = session().catalogue().convert_state(process, *answer, type);
+    const CallId id = session().queries().read(process, [&](const to_client::State* answer, const ClientError* error) {
         is_answered = true;
+        own.keep_any_from([&] {
+            if (error != nullptr) throw ClientError(*error);
+            if (answer != nullptr) state = session().catalogue().convert_state(process, *answer, type);
+        });
     });
     try {
         session().wait_until([&] { return is_answered; }, ClientError::Kind::unavailable);
@@ -67,6 +78,7 @@ std::optional<std::string> Client::fetch_state(std::string_view process, const c
         session().queries().cancel(id);
         throw;
     }
+    own.throw_oldest();
     return state;
 }
 
@@ -93,13 +105,18 @@ void Client::unfollow(ReaderId reader) {
 }
 
 void Client::poll(std::chrono::microseconds wait) {
-    session().poll(wait);
+    session().require_no_callback();
+    if (session().failures().empty()) session().poll(wait);
+    session().failures().throw_oldest();
 }
 
 void Client::flush() {
-    session().wait_until(
-        [this] { return pending() == 0 && session().queries().all_placed() && session().consumers().is_settled(); },
-        pending() == 0 ? ClientError::Kind::unavailable : ClientError::Kind::unknown);
+    client::Session& open = session();
+    open.require_no_callback();
+    const auto is_settled = [&] { return pending() == 0 && open.queries().all_placed() && open.consumers().is_settled(); };
+    open.wait_until([&] { return !open.failures().empty() || is_settled(); },
+                    pending() == 0 ? ClientError::Kind::unavailable : ClientError::Kind::unknown);
+    open.failures().throw_oldest();
 }
 
 bool Client::has_room() const {

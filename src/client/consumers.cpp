@@ -36,7 +36,7 @@ bool Consumers::is_settled() const {
 }
 
 void Consumers::ask(CallId id) {
-    if (outbox_ == nullptr) return;
+    if (outbox_ == nullptr || paused_.contains(id)) return;
     if (const auto found = acknowledgements_.find(id); found != acknowledgements_.end()) {
         return outbox_->put(from_client::Acknowledge{id, found->second.consumer, found->second.sent});
     }
@@ -59,6 +59,11 @@ void Consumers::retry() {
     for (const CallId id : std::exchange(retrying_, {})) ask(id);
 }
 
+void Consumers::resume() {
+    retrying_.insert(retrying_.end(), paused_.begin(), paused_.end());
+    paused_.clear();
+}
+
 void Consumers::on(const to_client::Done& frame) {
     if (const auto saved = acknowledgements_.extract(frame.id); saved && !saved.mapped().next.empty()) {
         return acknowledge(saved.mapped().consumer, saved.mapped().next);
@@ -73,20 +78,33 @@ void Consumers::on(const to_client::Consuming& frame) {
     const auto reader = readers_.find(frame.id);
     if (reader == readers_.end()) return;
     reader->second.has_begun = true;
+    reader->second.is_stale = false;
     reader->second.options.after = frame.after;
     reader->second.was_reset |= frame.is_reset;
 }
 
+// The callback may end its reader, which is therefore looked up again afterwards.
 void Consumers::on(const to_client::Consumed& frame) {
     const auto reader = readers_.find(frame.id);
-    if (reader == readers_.end()) return;
-    reader->second.options.after = frame.record_id;
-    const auto on_record = reader->second.on_record;
-    (*on_record)({.process = frame.process,
-                  .number = frame.number,
-                  .body = {frame.message, catalogue_},
-                  .id = frame.record_id,
-                  .reset = std::exchange(reader->second.was_reset, false)});
+    if (reader == readers_.end() || reader->second.is_stale) return;
+    try {
+        const auto on_record = reader->second.on_record;
+        (*on_record)({.process = frame.process,
+                      .number = frame.number,
+                      .body = {frame.message, catalogue_},
+                      .id = frame.record_id,
+                      .reset = reader->second.was_reset});
+    } catch (...) {
+        if (const auto failed = readers_.find(frame.id); failed != readers_.end()) {
+            failed->second.is_stale = true;
+            paused_.insert(frame.id);
+        }
+        throw;
+    }
+    if (const auto served = readers_.find(frame.id); served != readers_.end()) {
+        served->second.options.after = frame.record_id;
+        served->second.was_reset = false;
+    }
 }
 
 void Consumers::on(const to_client::Failed& frame) {
@@ -97,7 +115,10 @@ void Consumers::on(const to_client::Failed& frame) {
                           kind_of(frame.fault));
     };
     if (const auto ended = readers_.extract(frame.id)) fail("read", ended.mapped().consumer);
-    if (const auto ended = acknowledgements_.extract(frame.id)) fail("acknowledge to", ended.mapped().consumer);
+    if (const auto ended = acknowledgements_.extract(frame.id)) {
+        if (!ended.mapped().next.empty()) acknowledge(ended.mapped().consumer, ended.mapped().next);
+        fail("acknowledge to", ended.mapped().consumer);
+    }
 }
 
 }  // namespace tandem::client

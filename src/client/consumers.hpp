@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/catalogue.hpp"
 
@@ -30,6 +31,9 @@ public:
     void on(const to_client::Consumed& frame);
     void on(const to_client::Failed& frame);
 
+    // A reader whose callback throws stays before that record, and gets nothing until this is called.
+    void resume();
+
     [[nodiscard]] bool has_retries() const { return !retrying_.empty(); }
     void retry();
 
@@ -41,6 +45,7 @@ private:
         std::shared_ptr<Client::OnConsumed> on_record;  // Shared, so that a callback can end its own reader.
         bool has_begun = false;
         bool was_reset = false;  // Since its last record.
+        bool is_stale = false;   // Its callback threw, so the rest of that stream is passed over.
     };
     // Each costs an entry in every shard's log, so a consumer has one under way, and the next takes in all since.
     struct Acknowledgement {
@@ -56,6 +61,7 @@ private:
     std::map<CallId, Reader> readers_;
     std::map<CallId, Acknowledgement> acknowledgements_;
     std::vector<CallId> retrying_;
+    std::set<CallId> paused_;
     CallId next_id_ = first_id;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "protocol/notice.hpp"
 
 namespace tandem::client {
@@ -16,7 +18,16 @@ constexpr std::size_t smallest_released_reply = 256;  // A smaller one is not wo
 constexpr const char* numbers_lost =
     "the cluster no longer knows this client's earlier inputs to the process, so this one may or may not be applied";
 
+std::string_view explain(const Notice& notice) {
+    if (notice.kind == Notice::Kind::deferred) return "its handler has not yet replied";
+    return notice.kind == Notice::Kind::forgotten ? "any reply is no longer kept" : notice.text;
+}
+
 }  // namespace
+
+bool Inputs::has_sent_any() const {
+    return std::ranges::any_of(calls_, [](const Call& call) { return call.to != nullptr && call.was_sent; });
+}
 
 Inputs::Process& Inputs::process_named(std::string_view name) {
     if (const auto known = by_name_.find(name); known != by_name_.end()) return *known->second;
@@ -34,7 +45,7 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
     call.seq = ++to.numbered;
     call.next = nullptr;
     call.status.reset();
-    call.is_blank = false;
+    call.is_blank = call.was_sent = false;
     call.bytes = message;
     call.done = std::move(done);
     bytes_ += message.size();
@@ -53,6 +64,7 @@ void Inputs::transmit(Process& process, std::size_t most) {
         if (call.status) continue;
         outbox_->put(from_client::Input{call.id, process.name, call.seq, call.is_blank ? ByteView{} : call.bytes});
         call.sent_first = &call == process.first;
+        call.was_sent = true;
         ++call.copies;
     }
 }
@@ -175,7 +187,7 @@ void Inputs::settle(Process& process) {
         Call& call = *process.first;
         if (!call.status && process.abandoned) conclude(call, Status::abandoned, numbers_lost);
         if (!call.status) return;
-        report_first(process);
+        failures_.keep_any_from([&] { report_first(process); });
     }
 }
 
@@ -201,7 +213,7 @@ void Inputs::report_first(Process& process) {
         const std::optional<Notice> notice = saved ? unseal<Notice>(reported_) : std::nullopt;
         if (!saved) return done({status, reported_, {{}, catalogue_}, kind});
         if (!notice) return done({status, {}, {reported_, catalogue_}, kind});
-        return done({status, notice->text, {{}, catalogue_}, kind, notice->kind == Notice::Kind::parked});
+        return done({status, explain(*notice), {{}, catalogue_}, kind, notice->kind == Notice::Kind::parked});
     }
     if (!saved) throw ClientError(fmt::format("an input to {} was not saved: {}", process.name, reported_), kind);
 }

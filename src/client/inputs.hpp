@@ -10,15 +10,18 @@
 #include <limits>
 
 #include "client/catalogue.hpp"
+#include "client/failures.hpp"
 
 namespace tandem::client {
 
 class Inputs {
 public:
-    explicit Inputs(Catalogue& catalogue) : catalogue_(catalogue) {}
+    Inputs(Catalogue& catalogue, Failures& failures) : catalogue_(catalogue), failures_(failures) {}
 
     [[nodiscard]] std::size_t size() const { return calls_.size() - free_.size(); }
     [[nodiscard]] std::size_t bytes() const { return bytes_; }
+    // Whether an input that has no outcome yet may have reached a box.
+    [[nodiscard]] bool has_sent_any() const;
 
     void add(std::string_view process, ByteView message, Client::OnOutcome done);
 
@@ -47,6 +50,7 @@ private:
         Process* to = nullptr;  // Null while the call is free.
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
+        bool was_sent = false;     // To any gateway.
         bool is_blank = false;     // It was refused, and is now sent with no message.
         bool sent_first = false;   // All before it were saved when its latest copy was sent.
         ClientError::Kind kind{};  // Of a refusal.
@@ -75,6 +79,7 @@ private:
     void report_first(Process& process);
 
     Catalogue& catalogue_;
+    Failures& failures_;
     Outbox* outbox_ = nullptr;
     std::deque<Call> calls_;  // By id. Freed calls keep their memory, so a steady stream allocates nothing.
     std::vector<Call*> free_;

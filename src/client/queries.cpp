@@ -22,7 +22,7 @@ CallId Queries::open(Query query) {
 }
 
 void Queries::ask(CallId id, const Query& query) {
-    if (outbox_ == nullptr) return;
+    if (outbox_ == nullptr || paused_.contains(id)) return;
     if (query.on_record) return outbox_->put(from_client::SubscribeInEra{{id, query.process, query.after}, query.era});
     outbox_->put(from_client::Read{id, query.process});
 }
@@ -48,40 +48,64 @@ void Queries::retry() {
     }
 }
 
+void Queries::resume() {
+    retrying_.insert(retrying_.end(), paused_.begin(), paused_.end());
+    paused_.clear();
+}
+
+Queries::Query* Queries::find_reader(CallId id) {
+    const auto query = open_.find(id);
+    return query == open_.end() || !query->second.on_record || query->second.is_stale ? nullptr : &query->second;
+}
+
 void Queries::on(const to_client::Subscribed& frame) {
     const auto query = open_.find(frame.id);
-    if (query != open_.end() && !query->second.after) query->second.after = frame.after;
+    if (query == open_.end()) return;
+    query->second.is_stale = false;
+    if (!query->second.after) query->second.after = frame.after;
 }
 
 void Queries::on(const to_client::Reset& frame) {
-    const auto query = open_.find(frame.id);
-    if (query == open_.end()) return;
-    query->second.after = frame.after;
-    query->second.era = 0;
-    query->second.was_reset = true;
+    Query* const reader = find_reader(frame.id);
+    if (reader == nullptr) return;
+    reader->after = frame.after;
+    reader->era = 0;
+    reader->was_reset = true;
 }
 
 void Queries::on(const to_client::NewEra& frame) {
-    if (const auto query = open_.find(frame.id); query != open_.end()) query->second.era = frame.era;
+    if (Query* const reader = find_reader(frame.id)) reader->era = frame.era;
 }
 
+// The callback may end its reader, which is therefore looked up again afterwards.
 void Queries::on(const to_client::Record& frame) {
-    const auto query = open_.find(frame.id);
-    if (query == open_.end() || !query->second.on_record) return;
-    const std::uint64_t after = query->second.after.value_or(frame.number - 1);
+    const Query* const reader = find_reader(frame.id);
+    if (reader == nullptr) return;
+    const std::uint64_t after = reader->after.value_or(frame.number - 1);
     if (frame.number <= after) return;
-    query->second.after = frame.number;
-    const auto on_record = query->second.on_record;
-    (*on_record)({.number = frame.number,
-                  .missed = frame.number - after - 1,
-                  .body = {frame.message, catalogue_},
-                  .reset = std::exchange(query->second.was_reset, false),
-                  .era = query->second.era});
+    try {
+        const auto on_record = reader->on_record;
+        (*on_record)({.number = frame.number,
+                      .missed = frame.number - after - 1,
+                      .body = {frame.message, catalogue_},
+                      .reset = reader->was_reset,
+                      .era = reader->era});
+    } catch (...) {
+        if (Query* const failed = find_reader(frame.id)) {
+            failed->is_stale = true;
+            paused_.insert(frame.id);
+        }
+        throw;
+    }
+    if (Query* const served = find_reader(frame.id)) {
+        served->after = frame.number;
+        served->was_reset = false;
+    }
 }
 
 void Queries::on(const to_client::State& frame) {
     const auto ended = open_.extract(frame.id);
-    if (ended && ended.mapped().on_state) ended.mapped().on_state(&frame);
+    if (ended && ended.mapped().on_state) ended.mapped().on_state(&frame, nullptr);
 }
 
 void Queries::on(const to_client::Failed& frame) {
@@ -89,8 +113,10 @@ void Queries::on(const to_client::Failed& frame) {
     if (frame.fault == Fault::busy || frame.fault == Fault::unknown) return retrying_.push_back(frame.id);
     const auto ended = open_.extract(frame.id);
     if (!ended) return;
-    if (frame.fault == Fault::not_found && ended.mapped().on_state) return ended.mapped().on_state(nullptr);
-    throw ClientError(fmt::format("cannot read {}: {}", ended.mapped().process, frame.detail), kind_of(frame.fault));
+    const std::string why = fmt::format("cannot read {}: {}", ended.mapped().process, frame.detail);
+    if (!ended.mapped().on_state) throw ClientError(why, kind_of(frame.fault));
+    const ClientError error(why, kind_of(frame.fault));
+    ended.mapped().on_state(nullptr, frame.fault == Fault::not_found ? nullptr : &error);
 }
 
 }  // namespace tandem::client

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/catalogue.hpp"
 
@@ -11,7 +12,8 @@ class Queries {
 public:
     // Inputs have the ids below this one.
     static constexpr CallId first_id = CallId{1} << 32U;
-    using OnState = std::function<void(const to_client::State* state)>;  // Null if the process is not running.
+    // Both are null if the process is not running.
+    using OnState = std::function<void(const to_client::State* state, const ClientError* error)>;
 
     explicit Queries(Catalogue& catalogue) : catalogue_(catalogue) {}
 
@@ -32,6 +34,9 @@ public:
     void on(const to_client::State& frame);
     void on(const to_client::Failed& frame);
 
+    // A reader whose callback throws stays before that record, and gets nothing until this is called.
+    void resume();
+
     [[nodiscard]] bool has_retries() const { return !retrying_.empty(); }
     void retry();
 
@@ -43,15 +48,18 @@ private:
         std::shared_ptr<Client::OnRecord> on_record;  // Shared, so that a callback can end its own reader.
         OnState on_state;
         bool was_reset = false;  // Since its last record.
+        bool is_stale = false;   // Its callback threw, so the rest of that stream is passed over.
     };
 
     CallId open(Query query);
+    Query* find_reader(CallId id);  // Null if it has ended, or is stale.
     void ask(CallId id, const Query& query);
 
     Catalogue& catalogue_;
     Outbox* outbox_ = nullptr;
     std::map<CallId, Query> open_;
     std::vector<CallId> retrying_;
+    std::set<CallId> paused_;
     CallId next_id_ = first_id;
 };
 

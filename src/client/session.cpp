@@ -58,9 +58,26 @@ void Session::submit(std::string_view process, const LocalType& type, ByteView m
     if (process.size() + message.size() > largest_input) {
         throw ClientError(fmt::format("an input of {} bytes is too large to send", process.size() + message.size()));
     }
-    if (!has_room() && !in_turn_) wait_until([this] { return has_room(); }, Kind::unavailable);
+    if (!has_room() && !in_turn_) {
+        throw_earlier_failure();
+        wait_until([this] { return has_room(); }, Kind::unavailable);
+    }
     catalogue_.use(type, boxes_.current() == nullptr ? nullptr : &boxes_.current()->outbox());
     inputs_.add(process, message, std::move(done));
+}
+
+void Session::require_no_callback() const {
+    if (in_turn_) throw std::logic_error("a Client's callback must not poll or wait");
+}
+
+void Session::throw_earlier_failure() {
+    require_no_callback();
+    try {
+        failures_.throw_oldest();
+    } catch (const ClientError& error) {
+        throw ClientError(fmt::format("this call did nothing, because of an earlier failure: {}", error.what()),
+                          error.kind());
+    }
 }
 
 void Session::wait_until(const std::function<bool()>& condition, Kind doubt) {
@@ -77,7 +94,7 @@ void Session::wait_until(const std::function<bool()>& condition, Kind doubt) {
 }
 
 void Session::poll(Duration wait) {
-    if (in_turn_) throw std::logic_error("a Client's callback must not poll or wait");
+    require_no_callback();
     const Instant start = steady_now();
     for (Instant now = start; !turn(now) && now - start < wait; now = steady_now()) {
         const bool has_retries = inputs_.has_retries() || queries_.has_retries() || consumers_.has_retries();
@@ -88,24 +105,22 @@ void Session::poll(Duration wait) {
 // Returns whether anything happened that the caller may be waiting for.
 bool Session::turn(Instant now) {
     in_turn_ = true;
+    if (failures_.empty()) {
+        queries_.resume();
+        consumers_.resume();
+    }
     bool is_eventful = receive(now);
     if (now >= next_retry_) {
         next_retry_ = now + retry_interval;
         const std::size_t before = inputs_.size();
-        try {
-            consumers_.retry();
-            queries_.retry();
-            inputs_.retry();
-        } catch (...) {
-            keep_exception();
-        }
+        consumers_.retry();
+        queries_.retry();
+        inputs_.retry();
         is_eventful = is_eventful || inputs_.size() != before;
     }
     in_turn_ = false;
     if (boxes_.current() != nullptr) boxes_.current()->send();
-    is_eventful = tend_boxes(now) || is_eventful;
-    if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
-    return is_eventful;
+    return tend_boxes(now) || is_eventful;
 }
 
 // Returns whether a box has welcomed the client.
@@ -124,19 +139,14 @@ bool Session::tend_boxes(Instant now) {
         inputs_.attach(connection.outbox());
         connection.send();
     }
-    if (!change.refusal.empty() && !thrown_) {
+    if (!change.refusal.empty()) {
         // Inputs that an earlier box had been sent may be applied all the same.
-        const bool has_doubt = inputs_.size() != 0 && boxes_.moves() != 0;
+        const bool has_doubt = inputs_.has_sent_any();
         throw ClientError("this client was turned away by " + change.refusal, has_doubt ? Kind::unknown : Kind::denied);
     }
     return change.joined;
 }
 
-void Session::keep_exception() {
-    if (!thrown_) thrown_ = std::current_exception();
-}
-
-// An exception from a callback is kept until the frames behind it have been handled, so that none is lost.
 bool Session::receive(Instant now) {
     const wire::Overloaded handle{[](const to_client::Heartbeat&) {},
                                   [](const to_client::Missed&) {},  // The next record's number shows it.
@@ -159,11 +169,7 @@ bool Session::receive(Instant now) {
                                   [this](const to_client::Consumed& frame) { consumers_.on(frame); },
                                   [this](const to_client::Failed& frame) { on(frame); }};
     return boxes_.current() != nullptr && boxes_.current()->receive(now, [&](const auto& frame) {
-        try {
-            handle(frame);
-        } catch (...) {
-            keep_exception();
-        }
+        failures_.keep_any_from([&] { handle(frame); });
     });
 }
 

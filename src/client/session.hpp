@@ -14,10 +14,14 @@ public:
 
     void submit(std::string_view process, const LocalType& type, ByteView message, Client::OnOutcome done);
     [[nodiscard]] bool has_room() const;
+    // Both throw ClientError if the token is turned down, and leave every other failure in `failures`.
     void poll(Duration wait);
-    // Polls until the condition holds. Throws ClientError when the client's patience runs out.
-    // `doubt` is the kind of error if the wait is cut short.
+    // Polls until the condition holds. Throws a ClientError of the kind `doubt` when the client's patience runs out.
     void wait_until(const std::function<bool()>& condition, ClientError::Kind doubt);
+    // For a call that will wait, before it has done anything. Once it has, another's failure would pass for its own.
+    void throw_earlier_failure();
+    // Throws std::logic_error from a callback.
+    void require_no_callback() const;
 
     // It was made before a fork, and this is the child. Using it would repeat the parent's numbers on its sockets.
     [[nodiscard]] bool is_inherited() const;
@@ -27,6 +31,7 @@ public:
     [[nodiscard]] const Access& access() const { return access_; }
     [[nodiscard]] const ClientOptions& options() const { return options_; }
     Catalogue& catalogue() { return catalogue_; }
+    Failures& failures() { return failures_; }
     Inputs& inputs() { return inputs_; }
     Queries& queries() { return queries_; }
     Consumers& consumers() { return consumers_; }
@@ -39,7 +44,6 @@ private:
     bool receive(Instant now);
     bool tend_boxes(Instant now);
     void on(const to_client::Failed& frame);
-    void keep_exception();
 
     Access access_;
     ClientOptions options_;
@@ -47,14 +51,14 @@ private:
     std::string producer_;
     Boxes boxes_;
     Catalogue catalogue_;
-    Inputs inputs_{catalogue_};
+    Failures failures_;
+    Inputs inputs_{catalogue_, failures_};
     Queries queries_{catalogue_};
     Consumers consumers_{catalogue_};
 
     Instant next_retry_;
     std::uint64_t answers_ = 0;  // Those that ended a call.
     bool in_turn_ = false;
-    std::exception_ptr thrown_;
 };
 
 }  // namespace tandem::client

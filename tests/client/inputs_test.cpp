@@ -75,7 +75,8 @@ struct Story {
     Catalogue catalogue;
     Buffer batches;
     Outbox outbox{batches};
-    Inputs inputs{catalogue};
+    Failures failures;
+    Inputs inputs{catalogue, failures};
     std::vector<std::uint64_t> released;
     std::map<std::string, std::uint64_t> used;
     std::map<std::string, std::vector<std::string>> applied;
@@ -112,6 +113,18 @@ TEST(Inputs, ARefusalDuringAGatewaysFailureCostsNoOtherInput) {
     for (const Copy& copy : adrift) story.arrive_unanswered(copy);
     EXPECT_THAT(story.applied["p/1"], ElementsAre("a"));
     EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("bad", Status::refused), Pair("a", Status::saved)));
+}
+
+TEST(Inputs, KnowsWhetherAnOpenInputMayHaveReachedABox) {
+    Story story;
+    story.send("p/1", "a");
+    story.inputs.detach();
+    EXPECT_TRUE(story.inputs.has_sent_any());
+    story.change_gateway();
+    story.run_until_quiet();
+    story.inputs.detach();
+    story.send("p/1", "b");
+    EXPECT_FALSE(story.inputs.has_sent_any());
 }
 
 TEST(Inputs, EveryInputToABadNameIsRefused) {
