@@ -11,7 +11,9 @@ import json
 import logging
 import math
 import queue
+import re
 import select
+import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -21,7 +23,6 @@ import paho.mqtt.client as mqtt  # type: ignore
 
 import tandem
 
-CONSUMER = "mqtt-commands"
 BATCH = 1000
 log = logging.getLogger("bridge")
 
@@ -82,12 +83,26 @@ def carry_readings(cluster: tandem.Client, broker: Broker) -> None:
         broker.inbox.clear()
 
 
+def fits_topic(letter: str) -> bool:
+    """MQTT forbids control characters and non-characters, and gives three others a meaning."""
+    code = ord(letter)
+    is_control = code < 0x20 or 0x7F <= code <= 0x9F
+    is_non_character = 0xFDD0 <= code <= 0xFDEF or code & 0xFFFE == 0xFFFE
+    return not (is_control or is_non_character or letter in "/+#")
+
+
+def consumer_for(host: str, port: int) -> str:
+    """Each broker has its own. A bridge that shared one would acknowledge the commands for another broker's devices."""
+    machine = socket.gethostname() if host in ("127.0.0.1", "::1", "localhost") else host
+    return f"mqtt-{re.sub('[^A-Za-z0-9.]', '-', machine)[:53]}-{port}"
+
+
 def carry_commands(commands: tandem.Consumer, broker: Broker) -> None:
     while True:
         records = commands.read(timeout=1)
         for record in records:
             key = record.process.removeprefix("device/")
-            if not key.isprintable() or any(letter in key for letter in "/+#"):
+            if not all(map(fits_topic, key)):
                 log.warning("dropped a command to %r, which no topic can name", record.process)
                 continue
             while len(broker.unconfirmed) >= BATCH:
@@ -120,11 +135,14 @@ def main() -> None:
     parser.add_argument("cluster", help="the path of cluster.json")
     parser.add_argument("--host", default="127.0.0.1", help="the broker's address")
     parser.add_argument("--port", type=int, default=1883)
+    parser.add_argument("--name", help="the consumer's name, by default mqtt-MACHINE-PORT after the broker")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 
     cluster = tandem.Client(options.cluster, patience=math.inf)
-    commands = cluster.consume(CONSUMER, "device/", types=["Switch"])
+    name = options.name or consumer_for(options.host, options.port)
+    commands = cluster.consume(name, "device/", types=["Switch"])
+    log.info("commands come from the consumer %s", name)
     run_until_one_fails(lambda: carry_readings(cluster, Broker(options, "tandem-readings", "devices/+/readings")),
                         lambda: carry_commands(commands, Broker(options, "tandem-commands")))
 

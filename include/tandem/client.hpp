@@ -214,8 +214,8 @@ public:
         exchange(process, client::local_type<Message>, encode_message(message));
     }
 
-    // The same, and returns the handler's reply. Throws ClientError if that is not a Reply. Its kind is `unknown` if the
-    // process is parked, or the reply is still deferred or no longer kept.
+    // The same, and returns the handler's reply. Throws ClientError if that is not a Reply. Its kind is `unknown` if
+    // the process is parked, or the reply is still deferred or no longer kept.
     template <class Reply, class Message>
     Reply ask(std::string_view process, const Message& message) {
         const std::string reply =

@@ -48,7 +48,8 @@ std::string Client::exchange(std::string_view process, const client::LocalType& 
     session().throw_earlier_failure();
     const auto result = std::make_shared<Result>();
     submit(process, type, message, [result](const Outcome& outcome) {
-        *result = {outcome.status, std::string(outcome.reply.message_), std::string(outcome.detail), outcome.kind, outcome.parked};
+        *result = {outcome.status, std::string(outcome.reply.message_), std::string(outcome.detail), outcome.kind,
+                   outcome.parked};
     });
     session().wait_until([&] { return result->status.has_value(); }, ClientError::Kind::unknown);
     if (result->status != Outcome::Status::saved) {
@@ -113,7 +114,9 @@ void Client::poll(std::chrono::microseconds wait) {
 void Client::flush() {
     client::Session& open = session();
     open.require_no_callback();
-    const auto is_settled = [&] { return pending() == 0 && open.queries().all_placed() && open.consumers().is_settled(); };
+    const auto is_settled = [&] {
+        return pending() == 0 && open.queries().all_placed() && open.consumers().is_settled();
+    };
     open.wait_until([&] { return !open.failures().empty() || is_settled(); },
                     pending() == 0 ? ClientError::Kind::unavailable : ClientError::Kind::unknown);
     open.failures().throw_oldest();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <thread>
 
 #include "client/session.hpp"
@@ -15,6 +16,13 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = ClientError::Kind;
 
+std::string bytes_in(std::string_view hexadecimal) try {
+    return boost::algorithm::unhex(std::string(hexadecimal));
+} catch (const boost::algorithm::hex_decode_error&) {
+    throw rest::Unreachable("a value is not in hexadecimal");
+}
+
+// A value comes encoded if it is of the running module, and otherwise as JSON.
 struct Line {
     explicit Line(std::string_view text) {
         schema::JsonReader reader(text, schema::max_trusted_depth + 1);
@@ -23,6 +31,8 @@ struct Line {
                 process = reader.string();
             } else if (key == "state" || key == "body") {
                 value = reader.skip();
+            } else if (key == "encoded") {
+                encoded = bytes_in(reader.string());
             } else if (key == "from") {
                 from = reader.string();
             } else if (key == "to") {
@@ -42,6 +52,7 @@ struct Line {
     std::string from;
     std::string to;
     std::string type;
+    std::string encoded;
     std::string_view value;
     bool is_end = false;
 };
@@ -79,7 +90,8 @@ ClientError broken_off(const std::exception& cause) {
 
 Scan::Scan(const Session& session, const LocalType& wanted, const OnScanned& on_state, const Client::OnMail& on_mail)
     : patience_(session.options().patience),
-      headers_{{"Tandem-History", std::to_string(session.boxes().history())}},
+      headers_{{"Tandem-History", std::to_string(session.boxes().history())},
+               {"Accept", "application/x-ndjson;values=encoded"}},
       wanted_(wanted),
       on_state_(on_state),
       on_mail_(on_mail),
@@ -99,8 +111,10 @@ std::uint64_t Scan::run(std::string_view prefix) {
         const Line line = read_line();
         if (line.is_end) return states;
         if (!line.process.empty()) {
-            take_state(line.process, line.value);
+            line.encoded.empty() ? take_state(line.process, line.value) : give_state(line.process, line.encoded);
             ++states;
+        } else if (on_mail_ && !line.encoded.empty()) {
+            on_mail_({line.from, line.to, {line.encoded, catalogue_}});
         } else if (on_mail_) {
             take_mail(line.from, line.to, line.type, line.value);
         }
@@ -162,7 +176,11 @@ void Scan::take_state(std::string_view process, std::string_view json) {
     const schema::Problem problem =
         type == nullptr ? "the module has no such type" : value_from_json(*module_, type->state, json, encoded_);
     if (problem) throw ClientError(fmt::format("cannot read {}: {}", process, *problem), Kind::mismatch);
-    on_state_(process, catalogue_.convert_state(process, {.state = encoded_.view()}, wanted_));
+    give_state(process, encoded_.view());
+}
+
+void Scan::give_state(std::string_view process, ByteView state) {
+    on_state_(process, catalogue_.convert_state(process, {.state = state}, wanted_));
 }
 
 void Scan::take_mail(const std::string& from, const std::string& to, std::string_view type, std::string_view json) {

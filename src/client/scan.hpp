@@ -23,6 +23,7 @@ private:
     std::string fetch_description();
     std::string_view next_line();
     void take_state(std::string_view process, std::string_view json);
+    void give_state(std::string_view process, ByteView state);
     void take_mail(const std::string& from, const std::string& to, std::string_view type, std::string_view json);
 
     const Duration patience_;

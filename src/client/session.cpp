@@ -168,9 +168,8 @@ bool Session::receive(Instant now) {
                                   [this](const to_client::Consuming& frame) { consumers_.on(frame); },
                                   [this](const to_client::Consumed& frame) { consumers_.on(frame); },
                                   [this](const to_client::Failed& frame) { on(frame); }};
-    return boxes_.current() != nullptr && boxes_.current()->receive(now, [&](const auto& frame) {
-        failures_.keep_any_from([&] { handle(frame); });
-    });
+    return boxes_.current() != nullptr &&
+           boxes_.current()->receive(now, [&](const auto& frame) { failures_.keep_any_from([&] { handle(frame); }); });
 }
 
 void Session::on(const to_client::Failed& frame) {

@@ -48,6 +48,14 @@ TEST_F(Desks, EveryKindOfAskerGetsItsDeferredReplyThroughAKillAndAnExit) {
     ASSERT_TRUE(eventually([&] { return cluster.state("desk/1").at("questions") == 4; }));
     ASSERT_EQ(cluster.records("caller/a", 1).at(0).at_pointer("/body/how"), "timeout");
 
+    // No try is given the 20 s for which a box would wait.
+    const rest::Request repeat{
+        "POST",
+        "/v1/inputs",
+        R"({"to":"desk/1","type":"Question","body":{"number":1,"after_ms":-1},"producer":"tester","seq":1})",
+        {{"Accept", "application/x-ndjson;replies=immediate"}}};
+    EXPECT_EQ(rest::Client(cluster.client().cluster(), 19s).ask(repeat).at("deferred"), true);
+
     kill_primary("desk/1");
     cluster.send("desk/1", "Release", R"({"exits":true})");
     EXPECT_EQ(over_http.get().at_pointer("/reply/twice"), 2);

@@ -83,6 +83,16 @@ TEST(ClientScan, KeepsToItsTypeAndItsTokensPrefix) {
     EXPECT_THAT([&] { client.scan<Money>("account/b", ignore); }, throws(Kind::denied, "account/a"));
     EXPECT_THAT([&] { client.scan<Misspelt>("", ignore); }, throws(Kind::refused, "balanse"));
     EXPECT_THAT([&] { client.scan<Mistyped>("", ignore); }, throws(Kind::mismatch, "balance"));
+
+    // JSON has another spelling for a map's key with this character.
+    const std::string odd = "account/M\uFFFDller";
+    Client admin = client_of(cluster, cluster.cluster_file().token);
+    admin.call(odd, bank::Pay{.accounts = 1, .payments = 1});
+    ASSERT_TRUE(eventually([&] { return admin.read<Money>(bank::account_name(0)).has_value(); }));
+    bank::Account paid;
+    admin.scan<bank::Account>(bank::account_name(0),
+                              [&](std::string_view, const bank::Account& state) { paid = state; });
+    EXPECT_THAT(paid.received, testing::ElementsAre(testing::Key(odd)));
 }
 
 // The states are far more than the sockets hold, so most are still to be sent when the box dies.

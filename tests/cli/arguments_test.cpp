@@ -14,6 +14,18 @@ TEST(Arguments, AMistakePointsToTheCommandsHelp) {
     EXPECT_THAT(run_tandem({"token"}), fails_with("revoke"));
 }
 
+TEST(Arguments, AKeyOrProducerThatWouldNotIdentifyTheInputIsAMistake) {
+    for (const char* name : {"", "a ", "a\r\n"}) {
+        EXPECT_THAT(run_tandem({"send", "meter/1", "Reading", "--key", name}), fails_with("must not be empty"));
+        EXPECT_THAT(run_tandem({"send", "meter/1", "Reading", "--producer", name, "--seq", "1"}),
+                    fails_with("must not be empty"));
+    }
+}
+
+TEST(Arguments, ANumberWithLeadingZerosIsDecimal) {
+    EXPECT_THAT(run_tandem({"ps", "--limit", "0020000"}), fails_with("20000 not in range"));
+}
+
 TEST(Arguments, HelpListsTheCommandsForUsersOnly) {
     EXPECT_THAT(run_tandem({"--help"}), AllOf(prints("deploy"), Not(prints("check-module"))));
 }

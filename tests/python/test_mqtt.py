@@ -140,3 +140,24 @@ class Bridge(ClusterTest):
         device = self.listen("a")
         eventually(lambda: commands_had_by(device) == [True])
         eventually(lambda: self.bridge.log().count("dropped") == 5)
+
+        key = "pump\N{NO-BREAK SPACE}7"  # It is not printable, but a topic can hold it.
+        self.enrol(key)
+        self.client.send(f"device/{key}", "Switch", {"on": True})
+        device = self.listen(key)
+        eventually(lambda: commands_had_by(device) == [True])
+
+    def test_the_bridge_of_another_broker_takes_no_command_away(self) -> None:
+        self.enrol("a")
+        self.bridge.stop()
+        port = SERVER_PORT - 1
+        config = new_folder() / "other.conf"
+        config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nuser root\nlog_type all\n")
+        other = self.start(["/usr/sbin/mosquitto", "-c", config])
+        self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port]).wait_for("subscribed")
+        for key in ("a", "b"):  # It publishes the second only when it has acknowledged the first.
+            self.client.send(f"device/{key}", "Switch", {"on": True})
+            other.wait_for(f"devices/{key}/commands")
+        self.start_bridge()
+        device = self.listen("a")
+        eventually(lambda: commands_had_by(device) == [True])

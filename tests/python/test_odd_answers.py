@@ -1,5 +1,6 @@
 """The client against a server of the test's own, for answers that a sound cluster seldom gives."""
 import json
+import math
 import random
 import threading
 import unittest
@@ -8,7 +9,7 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import tandem
-from rig import eventually, in_background
+from rig import PATIENCE, eventually, in_background
 
 EVENTS = (b'event: start\ndata: {"reader":0,"after":0}\n\nevent: era\ndata: {"reader":0,"era":7}\n\n'
           b'data: {"reader":0,"number":3,"record":{"type":"A","body":{"text":"\xc3\xbc"}}}\n\n')
@@ -22,10 +23,13 @@ class OddAnswers(unittest.TestCase):
     def connect(self, serve: Callable[[bytes], bytes], patience: float = 30) -> tandem.Client:
         histories: list[str | None] = []
         self.histories = histories
+        accepted: list[str] = []
+        self.accepted = accepted
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 histories.append(self.headers["Tandem-History"])
+                accepted.append(self.headers["Accept"])
                 self.wfile.write(serve(self.rfile.read(int(self.headers["Content-Length"]))))
 
             do_GET = do_POST
@@ -69,6 +73,25 @@ class OddAnswers(unittest.TestCase):
         client.send("a/other", "Quick")
         is_sent.set()
         self.assertEqual([ask.result() for ask in asks.values()], list(asks))
+
+    def test_only_an_ask_has_the_box_wait_for_a_deferred_reply(self) -> None:
+        client = self.connect(lambda _: answer(b'{"status":"saved"}'))
+        client.send("a/b", "A")
+        client.ask("a/b", "A")
+        self.assertEqual(self.accepted, ["application/x-ndjson;replies=immediate", "*/*"])
+
+    def test_an_ask_whose_reply_is_out_of_reach_is_unknown(self) -> None:
+        for members in (b'"forgotten":true', b'"reply":' + b"[" * 100_000 + b"]" * 100_000):
+            client = self.connect(lambda _: answer(b'{"status":"duplicate",%b}' % members), patience=math.inf)
+            error = in_background(partial(client.ask, "a/b", "A")).exception(PATIENCE)
+            self.assertEqual(getattr(error, "kind", error), "unknown")
+
+    def test_one_read_gives_all_that_has_arrived(self) -> None:
+        events = [b"event: alive\ndata: {}\n\n"] * 20 + [EVENTS, b""]
+        chunks = b"".join(b"%x\r\n%b\r\n" % (len(event), event) for event in events)
+        client = self.connect(lambda _: b"HTTP/1.1 200 X\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks)
+        with client.follow("a/b", 2) as stream:
+            self.assertEqual([record.number for record in stream.read(0)], [3])
 
     def test_repeats_the_highest_history(self) -> None:
         numbers = iter((5, 3, 0))

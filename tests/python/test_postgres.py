@@ -12,7 +12,7 @@ from typing import Any
 
 import psycopg
 
-from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, in_background, new_folder
+from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, in_background, new_folder, take
 
 PROGRAMS = max(glob.glob("/usr/lib/postgresql/*/bin"))
 DATABASE = f"host=127.0.0.1 port={SERVER_PORT} user=tester dbname=postgres"
@@ -26,6 +26,15 @@ def query(text: str) -> list[Any]:
 
 def rows() -> int:
     return int(query("SELECT count(*) FROM tandem_records")[0][0])
+
+
+def keepalive_timers() -> list[float]:
+    """For each end of each idle connection to the database, in how many seconds it will probe the other."""
+    with open("/proc/net/tcp") as table:
+        sockets = [line.split() for line in table]
+    port, keepalive = f":{SERVER_PORT:04X}", "02:"
+    return [int(timer.removeprefix(keepalive), 16) / os.sysconf("SC_CLK_TCK") for _, near, far, _, _, timer, *_ in sockets
+            if (near.endswith(port) or far.endswith(port)) and timer.startswith(keepalive)]
 
 
 class Historian(ClusterTest):
@@ -47,9 +56,9 @@ class Historian(ClusterTest):
         self.addCleanup(self.server.stop, signal.SIGQUIT)
         self.server.wait_for("ready to accept")
 
-    def start_historian(self) -> Program:
+    def start_historian(self, prefix: str = "tally/") -> Program:
         return self.start([sys.executable, SOURCES / "examples/postgres/historian.py", self.cluster.file,
-                           DATABASE, "--prefix", "tally/"])
+                           DATABASE, "--prefix", prefix])
 
     def test_each_record_is_written_once_whatever_is_killed(self) -> None:
         historian = self.start_historian()
@@ -87,6 +96,19 @@ class Historian(ClusterTest):
         numbers = range(1, count // len(NAMES) + 1)
         self.assertEqual(written, [(name, number, number) for name in sorted(NAMES) for number in numbers])
 
+    def test_keeps_records_from_a_first_start_with_no_database_and_refuses_another_prefix(self) -> None:
+        self.server.stop(signal.SIGINT)
+        historian = self.start_historian("tally/a")
+        historian.wait_for("no database")
+        self.client.send("tally/a", "Add", {"amount": 1})
+        self.start_database()
+        historian.wait_for("writing from")
+        eventually(lambda: rows() == 1)
+        eventually(lambda: sum(seconds <= 10 for seconds in keepalive_timers()) == 2)
+
+        historian.stop()
+        self.start_historian("tally/").wait_for("another prefix")
+
     def test_a_commit_that_was_never_acknowledged_is_not_written_again(self) -> None:
         historian = self.start_historian()
         historian.wait_for("writing from")
@@ -99,8 +121,13 @@ class Historian(ClusterTest):
         historian.stop()
 
         self.cluster.start()
-        self.start_historian()
+        historian = self.start_historian()
+        historian.wait_for("writing from")
+        historian.stop()
         self.client.send("tally/a\0", "Note", {"text": "last"})
+        with self.client.consume("historian") as unacknowledged:
+            self.assertEqual(take(unacknowledged, 1)[0].number, 2)
+        self.start_historian()
         eventually(lambda: rows() >= 2)
         self.assertEqual(query("SELECT process, number, body FROM tandem_records ORDER BY place"),
                          [("tally/a\N{SYMBOL FOR NULL}", 1, {"text": "\0\t\\ü"}),

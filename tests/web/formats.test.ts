@@ -34,6 +34,7 @@ test("an integer is a number while that is exact, and a bigint beyond", () => {
     const values = [9007199254740991, 9007199254740993n, -9223372036854775808n];
     assert.deepEqual(parseJson(text), values);
     assert.equal(stringifyJson(values), text);
+    assert.equal(stringifyJson([2 ** 60, -(2 ** 63)]), "[1152921504606846976,-9223372036854775808]");
 });
 
 test("any value comes back as it went", () => {

@@ -61,6 +61,24 @@ function numbersIn([, batch]: [string, string]): number[] {
     return batch.split("\n").map((line) => (JSON.parse(line) as { seq: number }).seq);
 }
 
+test("an ask holds no connection for a deferred reply, but asks again", async () => {
+    const answers = ['"deferred":true', '"deferred":true', '"reply":7', '"deferred":true', '"forgotten":true'];
+    const accepted = new Set<string | undefined>();
+    const box: RequestListener = (request, response) => {
+        if (request.url === "/v1/ping") return void response.writeHead(204).end();
+        accepted.add(request.headers.accept);
+        void text(request).then(() => {
+            response.writeHead(200, { Connection: "close" }).end(`{"status":"saved",${answers.shift() ?? ""}}\n`);
+        });
+    };
+    await withBoxes([box], async (client) => {
+        assert.equal(await client.ask("a/b", "Slow", {}), 7);
+        await client.send("a/b", "Slow", {});
+        await assert.rejects(client.ask("a/b", "Old", {}), { kind: "unknown", message: /no longer has its reply/ });
+    });
+    assert.deepEqual([...accepted], ["application/x-ndjson;replies=immediate"]);
+});
+
 test("sends share a batch, and what is turned away goes again under the same numbers", async () => {
     const answers: [number, string][] = [
         [429, ""],

@@ -35,6 +35,7 @@ class Request(NamedTuple):
     method: str
     path: str
     body: bytes = b""
+    accept: str = "*/*"
 
 
 def endpoints_of(urls: Sequence[str], ca: str | None) -> list[Endpoint]:
@@ -200,9 +201,15 @@ class Exchange:
     def more(self, separator: bytes, parse: Callable[[bytes], Result]) -> Result:
         """Waits for more of a stream. `parse` gets what has been completed by a separator, which may be nothing."""
         with self._guarded():
-            piece = (self._response or self._start()).read1(_PIECE_BYTES)
+            response = self._response or self._start()
+            piece = bytearray(response.read1(_PIECE_BYTES))
             if not piece:
                 raise OSError("the box ended the stream")
+            # Each read gives one chunk at most, and every keepalive is a chunk.
+            while len(piece) < _PIECE_BYTES and self._connection and self._connection.has_more_of(response):
+                if not (chunk := response.read1(_PIECE_BYTES)):
+                    break
+                piece += chunk
             searched = max(len(self._unfinished) - len(separator), 0)
             self._unfinished += piece
             found = self._unfinished.rfind(separator, searched)
@@ -230,8 +237,8 @@ class Exchange:
 
         self._connection = boxes.connect(self._endpoint, watch)
         self.has_left = True
-        method, path, body = self._request
-        response = self._response = self._connection.request(method, path, boxes.headers(), body)
+        method, path, body, accept = self._request
+        response = self._response = self._connection.request(method, path, {**boxes.headers(), "Accept": accept}, body)
         boxes.note_history(response)
         if response.status >= 300:
             is_problem = response.getheader("Content-Type", "").startswith("application/problem+json")
@@ -247,6 +254,8 @@ class Exchange:
             yield
         except BaseException as error:
             self.close()
+            if isinstance(error, RecursionError):  # Every box would give the same answer.
+                raise TandemError("unknown", "the answer is nested deeper than Python's recursion limit") from None
             # An answer of the wrong shape, as from something that is no box, fails in the parsing.
             is_fault = isinstance(error, (OSError, http.client.HTTPException, ValueError, LookupError, TypeError))
             if not is_fault and not (isinstance(error, TandemError) and error.kind == "unavailable"):

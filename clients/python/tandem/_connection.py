@@ -24,12 +24,18 @@ class Endpoint(NamedTuple):
 class _Reader(io.RawIOBase):
     def __init__(self, receive: Callable[[Any], int]) -> None:
         self._receive = receive
+        self._received = 0
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return self._receive(buffer)
+        size = self._receive(buffer)
+        self._received += size
+        return size
+
+    def tell(self) -> int:
+        return self._received
 
 
 class Connection:
@@ -70,6 +76,14 @@ class Connection:
     def is_idle(self) -> bool:
         """False once the box has closed it."""
         return not _is_ready(self._socket, select.POLLIN, 0)
+
+    def has_more_of(self, response: http.client.HTTPResponse) -> bool:
+        """Whether more of the response has arrived than the line end that follows the last chunk."""
+        if response.isclosed():
+            return False
+        decrypted = self._socket.pending() if isinstance(self._socket, ssl.SSLSocket) else 0
+        unread = decrypted + response.fp.raw.tell() - response.fp.tell()
+        return unread > len(b"\r\n") or not self.is_idle()
 
     def close(self) -> None:
         """Says nothing to the box, so it is harmless in the child of a fork."""

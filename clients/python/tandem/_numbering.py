@@ -55,6 +55,14 @@ def is_sound(answer: Answer) -> bool:
     return status in ("saved", "duplicate", "unknown") or (status == "refused" and "detail" in answer)
 
 
+def _why_no_reply(answer: Answer) -> str | None:
+    if "parked" in answer:
+        return f"is parked: {answer['parked']}"
+    if "deferred" in answer:
+        return "has not yet replied"
+    return "no longer has its reply" if "forgotten" in answer else None
+
+
 def new_producer() -> str:
     return secrets.token_hex(16)
 
@@ -157,8 +165,7 @@ class Numbering:
             item.caller.failed(item, TandemError("refused", answer["detail"]))
         elif item.refusal is not None:
             item.caller.failed(item, TandemError("refused", item.refusal))
-        elif item.caller.wants_reply and ("parked" in answer or "deferred" in answer):
-            why = f"is parked: {answer['parked']}" if "parked" in answer else "has not yet replied"
+        elif item.caller.wants_reply and (why := _why_no_reply(answer)):
             item.caller.failed(item, TandemError("unknown", f"the input is saved, but {self._process} {why}"))
         else:
             item.caller.saved(item, answer.get("reply"))

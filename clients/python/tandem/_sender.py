@@ -22,6 +22,7 @@ _WORKER_IDLE_SECONDS = 1.0
 _BATCH_LINES = 2000
 _BATCH_BYTES = 500_000
 _TOO_LARGE = 413
+_NO_WAITING = "application/x-ndjson;replies=immediate"  # The box then waits for no deferred reply.
 _STALLED = "the process is overloaded, or its shard is stopped"
 
 
@@ -182,7 +183,8 @@ class Sender:
         timing = self._boxes.timing
         if batch.wants_reply and failures:
             timing = timing._replace(silence=max(timing.silence, min(_LONGEST_REPLY, timing.patience)))
-        exchange = Exchange(self._boxes, Request("POST", "/v1/inputs", b"".join(batch.lines)), failures, timing)
+        request = Request("POST", "/v1/inputs", b"".join(batch.lines), "*/*" if batch.wants_reply else _NO_WAITING)
+        exchange = Exchange(self._boxes, request, failures, timing)
         try:
             return exchange.whole(parse), TandemError("unavailable", _STALLED)
         except TandemError as error:
@@ -197,7 +199,7 @@ class Sender:
             self._ready.extend(to for to, _ in batch.parts)
             return
         now = time.monotonic()
-        is_hopeless = trouble.kind == "denied" or self._boxes.closed.is_set()
+        is_hopeless = trouble.kind in ("denied", "unknown") or self._boxes.closed.is_set()
         due_at: dict[int, float] = {}  # Those that failed together come back together.
         first = 0
         for to, count in batch.parts:

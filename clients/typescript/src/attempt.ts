@@ -11,6 +11,11 @@ async function failureOf(response: Response): Promise<TandemError> {
     return errorOfStatus(status, detail);
 }
 
+interface Manner {
+    method?: string;
+    accept?: string;
+}
+
 export class Attempt {
     waiting = false;
     /** By the client's own wish, so the box is not at fault. */
@@ -28,8 +33,8 @@ export class Attempt {
     ) {}
 
     /** The body of a success, as it arrives. Each piece is a sign of life. */
-    async *pieces(path: string, body?: string, method?: string): AsyncGenerator<Uint8Array> {
-        const reader = (await this.start(path, body, method)).body?.getReader();
+    async *pieces(path: string, body?: string, manner?: Manner): AsyncGenerator<Uint8Array> {
+        const reader = (await this.start(path, body, manner)).body?.getReader();
         while (reader) {
             const { value } = await this.inTime(reader.read());
             if (!value) return;
@@ -37,10 +42,10 @@ export class Attempt {
         }
     }
 
-    async text(path: string, body?: string, method?: string): Promise<string> {
+    async text(path: string, body?: string, manner?: Manner): Promise<string> {
         const decoder = new TextDecoder();
         let text = "";
-        for await (const piece of this.pieces(path, body, method)) {
+        for await (const piece of this.pieces(path, body, manner)) {
             text += decoder.decode(piece, { stream: true });
         }
         return text;
@@ -55,12 +60,12 @@ export class Attempt {
         this.aborter.abort();
     }
 
-    private async start(path: string, body?: string, method?: string): Promise<Response> {
+    private async start(path: string, body?: string, { method, accept = "*/*" }: Manner = {}): Promise<Response> {
         const began = performance.now();
         const chars = body?.length ?? 0;
         const request = fetch(this.endpoint + path, {
             method: method ?? (body === undefined ? "GET" : "POST"),
-            headers: { Authorization: `Bearer ${this.token}`, ...this.history.headers() },
+            headers: { Authorization: `Bearer ${this.token}`, Accept: accept, ...this.history.headers() },
             body,
             signal: this.aborter.signal,
         });

@@ -33,7 +33,9 @@ function describeLoss(given: unknown, value: unknown): string | undefined {
 function disguise(this: Record<string, unknown>, key: string, value: unknown): unknown {
     const loss = describeLoss(this[key], value);
     if (loss !== undefined) throw new TandemError("refused", `${key || "body"}: JSON cannot hold ${loss}`);
-    return typeof value === "bigint" ? `${mark}${value}` : value;
+    // JSON.stringify would write 2 ** 60 with zeros for its last digits. No integer field holds more than 64 bits.
+    const isLong = typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) <= 2 ** 64;
+    return isLong || typeof value === "bigint" ? `${mark}${BigInt(value)}` : value;
 }
 
 export function stringifyJson(value: unknown, indent = 0): string {

@@ -11,6 +11,13 @@ interface Applied {
     reply?: unknown;
     parked?: string;
     deferred?: boolean;
+    forgotten?: boolean;
+}
+
+function whyNoReply({ parked, deferred, forgotten }: Applied): string | undefined {
+    if (parked !== undefined) return `is parked: ${parked}`;
+    if (deferred) return "has not yet replied";
+    return forgotten ? "no longer has its reply" : undefined;
 }
 
 export type Answer =
@@ -34,7 +41,10 @@ interface Numbered extends Input {
     seq: number;
     /** While this is set, a blank is sent in the input's place. */
     refusal?: string | undefined;
+    deferredAt?: number;
 }
+
+const longestReplyMs = 20_000;
 
 /** Takes the number of an input that was given up. */
 const blank = { json: "", refusal: "", wantsReply: false, resolve: () => undefined, reject: () => undefined };
@@ -82,8 +92,13 @@ export class Numbering {
         return { lines, bytes };
     }
 
+    /** When the first input was found to have a deferred reply, if that is awaited. A repeat asks for the reply. */
+    get deferredAt(): number | undefined {
+        return this.queue[0]?.deferredAt;
+    }
+
     /** Takes the answers to the lines in flight, where a missing one is unknown. Returns whether there was progress. */
-    settle(answers: readonly Answer[]): boolean {
+    settle(answers: readonly Answer[], nowMs = 0): boolean {
         const sent = this.queue.splice(0, this.inFlight);
         this.inFlight = 0;
         // Behind another line, a gap would mean only that this one overtook it.
@@ -96,7 +111,13 @@ export class Numbering {
             this.sent = Math.max(this.sent, input.seq);
             if (answer.status === "unknown") this.adrift = Math.max(this.adrift, input.seq);
             if (answer.status === "saved" || answer.status === "duplicate") {
-                this.conclude(input, answer);
+                const isAwaited = input.wantsReply && answer.deferred;
+                if (isAwaited && nowMs - (input.deferredAt ??= nowMs) < longestReplyMs) {
+                    this.used = Math.max(this.used, input.seq);
+                    open.push(input);
+                } else {
+                    this.conclude(input, answer);
+                }
             } else if (answer.status === "refused" && answer.by_handler) {
                 this.conclude({ ...input, refusal: answer.detail }, {});
             } else if ((answer.status !== "refused" && answer.status !== "unread") || isBehindReuse) {
@@ -141,10 +162,10 @@ export class Numbering {
     /** For a line that has used up its number. */
     private conclude(input: Numbered, answer: Applied): void {
         this.used = Math.max(this.used, input.seq);
+        const why = whyNoReply(answer);
         if (input.refusal !== undefined) {
             input.reject(new TandemError("refused", input.refusal));
-        } else if (input.wantsReply && (answer.parked !== undefined || answer.deferred)) {
-            const why = answer.parked === undefined ? "has not yet replied" : `is parked: ${answer.parked}`;
+        } else if (input.wantsReply && why !== undefined) {
             input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
         } else {
             input.resolve(answer.reply);

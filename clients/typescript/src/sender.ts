@@ -10,6 +10,9 @@ const mostBatches = 3;
 const batchLines = 2000;
 const batchBytes = 500_000;
 const tooLarge = 413;
+// A box that waited for a deferred reply would hold one of those connections. So the client asks again instead.
+const noWaiting = "application/x-ndjson;replies=immediate";
+const longestReplyPauseMs = 500;
 
 interface Destination {
     numbering: Numbering;
@@ -23,6 +26,11 @@ interface Batch {
     parts: { to: Destination; lines: number }[];
     lines: string[];
     bytes: number;
+}
+
+function pause({ failures, numbering: { deferredAt } }: Destination): Promise<void> {
+    if (failures > 0 || deferredAt === undefined) return backOff(failures);
+    return new Promise((resolve) => setTimeout(resolve, Math.min((performance.now() - deferredAt) / 4, longestReplyPauseMs)));
 }
 
 export class Sender {
@@ -97,7 +105,7 @@ export class Sender {
         }
         let first = 0;
         for (const { to, lines: count } of parts) {
-            const progressed = answers !== undefined && to.numbering.settle(answers.slice(first, first + count));
+            const progressed = answers !== undefined && to.numbering.settle(answers.slice(first, first + count), performance.now());
             first += count;
             if (progressed) Object.assign(to, { failures: 0, progressAt: performance.now() });
             else ++to.failures;
@@ -106,7 +114,7 @@ export class Sender {
             if (hopeless) to.numbering.giveUp(trouble);
             to.active = to.numbering.size > 0;
             if (to.active)
-                void backOff(to.failures).then(() => {
+                void pause(to).then(() => {
                     this.makeReady(to);
                 });
         }
@@ -117,7 +125,7 @@ export class Sender {
         if (this.boxes.closed) return { trouble: new TandemError("unavailable", "the client is closed") };
         try {
             const answers = await this.boxes.once(failures, async (attempt) => {
-                const text = await attempt.text("/v1/inputs", lines.join("\n"));
+                const text = await attempt.text("/v1/inputs", lines.join("\n"), { accept: noWaiting });
                 return text
                     .trimEnd()
                     .split("\n")

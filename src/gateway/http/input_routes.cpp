@@ -119,8 +119,12 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
 // Gathers the answers to a batch's lines, which come in any order, and replies once it has them all.
 class Batch final : public Caller {
 public:
-    Batch(const Catalog& catalog, Reply reply, std::size_t lines)
-        : catalog_(catalog), reply_(std::move(reply)), spans_(lines), missing_(lines) {
+    Batch(const Catalog& catalog, Reply reply, std::size_t lines, bool waits_for_replies)
+        : catalog_(catalog),
+          reply_(std::move(reply)),
+          spans_(lines),
+          missing_(lines),
+          waits_for_replies_(waits_for_replies) {
         make_batch();
     }
 
@@ -143,6 +147,7 @@ public:
     void on_failure(std::uint64_t line, Failure /*failure*/) override { answer_with(line, R"({"status":"unknown"})"); }
 
     [[nodiscard]] bool is_full() const override { return text_.size() > limits::batch_answer_bytes; }
+    [[nodiscard]] bool waits_for_reply(std::uint64_t /*line*/) const override { return waits_for_replies_; }
 
     void refuse(std::size_t line, std::string_view detail) {
         answer_with(line, fmt::format(R"({{"status":"refused","detail":{}}})", json_string(detail)));
@@ -179,6 +184,7 @@ private:
     Buffer text_;                                             // The answers, in the order in which they came.
     std::vector<std::pair<std::size_t, std::size_t>> spans_;  // Where each line's answer is.
     std::size_t missing_;
+    bool waits_for_replies_;
     bool is_held_ = false;
 };
 
@@ -236,7 +242,8 @@ public:
           token_(exchange.token),
           body_(std::move(exchange.body)),
           lines_(lines_of(body_)),
-          batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size())) {
+          batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(),
+                                         exchange.header("Accept") != "application/x-ndjson;replies=immediate")) {
         batch_->reply_if_complete();
     }
 

@@ -2,12 +2,30 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+
 #include "module/schema/json.hpp"
+#include "module/schema/walk.hpp"
 
 namespace tandem::gateway {
 namespace {
 
 constexpr std::string_view unknown_module = "this box has not yet heard of a module. Try again";
+
+schema::Problem keep_fields(const schema::Schema& schema, schema::TypeId id, ByteView state,
+                            const std::vector<std::string>& names, Buffer& out) {
+    const schema::Type& type = schema.type(id);
+    schema::Path path(schema::Origin::module);
+    return schema::attempt(type.name, path, out, [&] {
+        if (names.empty() || type.parts.empty()) return out.append(state);
+        schema::Input in(state);
+        for (const auto& field : type.parts) {
+            const ByteView bytes = skip_value(schema, field.type, schema::Width::compact, in, path);
+            std::ranges::count(names, field.name) != 0 ? out.append(bytes) : write_initial(schema, field, out);
+        }
+    });
+}
 
 }  // namespace
 
@@ -40,10 +58,29 @@ schema::Problem ScanLines::write(const item::State& state, const schema::Schema*
     const std::string_view type_name = state.process.substr(0, state.process.find('/'));
     const schema::Process* const type = schema == nullptr ? nullptr : schema->find_process(type_name);
     if (type == nullptr) return std::string(unknown_module);
-    if (const schema::Problem problem = value_to_json(*schema, type->state, state.state, value_, current_)) {
-        return fmt::format("{}: {}", state.process, *problem);
+    const bool is_encoded = encoded_fields_ && schema == current_;
+    schema::Problem problem;
+    if (!encoded_fields_) {
+        problem = value_to_json(*schema, type->state, state.state, value_, current_);
+    } else if (is_encoded) {
+        problem = keep_fields(*schema, type->state, state.state, *encoded_fields_, value_);
+    } else {
+        problem = fields_to_json(*schema, type->state, state.state, *encoded_fields_, value_, current_);
     }
-    return write(item::Fields{state.process, value_.view()}, nullptr);
+    if (problem) return fmt::format("{}: {}", state.process, *problem);
+    if (!is_encoded) return write(item::Fields{state.process, value_.view()}, nullptr);
+    text_.append(R"({"process":)");
+    schema::append_json_string(state.process, text_);
+    end_with_encoded(value_.view());
+    ++states_;
+    return std::nullopt;
+}
+
+void ScanLines::end_with_encoded(ByteView value) {
+    text_.append(R"(,"encoded":")");
+    boost::algorithm::hex(value.begin(), value.end(), text_.reserve(2 * value.size()));
+    text_.grow(2 * value.size());
+    text_.append("\"}\n");
 }
 
 schema::Problem ScanLines::write(const item::Fields& fields, const schema::Schema* /*none*/) {
@@ -66,6 +103,11 @@ schema::Problem ScanLines::write(const item::Mail& mail, const schema::Schema* s
     schema::append_json_string(mail.from, text_);
     text_.append(R"(,"to":)");
     schema::append_json_string(mail.to, text_);
+    if (encoded_fields_ && current_ != nullptr &&
+        current_->find_message(schema::fingerprint_in(mail.message)) != nullptr) {
+        end_with_encoded(mail.message);
+        return std::nullopt;
+    }
     text_.append(",");
     text_.append(value_.view().substr(1));  // Its members, and the closing brace.
     text_.append("\n");

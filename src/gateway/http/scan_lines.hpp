@@ -15,6 +15,10 @@ public:
     ScanLines& operator=(const ScanLines&) = delete;
     ~ScanLines() = default;
 
+    // For the C++ client, since JSON cannot hold every value exactly. A value of the running module is written as its
+    // bytes in hexadecimal. Unless `fields` is empty, a state's other fields have their defaults.
+    void encode_values(std::vector<std::string> fields) { encoded_fields_ = std::move(fields); }
+
     // On any thread.
     void write();
 
@@ -31,7 +35,9 @@ private:
     schema::Problem write(const item::State& state, const schema::Schema* schema);
     schema::Problem write(const item::Fields& fields, const schema::Schema* /*none*/);
     schema::Problem write(const item::Mail& mail, const schema::Schema* schema);
+    void end_with_encoded(ByteView value);
 
+    std::optional<std::vector<std::string>> encoded_fields_;
     std::string items_;
     const schema::Schema* current_;
     std::vector<Line> lines_;

@@ -28,7 +28,8 @@ public:
                         takeover.head, chunked_ ? "Transfer-Encoding: chunked\r\n" : ""));
     }
 
-    void start(const CutContents& contents) {
+    void start(CutContents contents, bool is_encoded) {
+        if (is_encoded) encoded_fields_ = std::exchange(contents.fields, {});  // The shards would put them into JSON.
         has_fields_ = !contents.fields.empty();
         connection().hand_over(shared_from_this());
         note_progress();
@@ -97,6 +98,7 @@ private:
     }
 
     void convert(ShardId shard, const std::shared_ptr<ScanLines>& lines) {
+        if (encoded_fields_) lines->encode_values(*encoded_fields_);
         services_.offload([&services = services_, weak = weak_from_this(), shard, lines] {
             lines->write();
             services.post([weak, shard, lines] {
@@ -154,6 +156,7 @@ private:
     const std::uint64_t latest_deploy_ = services_.map().modules.began;
     const bool began_in_deploy_ = !services_.map().modules.deploying.empty();
     bool has_fields_ = false;
+    std::optional<std::vector<std::string>> encoded_fields_;
     std::uint32_t shards_ = 0;  // At the cut.
     CutId cut_ = new_cut_id();
     bool is_taken_ = false;
@@ -190,7 +193,8 @@ void get_states(Exchange& exchange) {
         if (!exchange.passes([&] { require_field(exchange.services.catalog.current(), contents.prefix, field); }))
             return;
     }
-    std::make_shared<Scan>(exchange.reply.take_over(), exchange)->start(contents);
+    const bool is_encoded = exchange.header("Accept") == "application/x-ndjson;values=encoded";
+    std::make_shared<Scan>(exchange.reply.take_over(), exchange)->start(std::move(contents), is_encoded);
 }
 
 }  // namespace tandem::gateway

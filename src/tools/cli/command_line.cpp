@@ -26,6 +26,25 @@ constexpr int usage_error = 2;
 constexpr std::uint32_t most_listed = 10000;
 constexpr double most_seconds = 1e6;
 
+// CLI11 would read a number with a leading zero as octal.
+void read_numbers_as_decimal(CLI::App& command) {
+    for (CLI::Option* const option : command.get_options()) {
+        if (!option->get_type_name().starts_with("UINT") && !option->get_type_name().starts_with("INT")) continue;
+        option->transform([](std::string digits) {
+            while (digits.size() > 1 && digits.front() == '0') digits.erase(0, 1);
+            return digits;
+        });
+    }
+    for (CLI::App* const part : command.get_subcommands({})) read_numbers_as_decimal(*part);
+}
+
+// A header loses the spaces around it and ends with its line, so two such names could pass for one.
+std::string check_fits_header(const std::string& name) {
+    const bool has_control = std::ranges::any_of(name, [](unsigned char letter) { return std::iscntrl(letter) != 0; });
+    if (!name.empty() && !has_control && !name.starts_with(' ') && !name.ends_with(' ')) return {};
+    return "must not be empty, have a control character, or begin or end with a space";
+}
+
 // One run parses one command, so all commands can keep their arguments side by side.
 class CommandLine {
 public:
@@ -51,6 +70,7 @@ public:
         add_token_commands();
         add_backup_commands();
         add_tools();
+        read_numbers_as_decimal(app_);
     }
 
     int run(int argc, char** argv) {
@@ -229,8 +249,10 @@ private:
         send.add_option("MESSAGE", send_.message, "The message's type, such as Reading")->required();
         send.add_option("JSON", send_.body, "Its fields, or - to read them from standard input")->capture_default_str();
         CLI::Option* producer = send.add_option("--producer", send_.producer, "Number the input as this producer's");
+        producer->check(check_fits_header);
         producer->needs(send.add_option("--seq", send_.seq, "That number, from 1")->needs(producer));
         send.add_option("--key", send_.key, "An idempotency key: a repeat within 24 hours is not applied")
+            ->check(check_fits_header)
             ->excludes(producer);
 
         CLI::App& tail =
