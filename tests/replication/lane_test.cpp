@@ -340,6 +340,31 @@ TEST(Blackout, SplicesAJoinersEntriesOntoAnOlderCopy) {
     EXPECT_THAT(answers_to(shard, "c"), ElementsAre("record abc", "saved abc"));
 }
 
+// Copying hundreds of megabytes in one turn would take longer than the claimant waits for a silent box.
+TEST(Blackout, ABoxSendsItsDiskToAClaimantWithoutFirstCopyingIt) {
+    Shard shard;
+    answers_to(shard, "a");
+    Box& source = shard.boxes[1];
+    source.disk.bin = source.bins.shelve(std::string(300'000, 's'));
+    source.disk.snapshot = source.disk.bin->view();
+    const BinNumber bins_before = source.bins.take_bin()->number();
+    std::string received;
+    for (int round = 0; round < 6; ++round) {
+        Buffer fetch;
+        wire::put_frame<peer::Any>(fetch, peer::Fetch{0, wire::Fixed64{1}, std::nullopt, received.size(), 100'000});
+        source.inbox.emplace_back(2, fetch.view());
+        source.turn(shard.now());
+        wire::for_each_frame<peer::Any>(
+            std::exchange(source.outboxes[2], {}).view(),
+            wire::Overloaded{[&](const peer::Chunk& chunk) { received += chunk.bytes; }, [](const auto&) {}});
+    }
+    const SentHoldings sent = wire::decode<SentHoldings>(received).value_or(SentHoldings{});
+    EXPECT_TRUE(sent.snapshot == source.disk.snapshot);
+    EXPECT_TRUE(sent.entries.starts_with(source.disk.entries));
+    // One bin is the store's, and the other is taken here.
+    EXPECT_EQ(source.bins.take_bin()->number() - bins_before, 2);
+}
+
 TEST(Blackout, StaysStoppedAtAHoleUntilTheHistoryIsForked) {
     Shard shard({0, 1, 2});
     lose_both_complete_members(shard);

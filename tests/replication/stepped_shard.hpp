@@ -167,6 +167,7 @@ public:
     }
 
     [[nodiscard]] ShardPlan& plan() { return map_.shards[0]; }
+    [[nodiscard]] Instant now() const { return now_; }
     [[nodiscard]] bool leads(BoxId box) const { return boxes[box].lane->term_led(0).has_value(); }
 
     // Opens an epoch. Boxes that are cut off hear nothing of it.

@@ -92,12 +92,12 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
     Upload& upload = uploads_[key];
     upload.fetch = fetch;
     upload.asked_at = lane_.now;
-    if (!upload.content.state && fetch.snapshot_from) {
+    if (!upload.is_ready() && fetch.snapshot_from) {
         // Silence sends the joiner to another source.
         if (!replica.has_state() || !is_of_this_history || log.committed() < fetch.snapshot_from->index)
             return static_cast<void>(uploads_.erase(key));
         replica.request_snapshot(false, fetch.snapshot_from->extends);
-    } else if (!upload.content.state && upload.read_ticket == 0) {
+    } else if (!upload.is_ready() && upload.read_ticket == 0) {
         upload.content.position = replica.reach().value_or(Position{});
         upload.unsynced = log.between(log.base().index, log.last());
         lane_.store.read(fetch.shard, upload.read_ticket = ++lane_.last_ticket);
@@ -114,17 +114,18 @@ void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
     for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
         Upload& upload = at->second;
         const std::optional<peer::SnapshotFrom> from = upload.fetch.snapshot_from;
-        if (upload.content.state || !from || snapshot.position.index < from->index) continue;
+        if (upload.is_ready() || !from || snapshot.position.index < from->index) continue;
         if (snapshot.extends == Position{} || snapshot.extends == from->extends) begin(at->first, upload, snapshot);
     }
 }
 
-void Uploads::on_read(std::uint64_t ticket, const Holdings& holdings) {
+void Uploads::on_read(std::uint64_t ticket, Holdings& holdings) {
     for (auto& [key, upload] : uploads_) {
         if (upload.read_ticket != ticket) continue;
-        const SentHoldings all{holdings.snapshot_position, holdings.snapshot,
-                               holdings.entries + std::exchange(upload.unsynced, {})};
-        begin(key, upload, {upload.content.position, lane_.ports.shelf().shelve(wire::encode(all))});
+        upload.entries = std::exchange(holdings.entries, {});
+        upload.before_state = wire::encode(holdings.snapshot_position) + wire::encode(holdings.snapshot.size());
+        upload.before_entries = wire::encode(upload.entries.size() + upload.unsynced.size());
+        begin(key, upload, {upload.content.position, holdings.snapshot.empty() ? nullptr : holdings.bin});
     }
 }
 
@@ -135,12 +136,28 @@ void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
     answer(key, upload);
 }
 
+std::array<ByteView, 5> Uploads::Upload::parts() const {
+    if (!is_ready()) return {};
+    return {before_state, content.state ? content.state->view() : ByteView{}, before_entries, entries, unsynced};
+}
+
 void Uploads::answer(Key key, const Upload& upload) {
-    const ByteView whole = upload.content.state ? upload.content.state->view() : ByteView{};
     const peer::Fetch& fetch = upload.fetch;
-    peer::Chunk chunk{key.first,    fetch.ticket, upload.id,  upload.content.position, upload.content.extends,
-                      whole.size(), fetch.offset, fetch.stamp};
-    chunk.bytes = whole.substr(std::min(fetch.offset, whole.size()), std::min(fetch.length, lane_.tuning.chunk_bytes));
+    const std::size_t length = std::min(fetch.length, lane_.tuning.chunk_bytes);
+    std::uint64_t total = 0;
+    ByteView bytes;
+    std::string joined;  // For a chunk that spans parts.
+    for (const ByteView part : upload.parts()) {
+        const std::size_t skipped = std::min(fetch.offset - std::min(fetch.offset, total), part.size());
+        const ByteView more = part.substr(skipped, length - bytes.size());
+        total += part.size();
+        if (more.empty()) continue;
+        if (!bytes.empty()) joined = std::string(bytes).append(more);
+        bytes = bytes.empty() ? more : ByteView(joined);
+    }
+    peer::Chunk chunk{key.first, fetch.ticket, upload.id,  upload.content.position, upload.content.extends,
+                      total,     fetch.offset, fetch.stamp};
+    chunk.bytes = bytes;
     chunk.checksum = checksum_of(chunk);
     lane_.send(key.second, chunk, Traffic::bulk);
 }

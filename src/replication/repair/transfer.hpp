@@ -3,6 +3,7 @@
 // again if the sender has.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "replication/log/replica.hpp"
@@ -62,7 +63,8 @@ public:
     void on(BoxId from, const peer::Fetch& fetch, Replica& replica);
     void on(BoxId from, const peer::Fetched& fetched);
     void offer(ShardId shard, const ShardSnapshot& snapshot);
-    void on_read(std::uint64_t ticket, const Holdings& holdings);
+    // Takes the holdings away if they were read for an upload.
+    void on_read(std::uint64_t ticket, Holdings& holdings);
     void sweep();
     // Whoever still wants it is given a newer one.
     void drop(ShardId shard) {
@@ -76,9 +78,16 @@ private:
         peer::Fetch fetch;  // The latest.
         Instant asked_at;
         std::uint64_t read_ticket = 0;
-        std::string unsynced;   // The log in memory when the read began, which the disk may not have yet.
-        ShardSnapshot content;  // Its state is null until it is ready.
-        wire::Fixed64 id{};
+        std::string unsynced;  // The log in memory when the read began, which the disk may not have yet.
+        ShardSnapshot content;
+        // With `unsynced`, these surround the state to make SentHoldings. Encoding those would stall the lane.
+        std::string before_state;
+        std::string before_entries;
+        std::string entries;
+        wire::Fixed64 id{};  // Zero until it is ready.
+
+        [[nodiscard]] bool is_ready() const { return id != wire::Fixed64{}; }
+        [[nodiscard]] std::array<ByteView, 5> parts() const;
     };
 
     void begin(Key key, Upload& upload, const ShardSnapshot& content);
