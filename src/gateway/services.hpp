@@ -8,6 +8,7 @@
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
 #include "gateway/dispatch/deployer.hpp"
+#include "gateway/dispatch/erase.hpp"
 #include "gateway/dispatch/reviver.hpp"
 #include "gateway/limits.hpp"
 
@@ -40,6 +41,7 @@ struct Services {
     };
     Deployer deployer{dispatcher, change_map};
     Reviver reviver{dispatcher, change_map};
+    ErasureQueue erasures{dispatcher.calls()};
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;

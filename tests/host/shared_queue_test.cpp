@@ -61,5 +61,14 @@ TEST(SharedQueue, TheMemoryOfABurstIsGivenBackButNeverWhileItIsUnread) {
     EXPECT_TRUE(receive() == burst);
 }
 
+TEST(SharedQueue, KeepsNothingOfWhatHasBeenRead) {
+    const auto queue = std::make_unique<SharedQueue>();
+    const ByteView memory(reinterpret_cast<const char*>(queue.get()), sizeof(SharedQueue));
+    queue->write("a secret");
+    ASSERT_NE(memory.find("secret"), ByteView::npos);
+    queue->read([](ByteView bytes) { EXPECT_EQ(bytes, "a secret"); });
+    EXPECT_EQ(memory.find("secret"), ByteView::npos);
+}
+
 }  // namespace
 }  // namespace tandem

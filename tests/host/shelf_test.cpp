@@ -44,5 +44,16 @@ TEST(Shelf, ALargeBinsMemoryIsGivenBack) {
     EXPECT_TRUE(support::eventually([&] { return bytes_in_use(shelf) == 0; }));
 }
 
+TEST(Shelf, AnIdleBinKeepsNothingOfItsSnapshotsNotEvenOfOneThatANodeLeftUnfinished) {
+    HostShelf shelf;
+    BinPtr bin = shelf.shelve("secret");
+    const off_t start = start_of_bin(bin->number());
+    std::string bytes(10'000, 's');
+    ASSERT_EQ(::pwrite(shelf.memory_fd(), bytes.data(), bytes.size(), start), bytes.size());
+    bin.reset();
+    ASSERT_EQ(::pread(shelf.memory_fd(), bytes.data(), bytes.size(), start), bytes.size());
+    EXPECT_EQ(bytes.find('s'), std::string::npos);
+}
+
 }  // namespace
 }  // namespace tandem

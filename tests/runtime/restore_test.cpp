@@ -102,5 +102,17 @@ TEST(Restore, EveryNameGoesToAShardThatOverlapsItsOldOne) {
     EXPECT_FALSE(Layout(4).range_of(1).overlaps(Layout(2).range_of(1)));
 }
 
+// Its journal has the backlogs of every old shard that overlaps it, whoever emitted the records.
+TEST(Restore, ARestoredShardPurgesItsFilesForTheErasureOfAnyProcess) {
+    Rig old;
+    take_cut(old);
+    Rig fresh;
+    restore_cut(old, fresh);
+    release(fresh);
+    const std::string elsewhere = name_on(shard + 1);
+    EXPECT_TRUE(is<answer::Done>(old.ask(shard, request::Erase{elsewhere, old.fresh_key()})));
+    EXPECT_TRUE(is<answer::Erased>(fresh.ask(shard, request::Erase{elsewhere, fresh.fresh_key()})));
+}
+
 }  // namespace
 }  // namespace tandem::rig

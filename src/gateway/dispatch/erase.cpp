@@ -22,4 +22,27 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     ask_shards(calls, every_shard(calls), erase, on_answer, on_end);
 }
 
+void ErasureQueue::add(Item item) {
+    items_.push_back(std::move(item));
+    if (items_.size() == 1) send_first();
+}
+
+void ErasureQueue::send_first() {
+    erase_from_state(calls_, {items_.front().process, items_.front().once},
+                     [this](const ErasedFromState& erased) { on_end(erased); });
+}
+
+void ErasureQueue::on_end(const ErasedFromState& erased) {
+    // Each asks every shard, so the rest would only wait as long for the same failure.
+    if (erased.outcome != ErasedFromState::Outcome::done) {
+        for (const Item& item : std::exchange(items_, {})) item.done({erased.outcome});
+        return;
+    }
+    const Item ended = std::move(items_.front());
+    items_.pop_front();
+    while (!items_.empty() && !items_.front().is_wanted()) items_.pop_front();
+    if (!items_.empty()) send_first();
+    ended.done(erased);
+}
+
 }  // namespace tandem::gateway

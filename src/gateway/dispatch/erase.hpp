@@ -2,8 +2,10 @@
 // map, which has every box take it out of its files.
 #pragma once
 
+#include <deque>
 #include <functional>
 
+#include "base/wanted.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "gateway/dispatch/calls.hpp"
 
@@ -17,5 +19,28 @@ struct ErasedFromState {
 };
 
 void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done);
+
+// An erasure makes its shard rewrite every consumer's backlog, and whatever is logged behind it waits. So a gateway
+// sends one at a time.
+class ErasureQueue {
+public:
+    struct Item {
+        std::string process;
+        ProducerId once{};
+        IsWanted is_wanted;  // If it is false when its turn comes, the item is dropped without a word.
+        std::function<void(const ErasedFromState&)> done;
+    };
+
+    explicit ErasureQueue(Calls& calls) : calls_(calls) {}
+
+    void add(Item item);
+
+private:
+    void send_first();
+    void on_end(const ErasedFromState& erased);
+
+    Calls& calls_;
+    std::deque<Item> items_;  // The first is under way.
+};
 
 }  // namespace tandem::gateway

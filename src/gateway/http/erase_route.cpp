@@ -37,7 +37,7 @@ void erase_process(Exchange& exchange) {
                 return reply_unfinished(reply, "some shards did not answer");
         }
     };
-    erase_from_state(exchange.services.calls(), {process, once_for(exchange)}, on_erased);
+    exchange.services.erasures.add({process, once_for(exchange), exchange.reply.while_awaited(), on_erased});
 }
 
 }  // namespace tandem::gateway

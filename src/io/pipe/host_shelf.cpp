@@ -32,9 +32,17 @@ public:
         return memory_.get();
     }
 
+    // So that no state of an erased process stays. A node may have written further than the lane was told.
+    void wipe() {
+        std::fill_n(memory_.get(), used_bytes_, '\0');
+        const auto used = static_cast<off_t>(used_bytes_);
+        ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start_of_bin(number_) + used,
+                    static_cast<off_t>(bin_capacity) - used);
+    }
+
     void free_memory() {
-        ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start_of_bin(number_), bin_capacity);
         used_bytes_ = 0;
+        wipe();
     }
 
 private:
@@ -68,6 +76,7 @@ private:
     void give_back(SharedBin* bin) {
         const std::lock_guard lock(mutex_);
         if (idle_bytes_ + bin->used_bytes() <= most_idle_bytes) {
+            bin->wipe();
             idle_bytes_ += bin->used_bytes();
             return warm_.push_back(bin);
         }

@@ -43,6 +43,8 @@ public:
         if (read_mark(marks) >= write_mark(marks)) return false;
         const std::size_t count = write_mark(marks) - read_mark(marks);
         take(ByteView(bytes_.data() + read_mark(marks), count));
+        // An erased process's inputs would otherwise stay here until other traffic reached as far.
+        std::fill_n(bytes_.data() + read_mark(marks), count, '\0');
         marks_.fetch_add(count << 32U);
         return true;
     }

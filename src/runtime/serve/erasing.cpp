@@ -17,6 +17,13 @@ bool shares_ancestry(const Turn& turn, std::string_view process) {
     return first_shard_at(own, layout.first_count()) == first_shard_at(point_of(process), layout.first_count());
 }
 
+bool may_have_traces_of(const Turn& turn, std::string_view process) {
+    const ShardState& shard = turn.shard;
+    // A restore logs backlogs and nameless keys in every shard that overlaps the one that they came from.
+    if (shard.was_restored && shard.protocol >= protocol_of_true_answers) return true;
+    return shares_ancestry(turn, process) || shard.keys.has_any_of(process);
+}
+
 // Returns whether it was running.
 bool erase_record(Turn& turn, std::string_view name) {
     Process* const process = turn.shard.processes.find(name);
@@ -47,9 +54,7 @@ void kill_process(Turn& turn, Process& process) {
 void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     ShardState& shard = turn.shard;
     if (!is_process_name(erase.name)) return turn.answer(client, answer::Refused{explain_bad_name(nullptr, {})});
-    if (!shares_ancestry(turn, erase.name) && !shard.keys.has_any_of(erase.name)) {
-        return turn.answer(client, answer::Done{});
-    }
+    if (!may_have_traces_of(turn, erase.name)) return turn.answer(client, answer::Done{});
     if (is_in_a_split(shard, turn.workspace)) {  // The seed may hold the process.
         TANDEM_RARE("an erasure waits for a split");
         return turn.answer(client, answer::Busy{});

@@ -1,0 +1,45 @@
+#include "gateway/dispatch/erase.hpp"
+
+#include <gmock/gmock.h>
+
+#include "dispatch/rig.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = ErasedFromState::Outcome;
+
+struct Erasures : testing::Test {
+    void ask(std::uint64_t number, bool is_wanted = true) {
+        queue.add({"w/" + std::to_string(number), ProducerId{number}, [is_wanted] { return is_wanted; },
+                   [this](const ErasedFromState& erased) { outcomes.push_back(erased.outcome); }});
+    }
+
+    Rig rig;
+    ErasureQueue queue{rig.dispatcher.calls()};
+    std::vector<Outcome> outcomes;
+};
+
+TEST_F(Erasures, ReachAShardOneAtATimeAndOnlyWhileTheirClientsWait) {
+    for (std::uint64_t number = 1; number <= 4; ++number) ask(number, number != 2);
+    for (const char* name : {"w/1", "w/3", "w/4"}) {
+        const std::vector<SentRequest> sent = rig.sent();
+        ASSERT_EQ(sent.size(), 1);
+        EXPECT_EQ(sent[0].as<request::Erase>().name, name);
+        rig.answer(sent[0].id, answer::Erased{});
+    }
+    EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::done, Outcome::done, Outcome::done));
+}
+
+TEST_F(Erasures, FailTogetherBehindAStoppedShard) {
+    for (std::uint64_t number = 1; number <= 3; ++number) ask(number);
+    rig.pass(11s);
+    EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::unanswered, Outcome::unanswered, Outcome::unanswered));
+    rig.sent();
+    ask(4);
+    EXPECT_EQ(rig.sent().size(), 1);
+}
+
+}  // namespace
+}  // namespace tandem::gateway
