@@ -56,5 +56,37 @@ TEST_F(ReplayAt, ReachesBackPastOtherProcessesInputsAKillAndSplits) {
     }
 }
 
+// Each of three boxes has every log from its beginning.
+TEST(Journals, GiveEveryEventThroughASplitAndEveryInputThatANumberWasTriedOn) {
+    TestCluster cluster({.module = CUSTOMERS, .boxes = 3, .shards = 2});
+    const auto tell_all = [&](std::string_view text) {
+        for (int key = 0; key < 8; ++key)
+            cluster.send(fmt::format("customer/{}", key), "Remember", Customers::body_with(text));
+    };
+    tell_all("first");
+    const std::string since = ReplayAt::moment();
+    tell_all("second");
+    ASSERT_THAT(cluster.tandem({"split", "--to", "8"}), prints());
+    tell_all("third");
+    const auto status_of = [&](const char* seq, std::string_view text) {
+        const rest::Request input{"POST",
+                                  "/v1/processes/customer/numbered/inputs/Ignore",
+                                  Customers::body_with(text),
+                                  {{"Tandem-Producer", "desk"}, {"Tandem-Seq", seq}}};
+        return cluster.client().call(input).status;
+    };
+    ASSERT_TRUE(eventually([&] { return status_of("2", "too early") == 409; }));
+    ASSERT_TRUE(eventually([&] { return status_of("1", "one") == 200; }));
+    ASSERT_TRUE(eventually([&] { return status_of("2", "in its turn") == 200; }));
+    cluster.stop_all();
+
+    EXPECT_THAT(run_tandem({"inputs", "--since", since, "--data", cluster.data(0)}).out, HasSubstr("in its turn"));
+    for (int key = 0; key < 8; ++key) {
+        EXPECT_THAT(cluster.tandem({"replay", fmt::format("customer/{}", key), "--since", since}),
+                    AllOf(prints(R"(is {"text":"first","told":1})"), prints(R"(text: "first" -> "second")"),
+                          prints(R"(text: "second" -> "third")"), prints("After 2 events,")));
+    }
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/hash.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
@@ -56,7 +57,9 @@ public:
                 InputNotes notes;
                 if (!payload.ok() || !notes.read(payload.rest()) || input.message.empty()) return;
                 if (!notes.producer.empty()) producers_.try_emplace(input.producer, notes.producer);
-                if (listed_.emplace(input.process, input.producer, input.seq).second) say(line_of(input, time));
+                // A refused input leaves its number or key free for another.
+                if (listed_.emplace(input.process, input.producer, input.seq, hash64(input.message)).second)
+                    say(line_of(input, time));
             };
             wire::for_each_frame<event::Any>(unpack_events(packed, scratch).value_or(""),
                                              wire::Overloaded{on_request, [](const auto& /*other*/) {}});
@@ -94,7 +97,7 @@ private:
     std::map<std::tuple<WallTime, ShardId, Position>, std::string> events_;
     std::map<std::string, std::shared_ptr<const Module>> modules_;
     std::map<ProducerId, std::string> producers_;
-    std::set<std::tuple<std::string, ProducerId, std::uint64_t>> listed_;
+    std::set<std::tuple<std::string, ProducerId, std::uint64_t, std::uint64_t>> listed_;
 };
 
 }  // namespace

@@ -15,8 +15,11 @@ std::string time_text(WallTime time);
 
 class Narrator final : public runtime::Observer {
 public:
-    Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Programs& programs)
-        : options_(options), shard_(shard), programs_(programs) {}
+    Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Programs& programs,
+             std::uint64_t earlier_events)
+        : options_(options), shard_(shard), programs_(programs), events_(earlier_events) {}
+
+    [[nodiscard]] std::uint64_t events() const { return events_; }
 
     void begin();
     // Unless the log goes on, nothing shows that the disk has all that happened until the time asked for.
@@ -35,7 +38,7 @@ private:
     const ReplayOptions& options_;
     runtime::ShardState& shard_;
     runtime::Programs& programs_;
-    std::uint64_t events_ = 0;
+    std::uint64_t events_;
     std::string state_before_;  // As JSON.
 };
 

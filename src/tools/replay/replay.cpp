@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
@@ -42,8 +44,7 @@ struct PastSource {
 };
 
 std::optional<PastSource> best_past_of(ShardId shard, const Map& map, const std::vector<std::filesystem::path>& folders,
-                                       const ReplayOptions& options) {
-    const WallTime until = options.at.value_or(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
+                                       const ReplayOptions& options, WallTime until) {
     std::optional<PastSource> best;
     for (const std::filesystem::path& data : folders) {
         auto past = std::make_unique<storage::Past>(storage::read_past(data, shard));
@@ -55,9 +56,9 @@ std::optional<PastSource> best_past_of(ShardId shard, const Map& map, const std:
     return best;
 }
 
-// Before its shard was split off, the process lived in that one's parent.
-std::optional<PastSource> read_past_source(const std::vector<std::filesystem::path>& folders,
-                                           const ReplayOptions& options) {
+// Before its shard was split off, the process lived in that one's parent. Returns those shards' logs, the oldest first.
+std::deque<PastSource> read_past_sources(const std::vector<std::filesystem::path>& folders,
+                                         const ReplayOptions& options) {
     MapPtr map;
     std::vector<std::filesystem::path> with_map;
     for (const std::filesystem::path& data : folders) {
@@ -65,15 +66,24 @@ std::optional<PastSource> read_past_source(const std::vector<std::filesystem::pa
         if (own) with_map.push_back(data);
         if (own && (!map || own->version > map->version)) map = own;
     }
-    if (!map) return std::nullopt;
+    std::deque<PastSource> sources;
+    if (!map) return sources;
     std::optional<PastSource> nearest;
+    WallTime until = options.at.value_or(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
     for (ShardId shard = map->layout().shard_of(options.process);;) {
-        std::optional<PastSource> source = best_past_of(shard, *map, with_map, options);
-        if (source && source->stretch.begins <= options.at.value_or(WallTime::max())) return source;
-        if (source && (!nearest || source->stretch.begins < nearest->stretch.begins)) nearest = std::move(source);
-        if (shard < map->first_shard_count() || !options.at) return nearest;
+        std::optional<PastSource> source = best_past_of(shard, *map, with_map, options, until);
+        if (source && source->stretch.begins <= options.at.value_or(WallTime::max())) {
+            until = source->stretch.begins;
+            sources.push_front(std::move(*source));
+        } else if (source && (!nearest || source->stretch.begins < nearest->stretch.begins)) {
+            nearest = std::move(source);
+        }
+        // Without `at`, an ancestor alone would end the story at the split as if that were now.
+        if (shard < map->first_shard_count() || (sources.empty() && !options.at)) break;
         shard = map->splits[shard - map->first_shard_count()].parent;
     }
+    if (sources.empty() && nearest) sources.push_back(std::move(*nearest));
+    return sources;
 }
 
 [[noreturn]] void fail_to_find(std::string_view process) {
@@ -81,20 +91,84 @@ std::optional<PastSource> read_past_source(const std::vector<std::filesystem::pa
         "no data folder here holds {0}: run this on one of the boxes that `tandem inspect {0}` lists", process));
 }
 
-void replay_past(const std::vector<std::filesystem::path>& folders, const ReplayOptions& options) {
-    std::optional<PastSource> source = read_past_source(folders, options);
-    if (!source) fail_to_find(options.process);
-    Chain& chain = source->stretch.chain;
-    const Holdings snapshot = source->past->read_snapshot(chain.start);
-    chain.snapshot = snapshot.snapshot;
-    replay_chain(source->shard, chain, source->node, options);
-}
-
 void require_reach(WallTime begins, const ReplayOptions& options) {
     if (begins <= options.at.value_or(WallTime::max())) return;
     throw std::runtime_error(
         fmt::format("here the log of {} reaches back only to {}. Another of its boxes may reach further",
                     options.process, time_text(begins)));
+}
+
+struct Progress {
+    std::uint64_t events = 0;
+    std::optional<ShardId> owner;  // Of the process, where the telling broke off. Empty if nothing has been told.
+};
+
+// Tells the part of the story that lies in one shard's log. If `has_heir`, a later shard's may follow.
+// Returns nothing once the story has ended.
+std::optional<Progress> tell_part(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options,
+                                  Progress earlier, bool has_heir) {
+    std::vector<Entry> entries;
+    std::vector<event::Park> parks;
+    for (const ByteView bytes : chain.entries) {
+        entries.push_back(wire::decode<Entry>(bytes).value());
+        if (auto park = park_in(entries.back()); park && !options.run_faults) parks.push_back(std::move(*park));
+    }
+
+    runtime::Workspace workspace(node);
+    runtime::ShardState shard;
+    shard.id = id;
+    shard.position = chain.start;
+    runtime::load_snapshot(shard, chain.snapshot, workspace);
+    const auto owner = [&] { return runtime::layout_of(shard, workspace).shard_of(options.process); };
+
+    const bool had_left = owner() != id && !runtime::ownership_of(shard, workspace).awaits_seed;
+    if (has_heir && had_left) return earlier;
+
+    // Otherwise some of the log between the two is missing, which a new beginning shows.
+    const bool goes_on = earlier.owner == id && owner() != id;
+    Narrator narrator(options, shard, workspace.programs, earlier.events);
+    const auto begin_to_tell = [&] {
+        if (std::exchange(workspace.observer, &narrator) == nullptr && !goes_on) narrator.begin();
+    };
+    require_reach(chain.start == Position{} && !entries.empty() ? entries.front().time : shard.now, options);
+    for (const Entry& entry : entries) {
+        const bool was_here = owner() == id;
+        // While the process moves, nothing happens to it, so its state on arrival is also that at the time asked for.
+        if (options.at && entry.time > *options.at && (was_here || !goes_on)) break;
+        if (was_here && entry.time >= options.since.value_or(WallTime{})) begin_to_tell();
+        runtime::Turn turn{shard, workspace, nullptr, parks};
+        runtime::execute(turn, entry);
+        const std::optional<runtime::Mismatch> cause = turn.finding ? turn.finding->cause : std::nullopt;
+        if (cause && (!cause->exact || group_of(cause->process) == group_of(options.process))) {
+            throw std::runtime_error(runtime::describe(turn, *cause));
+        }
+        if (was_here && owner() != id) break;
+    }
+    // An heir's log begins a little before the split, so the time asked for may still lie in this one.
+    const bool log_goes_on = options.at && !entries.empty() && entries.back().time > *options.at;
+    if (has_heir && !(log_goes_on && owner() == id)) {
+        return Progress{narrator.events(), workspace.observer == nullptr ? std::nullopt : std::optional(owner())};
+    }
+    if (owner() != id) {
+        throw std::runtime_error(fmt::format("{} was then in another shard, whose log is not here", options.process));
+    }
+    begin_to_tell();
+    narrator.end(log_goes_on);
+    return std::nullopt;
+}
+
+void replay_past(const std::vector<std::filesystem::path>& folders, const ReplayOptions& options) {
+    std::deque<PastSource> sources = read_past_sources(folders, options);
+    if (sources.empty()) fail_to_find(options.process);
+    Progress told;
+    for (PastSource& source : sources) {
+        Chain& chain = source.stretch.chain;
+        const Holdings snapshot = source.past->read_snapshot(chain.start);
+        chain.snapshot = snapshot.snapshot;
+        const auto progress = tell_part(source.shard, chain, source.node, options, told, &source != &sources.back());
+        if (!progress) return;
+        told = *progress;
+    }
 }
 
 }  // namespace
@@ -111,39 +185,7 @@ void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, co
 }
 
 void replay_chain(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options) {
-    std::vector<Entry> entries;
-    std::vector<event::Park> parks;
-    for (const ByteView bytes : chain.entries) {
-        entries.push_back(wire::decode<Entry>(bytes).value());
-        if (auto park = park_in(entries.back()); park && !options.run_faults) parks.push_back(std::move(*park));
-    }
-
-    runtime::Workspace workspace(node);
-    runtime::ShardState shard;
-    shard.id = id;
-    shard.position = chain.start;
-    runtime::load_snapshot(shard, chain.snapshot, workspace);
-
-    Narrator narrator(options, shard, workspace.programs);
-    const auto begin_to_tell = [&] {
-        if (std::exchange(workspace.observer, &narrator) == nullptr) narrator.begin();
-    };
-    require_reach(chain.start == Position{} && !entries.empty() ? entries.front().time : shard.now, options);
-    for (const Entry& entry : entries) {
-        if (options.at && entry.time > *options.at) break;
-        if (entry.time >= options.since.value_or(WallTime{})) begin_to_tell();
-        runtime::Turn turn{shard, workspace, nullptr, parks};
-        runtime::execute(turn, entry);
-        const std::optional<runtime::Mismatch> cause = turn.finding ? turn.finding->cause : std::nullopt;
-        if (cause && (!cause->exact || group_of(cause->process) == group_of(options.process))) {
-            throw std::runtime_error(runtime::describe(turn, *cause));
-        }
-    }
-    if (runtime::layout_of(shard, workspace).shard_of(options.process) != id && options.at) {
-        throw std::runtime_error(fmt::format("{} was then in another shard, whose log is not here", options.process));
-    }
-    begin_to_tell();
-    narrator.end(options.at && !entries.empty() && entries.back().time > *options.at);
+    tell_part(id, chain, node, options, {}, false);
 }
 
 }  // namespace tandem
