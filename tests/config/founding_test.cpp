@@ -1,5 +1,6 @@
 #include "io/config/founding.hpp"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -99,6 +100,36 @@ TEST_F(Folder, ClusterFileMayBeEditedByHand) {
     EXPECT_THAT([&] { load("{"); }, refuses_with("cluster.json: not valid JSON"));
     EXPECT_THAT([&] { load("{\n\"token\": \"t\",\n}\n"); }, refuses_with("at line 3"));
     EXPECT_THAT([&] { load(R"({"endpoints": ["http://a:1"], "token": "t\n"})"); }, refuses_with("line break"));
+}
+
+TEST_F(Folder, KeepsItsKeysOnceTheOperatorsFilesHaveBeenMovedAway) {
+    const std::vector<BoxConfig> before = folder.load_configs();
+    for (const fs::path& moved : {folder.cluster_file(), folder.authority_key()}) {
+        fs::remove(moved);
+        EXPECT_THROW(folder.init({.boxes = loopback_boxes(3, 7400)}), std::runtime_error);
+        EXPECT_EQ(folder.load_configs(), before);
+    }
+}
+
+TEST_F(Folder, IsMadeAgainAfterAnInterruptedInit) {
+    const ClusterFolder other(scratch / "other");
+    fs::create_directories(other.path() / "b2.toml.new" / "in the way");
+    EXPECT_THROW(other.init({.boxes = loopback_boxes(3, 7400)}), std::runtime_error);
+    ASSERT_TRUE(fs::exists(other.config("b0")));
+    fs::remove_all(other.path() / "b2.toml.new");
+    other.init({.boxes = loopback_boxes(3, 7400)});
+    EXPECT_TRUE(other.holds_cluster());
+}
+
+TEST_F(Folder, SavesPathsAsTheOperatorWroteThem) {
+    for (const char* path : {"tls/site.pem", "../tls/site.pem", "/etc/tls/site.pem"}) {
+        const std::string lines = fmt::format("client_certificate = \"{0}\"\nclient_key = \"{0}\"\n", path);
+        const std::string plain = os::read_file(folder.config("b0"));
+        os::replace_file(folder.config("b0"), lines + plain);
+        folder.save_config(folder.load_configs().front());
+        EXPECT_THAT(os::read_file(folder.config("b0")), HasSubstr(lines));
+        os::replace_file(folder.config("b0"), plain);
+    }
 }
 
 }  // namespace

@@ -48,5 +48,16 @@ TEST_F(KeyRotation, AStepThatMissedABoxIsTakenAgain) {
     EXPECT_EQ(rotate_keys(folder), RotationStep::drop_old);
 }
 
+TEST_F(KeyRotation, ClientsGoOnTrustingTheAuthorityOfTheSitesOwnCertificate) {
+    const Keys site = issue_keys(make_authority(), {"site", "127.0.0.1", 1}, 0);
+    ClusterFile file = load_cluster_file(folder.cluster_file());
+    file.ca = site.ca;
+    for (const RotationStep step : {RotationStep::trust_new, RotationStep::use_new, RotationStep::drop_old}) {
+        save_cluster_file(file, folder.cluster_file());
+        EXPECT_EQ(rotate_keys(folder), step);
+        EXPECT_TRUE(is_signed_by(site.certificate, load_cluster_file(folder.cluster_file()).ca));
+    }
+}
+
 }  // namespace
 }  // namespace tandem

@@ -136,8 +136,8 @@ void read_ports(const Section& top, const std::filesystem::path& folder, BoxConf
     }
     if (top.has("names")) config.names = top.texts("names", check_host);
     if (!top.has("client_certificate") && !top.has("client_key")) return;
-    config.client_certificate = (folder / top.text("client_certificate")).lexically_normal();
-    config.client_key = (folder / top.text("client_key")).lexically_normal();
+    config.client_certificate = folder / top.text("client_certificate");
+    config.client_key = folder / top.text("client_key");
 }
 
 void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
@@ -146,7 +146,7 @@ void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig
     if (self == config.boxes.rend()) refuse(top.at("name").source(), fmt::format("'{}' is not in cluster.boxes", name));
     config.self = static_cast<BoxId>(config.boxes.rend() - self - 1);
     config.nodes = top.number<std::uint16_t>("nodes", config.lanes, most_nodes);
-    if (top.has("module")) config.module = (folder / top.text("module")).lexically_normal();
+    if (top.has("module")) config.module = folder / top.text("module");
     if (top.has("journal_bytes")) {
         config.journal_bytes = top.number<std::uint64_t>("journal_bytes", 1, std::numeric_limits<std::int64_t>::max());
     }
@@ -176,8 +176,10 @@ std::string in_quotes(const std::string& text) {
 
 std::string file_setting(std::string_view key, const std::filesystem::path& file, const std::filesystem::path& folder) {
     if (file.empty()) return {};
-    const auto whole = std::filesystem::absolute(file).lexically_normal();
-    return fmt::format("{} = {}\n", key, in_quotes(whole.parent_path() == folder ? whole.filename() : whole));
+    // The file is copied to another machine, so a path that was relative must stay so.
+    const auto whole = std::filesystem::absolute(file);
+    const bool starts_in_folder = std::ranges::mismatch(folder, whole).in1 == folder.end();
+    return fmt::format("{} = {}\n", key, in_quotes(starts_in_folder ? whole.lexically_relative(folder) : whole));
 }
 
 std::string optional_settings(const BoxConfig& config, const std::filesystem::path& folder) {

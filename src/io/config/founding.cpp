@@ -50,6 +50,13 @@ bool is_box_config(const std::filesystem::path& file) {
     return text.find("[cluster]") != std::string::npos || text.find("[secrets]") != std::string::npos;
 }
 
+bool holds_keys(const ClusterFolder& folder) {
+    namespace fs = std::filesystem;
+    return fs::exists(folder.authority_key()) ||
+           (fs::is_directory(folder.path()) &&
+            std::any_of(fs::directory_iterator(folder.path()), fs::directory_iterator(), is_box_config));
+}
+
 }  // namespace
 
 // A lane without a core of its own only splits batches, and it needs a node or two to feed.
@@ -93,6 +100,13 @@ void ClusterFolder::init(ClusterSpec spec) const {
         throw std::runtime_error(
             fmt::format("{} holds a cluster already, whose keys would be lost; choose another folder", path_.string()));
     }
+    // While the cluster's file has this name, the keys beside it are those of an interrupted init, and were never used.
+    const std::filesystem::path unfinished = path_ / "cluster.unfinished";
+    if (holds_keys(*this) && !std::filesystem::exists(unfinished)) {
+        throw std::runtime_error(fmt::format(
+            "{} holds a cluster's keys, which would be lost; put its cluster.json back, or choose another folder",
+            path_.string()));
+    }
     const std::string code = spec.module.empty() ? "" : os::read_file(spec.module);
     if (!spec.module.empty()) spec.module = path_ / spec.module.filename();
     const NewCluster cluster = found_cluster(spec);
@@ -101,10 +115,12 @@ void ClusterFolder::init(ClusterSpec spec) const {
     if (!spec.module.empty() && !(std::filesystem::exists(spec.module) && os::read_file(spec.module) == code)) {
         os::replace_file(spec.module, code);
     }
+    save_cluster_file(cluster.cluster_file, unfinished);
     os::replace_file(authority_key(), cluster.authority.private_key);
     for (const BoxConfig& box : cluster.configs) save_config(box);
     // Last, so that an interrupted init leaves no cluster and can be run again.
-    save_cluster_file(cluster.cluster_file, cluster_file());
+    std::filesystem::rename(unfinished, cluster_file());
+    os::sync_folder(path_);
 }
 
 std::vector<BoxConfig> ClusterFolder::load_configs() const {

@@ -24,18 +24,22 @@ RotationStep rotate_keys(const ClusterFolder& folder) {
     const Authority next = find_or_make_authority(next_file);
     const auto trusts_next = [&](const std::string& ca) { return is_signed_by(next.certificate, ca); };
     const auto uses_next = [&](const BoxConfig& box) { return is_signed_by(box.keys.certificate, next.certificate); };
-    // The cluster file is written last, so it shows whether the first step was finished.
-    const RotationStep step = !trusts_next(cluster.ca)                  ? RotationStep::trust_new
+    const auto has_next = [&](const BoxConfig& box) { return trusts_next(box.keys.ca); };
+    const RotationStep step = !std::ranges::all_of(configs, has_next)   ? RotationStep::trust_new
                               : std::ranges::all_of(configs, uses_next) ? RotationStep::drop_old
                                                                         : RotationStep::use_new;
+    // It may also hold the authority of a `client_certificate`, which stays. It is written first, while the boxes'
+    // files still show which authority is the old one.
+    if (step == RotationStep::drop_old) cluster.ca = without_authorities(cluster.ca, configs.front().keys.ca);
+    if (!trusts_next(cluster.ca)) cluster.ca += (cluster.ca.empty() ? "" : "\n") + next.certificate;
+    save_cluster_file(cluster, folder.cluster_file());
     for (BoxConfig& box : configs) {
         const std::string ca = trusts_next(box.keys.ca) ? box.keys.ca : box.keys.ca + "\n" + next.certificate;
         if (step == RotationStep::use_new && !uses_next(box))
             box.keys = issue_keys(next, box.boxes[box.self], box.self, box.names);
-        cluster.ca = box.keys.ca = step == RotationStep::drop_old ? next.certificate : ca;
+        box.keys.ca = step == RotationStep::drop_old ? next.certificate : ca;
         folder.save_config(box);
     }
-    save_cluster_file(cluster, folder.cluster_file());
     if (step == RotationStep::drop_old) {
         os::replace_file(folder.authority_key(), next.private_key);
         std::filesystem::remove(next_file);

@@ -186,6 +186,16 @@ bool is_signed_by(const std::string& certificate, const std::string& authorities
     return is_signed;
 }
 
+std::string without_authorities(const std::string& authorities, const std::string& unwanted) {
+    const Memory rest = reading(authorities);
+    std::string kept;
+    while (const Certificate authority{PEM_read_bio_X509(rest.get(), nullptr, nullptr, nullptr)}) {
+        if (const std::string pem = to_pem(authority.get()); !is_signed_by(pem, unwanted)) kept += pem;
+    }
+    ERR_clear_error();
+    return kept;
+}
+
 std::string hash_of_keys(const Keys& keys) {
     return fmt::format("{:016x}", hash64(keys.ca + keys.certificate));
 }

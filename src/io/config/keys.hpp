@@ -27,6 +27,9 @@ void check_keys(const Keys& keys, const BoxAddress& box);
 // `authorities` holds one certificate, or two while keys are being replaced.
 bool is_signed_by(const std::string& certificate, const std::string& authorities);
 
+// Those of `authorities` that are not among `unwanted`.
+std::string without_authorities(const std::string& authorities, const std::string& unwanted);
+
 // Changes with the certificate and with the authorities, and reveals neither.
 std::string hash_of_keys(const Keys& keys);
 
