@@ -40,7 +40,7 @@ public:
           scout_(config.self) {}
 
     void on_frames(BoxId from, ByteView frames, Instant now) {
-        if (from >= roster_.size()) return;
+        if (from >= roster_.size()) return on_newcomer(from, frames, now);
         notice_own_stall(now);
         wire::for_each_frame<agent_frame::Any>(frames, [&](const auto& frame) { on(from, frame, now); });
     }
@@ -100,6 +100,16 @@ private:
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
     [[nodiscard]] bool knows_the_time(Instant now) const {
         return clock_.has_median() || roster_.boxes().size() < copies_per_shard || now - started_ > wait_for_clocks;
+    }
+
+    // A box that was added while this one was away may be the only kind left to bring it the map.
+    void on_newcomer(BoxId from, ByteView frames, Instant now) {
+        wire::for_each_frame<agent_frame::Any>(
+            frames, wire::Overloaded{[&](const agent_frame::Heartbeat& heartbeat) {
+                                         maps_.on_version_seen(from, heartbeat.map_version, now);
+                                     },
+                                     [&](const agent_frame::PushMap& push) { on(from, push, now); },
+                                     [](const auto& /*other*/) {}});
     }
 
     void notice_own_stall(Instant now) {

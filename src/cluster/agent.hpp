@@ -23,7 +23,7 @@ public:
     virtual ~AgentShell() = default;
 
     // One whole frame for that box's `on_frame`. Open the link if need be, and drop the frame if that fails.
-    // The box is in `Agent::newest()` or, before there is a map, among the first `known_boxes`.
+    // The box has just been heard, or is in `Agent::newest()` or, before there is a map, among the first `known_boxes`.
     virtual void send(BoxId to, ByteView frame) = 0;
     // One attempt to store `bytes` as `version`, if the store still holds `expected`. Pass what the store then holds
     // to `on_map`: these bytes if the swap won, the stored ones if it lost. After an error or a timeout do nothing,

@@ -141,7 +141,9 @@ ProgramSurvey survey_programs(const Map& map) {
             survey.newest = std::max(survey.newest, box.equipment.protocol);
     }
     for (const Box& box : map.boxes) {
-        if (box.counts() && survey.newest > map.protocol && box.equipment.protocol != survey.newest)
+        // A drained box may be started again, or be in the middle of its restart.
+        const bool may_serve = box.counts() || (box.incarnation != 0 && box.state != BoxState::removed);
+        if (may_serve && survey.newest > map.protocol && box.equipment.protocol != survey.newest)
             survey.behind.push_back(box.name);
     }
     return survey;

@@ -31,7 +31,7 @@ struct Health {
 
 struct ProgramSurvey {
     Protocol newest = 0;              // That the cluster can reach in one step, and some box has.
-    std::vector<std::string> behind;  // The boxes that count and lack it.
+    std::vector<std::string> behind;  // The boxes that may serve again, and lack it.
 };
 ProgramSurvey survey_programs(const Map& map);
 

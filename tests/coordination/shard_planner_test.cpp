@@ -146,5 +146,21 @@ TEST(Changes, ARefusalSaysWhyAndLeavesTheMapAlone) {
     EXPECT_EQ(map.modules, (Modules{"first", "second", "", {"first", "second"}, "first", {}, map.version}));
 }
 
+TEST(Zones, NoneHoldsThreeMembersWhileShardsMoveToAnAddedBox) {
+    Map map = after(placed_map(6, 42, 1, 24, 3), [](Map& next) {
+        next.boxes.push_back(next.boxes.front());
+        next.boxes.back().name = "b6";
+    });
+    for (Duration time = 1s; time < 100s; time += 1s) {
+        map = after_moves(map, time);
+        for (const ShardPlan& plan : map.shards) {
+            std::map<std::string, int> members;
+            for (const Member& member : plan.members()) ASSERT_LE(++members[map.boxes[member.box].zone], 2);
+        }
+        map = after_settling(map);
+    }
+    EXPECT_GT(health_of(map).boxes[6].backups, 0);
+}
+
 }  // namespace
 }  // namespace tandem

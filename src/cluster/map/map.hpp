@@ -84,6 +84,7 @@ struct SetBack {
 // What protocol 8 added. A coordinator of 0.5.0 would drop it, so it keeps its defaults until the upgrade.
 struct LaterMap {
     std::vector<SetBack> set_back;
+    std::vector<BoxId> interrupted_drains;  // These were taken down while draining, and go on with that if they return.
     friend bool operator==(const LaterMap&, const LaterMap&) = default;
 };
 

@@ -32,7 +32,7 @@ public:
         const bool ready = condition.well && condition.report->incarnation == box(id).incarnation &&
                            can_run(condition.report->equipment.protocol, draft_.map().protocol);
         if (box(id).state == BoxState::down && ready && (condition.well_for >= probation(id) || is_needed(id))) {
-            set_state(id, BoxState::up).fault = BoxFault::none;
+            set_state(id, resumes_drain(id) ? BoxState::draining : BoxState::up).fault = BoxFault::none;
         }
         if (box(id).state == BoxState::drained && ready && fewer_serve_than(copies_per_shard)) {
             TANDEM_RARE("map: a drained box is called back");
@@ -59,9 +59,18 @@ private:
         if (box(id).serves()) take_down(id, BoxFault::restarted);
         if (box(id).state == BoxState::drained) set_state(id, BoxState::down).strikes = 0;
         draft_.edit().boxes[id].incarnation = incarnation;
+        std::erase(draft_.edit().later.interrupted_drains, id);
+    }
+
+    bool resumes_drain(BoxId id) {
+        const auto up = std::ranges::count(draft_.map().boxes, BoxState::up, &Box::state);
+        return std::erase(draft_.edit().later.interrupted_drains, id) != 0 &&
+               std::cmp_greater_equal(up, copies_per_shard);
     }
 
     void take_down(BoxId id, BoxFault fault, std::string_view evidence = {}) {
+        if (box(id).state == BoxState::draining && draft_.map().protocol >= protocol_of_true_answers)
+            draft_.edit().later.interrupted_drains.push_back(id);
         Box& edited = set_state(id, BoxState::down);
         edited.fault = fault;
         edited.strikes = static_cast<std::uint8_t>(std::min<int>(edited.strikes + 1, most_strikes));

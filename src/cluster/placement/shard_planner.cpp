@@ -194,8 +194,13 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     Members members = plan.members();
     const BoxId source = *plan.primary();
     const auto missing = std::ranges::find_if(target, [&](Member wanted) { return !has(members, wanted.box); });
+    const std::string zone = missing == target.end() ? "" : box(missing->box).zone;
+    const auto is_in_zone = [&](Member member) { return !zone.empty() && box(member.box).zone == zone; };
+    // A zone with one member more would stop the shard if it were lost during the copy.
+    const bool is_zone_full = std::cmp_greater_equal(std::ranges::count_if(members, is_in_zone), faulty_at_once);
     const auto leaving = std::ranges::min_element(members, {}, [&](Member member) {
-        return std::tuple(has(target, member.box), box(member.box).state != BoxState::draining, member.box == source);
+        return std::tuple(has(target, member.box), is_zone_full && !is_in_zone(member),
+                          box(member.box).state != BoxState::draining, member.box == source);
     });
     if (members.size() > target.size()) {
         members.erase(leaving);
