@@ -83,6 +83,9 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));
     } else if (!recovery.founding && !recovery.is_wanted()) {
         recovery.done({.kind = ChangeResult::Kind::unknown, .detail = no_longer_wanted});
+    } else if (!recovery.founding && seats_.site_etcd_is_away(now)) {
+        // A founding would fence every box and then fail, and only another recovery could lift the fence.
+        recovery.done(unknown("nothing was changed, because the etcd under [etcd] does not answer"));
     } else if (now >= recovery.began + recovery_limit) {
         recovery.done(unknown("recovery needs an answer from every box that is not named, and a map on one of them"));
     } else if (now >= recovery.began + search_time && !recovery.founding && seats_.has_quorum(now) &&

@@ -33,9 +33,14 @@ struct ModuleFile {
 struct HaveModule {
     std::string name;
 };
+// In place of HaveModule, since protocol 8.
+struct CannotKeepModule {
+    std::string name;
+    std::string why;
+};
 
-using Any =
-    std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule, TellHistory, HistoryNews>;
+using Any = std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule, TellHistory, HistoryNews,
+                         CannotKeepModule>;
 
 }  // namespace errand
 

@@ -50,6 +50,7 @@ void ModuleExchange::set_map(MapPtr map) {
 
 void ModuleExchange::upload(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
     store(std::move(bytes), origin, [this, done = std::move(done)](const UploadResult& result) {
+        if (result.kind == ChangeResult::Kind::unknown) return done(not_kept_by(self_, result.detail));
         if (!result.module) return done(result);
         next_ask_.erase(result.module->name);
         uploads_.push_back({result.module, done, steady_now() + upload_limit, {self_}});
@@ -83,11 +84,17 @@ void ModuleExchange::on_frame(BoxId from, const errand::WantModule& want) {
 }
 
 void ModuleExchange::on_frame(BoxId from, const errand::ModuleFile& file) {
-    next_ask_.erase(module_hash(file.bytes));
+    const std::string name = module_hash(file.bytes);
+    next_ask_.erase(name);
     store(std::make_shared<const std::string>(file.bytes), ModuleOrigin::cluster,
-          [this, from](const UploadResult& result) {
-              if (!result.module) return spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
-              links_.send(from, errand::HaveModule{result.module->name});
+          [this, from, name](const UploadResult& result) {
+              if (result.module) {
+                  links_.send(from, errand::HaveModule{name});
+              } else {
+                  spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
+                  if (map_ && map_->protocol >= protocol_of_true_answers)
+                      links_.send(from, errand::CannotKeepModule{name, result.detail});
+              }
               links_.flush();
           });
 }
@@ -99,12 +106,28 @@ void ModuleExchange::on_frame(BoxId from, const errand::HaveModule& have) {
     advance();
 }
 
+void ModuleExchange::on_frame(BoxId from, const errand::CannotKeepModule& failure) {
+    uploads_.remove_if([&](const Upload& upload) {
+        if (upload.module->name != failure.name) return false;
+        upload.done(not_kept_by(from, failure.why));
+        return true;
+    });
+}
+
+UploadResult ModuleExchange::not_kept_by(BoxId box, std::string_view why) const {
+    const std::string name = map_ && box < map_->boxes.size() ? map_->boxes[box].name : std::to_string(box);
+    return {.kind = ChangeResult::Kind::unknown,
+            .detail = fmt::format("box {} cannot keep the module, so mend it or stop it: {}", name, why)};
+}
+
 void ModuleExchange::store(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
     worker_.post([this, bytes = std::move(bytes), origin, done = std::move(done)] {
         UploadResult result;
         try {
             result.module = store_.add(*bytes, origin);
             on_arrival_();
+        } catch (const std::system_error& error) {  // The box is at fault, and not the module.
+            result = {.kind = ChangeResult::Kind::unknown, .detail = error.what()};
         } catch (const std::runtime_error& error) {
             result = {.kind = ChangeResult::Kind::refused, .detail = error.what()};
         }

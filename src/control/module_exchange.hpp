@@ -25,6 +25,7 @@ public:
     void on_frame(BoxId from, const errand::WantModule& want);
     void on_frame(BoxId from, const errand::ModuleFile& file);
     void on_frame(BoxId from, const errand::HaveModule& have);
+    void on_frame(BoxId from, const errand::CannotKeepModule& failure);
 
 private:
     struct Upload {
@@ -39,6 +40,7 @@ private:
     void store(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void send_from_worker(BoxId to, auto frame);
     // These two are for the worker.
+    [[nodiscard]] UploadResult not_kept_by(BoxId box, std::string_view why) const;
     void describe_or_fetch(const std::string& name);
     void fetch_unless_sound(const std::string& name);
     void watch();

@@ -48,6 +48,17 @@ MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, boo
     return std::make_shared<const Map>(std::move(map));
 }
 
+bool may_have_run(const BoxConfig& config, const MapJournal& journal, const FoundingMark& mark) {
+    if (mark.find() || journal.damaged() || !journal.found().empty() || config.boxes.size() > config.founders)
+        return true;
+    if (mark.can_be_left()) return false;
+    spdlog::error(
+        "this box cannot record that its cluster has run, so it joins only boxes that have data. To start a new "
+        "cluster, let it write to {} or to $XDG_STATE_HOME",
+        config.folder.string());
+    return true;
+}
+
 }  // namespace
 
 Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data, net::Listener& listener)
@@ -69,8 +80,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
              {.self = config.self,
               .incarnation = incarnation_,
               .first_map = *first_map_,
-              .had_map = found_mark_ || journal_.damaged() || !journal_.found().empty() ||
-                         config.boxes.size() > config.founders,
+              .had_map = may_have_run(config, journal_, mark_),
               .site_etcd = first_map_->site_etcd},
              listener, agent_,
              {.send =
@@ -90,6 +100,7 @@ void Control::Plane::start(std::function<void(MapPtr)> on_map) {
     post([this, on_map = std::move(on_map)] {
         on_map_ = on_map;
         errands_.start();
+        store_.start();
         if (journal_.damaged() || (!journal_.found().empty() && !agent_.on_map(journal_.found(), steady_now()))) {
             spdlog::warn("this box's copy of the map is damaged; it will take one from the other boxes");
         } else if (found_mark_ && journal_.found().empty()) {
@@ -355,7 +366,8 @@ ClusterView Control::Plane::view() {
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
                      .quorum = store_.seats().has_quorum(moment),
-                     .ran_apart = expulsions_.ran_apart()};
+                     .ran_apart = expulsions_.ran_apart(),
+                     .site_etcd_is_away = store_.seats().site_etcd_is_away(moment)};
     for (const BoxId box : box_ids(view.map->boxes.size())) view.heard.push_back(agent_.hears_of(box, moment));
     return view;
 }

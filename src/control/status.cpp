@@ -146,7 +146,7 @@ public:
                 {"deploying", text_or_null(map_.modules.deploying)},
                 {"restore", text_or_null(restore_.word)},
                 {"can_lose", can_lose()},
-                {"can_lose_zone", is_current() && health_.can_lose_zone},
+                {"can_lose_zone", can_lose_zone()},
                 {"longest_wait_ms", milliseconds(longest_wait_)},
                 {"replay_since_ms", replay_since_ms_},
                 {"failovers", map_.failovers},
@@ -214,10 +214,21 @@ private:
     [[nodiscard]] bool has_all_seats() const {
         return seats_filled_ >= seats_wanted_ && view_.roster.seats.size() <= etcd::most_seats;
     }
+    [[nodiscard]] std::size_t seat_quorum() const {
+        return static_cast<std::size_t>(std::ranges::count(view_.roster.seats, false, &etcd::Seat::learner)) / 2 + 1;
+    }
+    [[nodiscard]] bool can_lose_zone() const {
+        const auto leaves_a_quorum = [&](const Box& lost) {
+            const auto is_left = [&](const etcd::Seat& seat) {
+                return is_filled(seat) && map_.boxes[seat.box].zone != lost.zone;
+            };
+            return std::cmp_greater_equal(std::ranges::count_if(view_.roster.seats, is_left), seat_quorum());
+        };
+        return is_current() && health_.can_lose_zone &&
+               (map_.site_etcd || std::ranges::all_of(map_.boxes, leaves_a_quorum));
+    }
     [[nodiscard]] std::size_t can_lose() const {
-        const auto voters =
-            static_cast<std::size_t>(std::ranges::count(view_.roster.seats, false, &etcd::Seat::learner));
-        const std::size_t quorum = voters / 2 + 1;
+        const std::size_t quorum = seat_quorum();
         if (is_current() && map_.site_etcd) return health_.spare_boxes;
         if (!is_current() || seats_filled_ < quorum) return 0;
         return std::min<std::size_t>(health_.spare_boxes, seats_filled_ - quorum);
@@ -242,9 +253,9 @@ private:
         const char* trouble =
             view_.founded ? "etcd has no quorum, so no box can fail over or return" : "This box has no map yet";
         if (!view_.founded && view_.has_run_before) return "This box has no map. " + advice_for_lost_disks(view_.mark);
-        if (unheard_.empty() && map_.site_etcd) {
-            return "The etcd under [etcd] does not answer this box, so no box can join or leave. Check it, and its "
-                   "keys.";
+        if (view_.site_etcd_is_away || (unheard_.empty() && map_.site_etcd)) {
+            return "The etcd under [etcd] does not answer this box or refuses its writes, so no box can join or "
+                   "leave. Check it, its keys and its space quota.";
         }
         const auto is_unfit = [](const auto& box) { return !box.second.surroundings.seat_trouble.empty(); };
         if (unheard_.empty() && std::ranges::any_of(figures_, is_unfit)) return fmt::format("{}.", trouble);
@@ -278,6 +289,12 @@ private:
                             unanswered_.size(), longest_wait_ / std::chrono::seconds(1)));
         }
         if (view_.founded) lines.insert(lines.end(), mapped_.advice.begin(), mapped_.advice.end());
+        for (const BoxId box : box_ids(map_.boxes.size())) {
+            if (map_.boxes[box].state != BoxState::drained || figures_.contains(box)) continue;
+            lines.push_back(fmt::format(
+                "Box {0} is drained and does not answer. Start it, or retire it with `tandem box remove {0}`.",
+                map_.boxes[box].name));
+        }
         if (const std::uint64_t parked = total(&TypeCensus::parked); parked > 0) {
             lines.push_back(fmt::format("Parked processes: {}. See `tandem ps --parked` and `tandem resume`.", parked));
         }
@@ -351,6 +368,7 @@ private:
                               {"zone", text_or_null(box.zone)},
                               {"version", text_or_null(box.equipment.version)},
                               {"protocol", box.equipment.protocol},
+                              {"counts", box.counts()},
                               {"set_aside", box.is_set_aside()},
                               {"since_ms", milliseconds(box.since.time_since_epoch())},
                               {"reachable", is_heard(id)},

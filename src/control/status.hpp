@@ -52,6 +52,7 @@ struct ClusterView {
     etcd::Roster roster;
     bool quorum = false;
     std::map<BoxId, WallTime> ran_apart;  // As in Expulsions.
+    bool site_etcd_is_away = false;
 };
 
 // `figures` has those of the boxes that answered.

@@ -11,6 +11,7 @@
 
 #include "base/os/error.hpp"
 #include "base/os/fd.hpp"
+#include "base/os/file.hpp"
 #include "control/control.hpp"
 #include "host/heap.hpp"
 #include "host/host_log.hpp"
@@ -63,6 +64,8 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
     const sigset_t stop_signals = prepare_process(config);
     const HostLog log;
     net::Listener listener(config);
+    os::create_folder(data);
+    const os::File lock = os::lock_folder(data);  // Before the control plane, which clears etcd's files.
     Control control(config, data, listener);
     std::list<LaneThread> lanes;
     for (LaneId lane = 0; lane < config.lanes; ++lane) lanes.emplace_back(config, lane, data, listener, control);

@@ -189,5 +189,14 @@ TEST(SilentMajority, StatusStillComesFromTheBoxesThatAreLeft) {
     EXPECT_EQ(status.json().at("answered_by"), "b3") << status;
 }
 
+TEST(DrainedBox, IsAwaitedByTheStatusAndMakesNoMajority) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 4});
+    ASSERT_TRUE(eventually([&] { return cluster.tandem({"box", "drain", "b3"}).status == 0; }));
+    cluster.kill(3);
+    cluster.wait_healthy();
+    EXPECT_EQ(cluster.tandem({"status", "--wait", "--timeout", "1"}).status, 1);
+    EXPECT_THAT(cluster.tandem({"recover", "b1", "b2"}), fails_with("2 of the 3 boxes: a majority"));
+}
+
 }  // namespace
 }  // namespace tandem::support

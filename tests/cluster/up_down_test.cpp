@@ -145,5 +145,12 @@ TEST_F(Up, InitWritesAFolderThatHostsRunFromAnywhere) {
         prints("saved"));
 }
 
+TEST_F(Up, ADetachedClusterOutlastsOutputThatNobodyReads) {
+    std::vector<std::string> words = up({"--detach", "--boxes", "3"});
+    words.insert(words.begin(), {"/bin/sh", "-c", R"("$@" | true)", "sh"});
+    Program(words).finish();
+    EXPECT_THAT(run_tandem({"down", "--dir", folder.path()}), prints("Stopped"));
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -1,5 +1,8 @@
 // A cluster that keeps its map in an etcd which the test runs, as an operator would.
+#include <atomic>
+
 #include "base/os/file.hpp"
+#include "io/etcd/site_etcd.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -47,14 +50,14 @@ protected:
     [[nodiscard]] std::string url(int offset, std::string_view scheme = "https") const {
         return fmt::format("{}://127.0.0.1:{}", scheme, ports.first() + boxes * ports_per_box + offset);
     }
-    void start_etcd() {
+    void start_etcd(const std::string& quota = "0") {
         const auto file = [&](const std::string& flag, const char* name) { return flag + (scratch / name).string(); };
         etcd.emplace(std::vector<std::string>{
             "/usr/bin/env", "etcd", file("--data-dir=", "etcd"), "--election-timeout=100", "--heartbeat-interval=10",
             "--listen-client-urls=" + url(0), "--advertise-client-urls=" + url(0),
             "--listen-peer-urls=" + url(1, "http"), "--initial-advertise-peer-urls=" + url(1, "http"),
-            "--initial-cluster=default=" + url(1, "http"), "--client-cert-auth", file("--trusted-ca-file=", "ca"),
-            file("--cert-file=", "certificate"), file("--key-file=", "key")});
+            "--initial-cluster=default=" + url(1, "http"), "--client-cert-auth", "--quota-backend-bytes=" + quota,
+            file("--trusted-ca-file=", "ca"), file("--cert-file=", "certificate"), file("--key-file=", "key")});
     }
     void add_one() {
         const std::string key = std::to_string(++total);
@@ -124,6 +127,34 @@ TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {
     ASSERT_THAT(run_tandem({"recover", "b0", "b1", "b2", "--yes", "--cluster", cluster->folder().cluster_file()}),
                 prints());
     EXPECT_TRUE(eventually([&] { return status().at("boxes").at(0).at("state") == "removed"; }));
+}
+
+TEST_F(OperatorsEtcd, CountsAsAwayWhileItIsFullAndARecoveryThenChangesNothing) {
+    etcd.reset();
+    start_etcd("1");
+    const auto advice_has = [&](std::string_view words) {
+        return eventually([&] { return serialize(status().at("advice")).find(words) != std::string::npos; });
+    };
+    ASSERT_TRUE(advice_has("refuses its writes"));
+    // A mere restart of etcd would be over by now.
+    EXPECT_EQ(run_tandem({"status", "--wait", "--timeout", "3", "--cluster", cluster->folder().cluster_file()}).status,
+              1);
+
+    cluster->kill(4);
+    EXPECT_TRUE(eventually([&] {
+        rest::Connection connection(cluster->cluster_file(), cluster->endpoint(0), patience);
+        return connection.call({"POST", "/v1/recover", R"({"gone":["b4"]})"}, patience)
+                   .body.find("nothing was changed") != std::string::npos;
+    }));
+}
+
+// The host that would take the readings is still being built then.
+TEST_F(OperatorsEtcd, IsNotReadBeforeTheStart) {
+    std::atomic<int> readings = 0;
+    etcd::SiteEtcd early(cluster->config(0), {.on_reading = [](etcd::StoreReading /*reading*/) { ADD_FAILURE(); }});
+    etcd::SiteEtcd started(cluster->config(0), {.on_reading = [&](etcd::StoreReading /*reading*/) { ++readings; }});
+    started.start();
+    EXPECT_TRUE(eventually([&] { return readings >= 2; }));
 }
 
 }  // namespace

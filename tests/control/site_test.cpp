@@ -1,10 +1,14 @@
 // The settings that fit a cluster to its site, through the commands that an operator uses.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <fstream>
 #include <tandem/client.hpp>
 
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
+#include "module/module_file.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -180,6 +184,58 @@ TEST_F(Site, ABoxWhoseEtcdIsTooOldIsNamedInTheStatus) {
         try {
             return serialize(client.get("/v1/status").at("advice"))
                        .find("b3 cannot run etcd: its etcd is version 3.4.9, and a seat needs") != std::string::npos;
+        } catch (const rest::Unreachable&) {
+            return false;
+        }
+    }));
+}
+
+TEST_F(Site, FoundersStartNoClusterWhileOneCannotRecordThatItHasRun) {
+    ASSERT_THAT(init({}), prints());
+    LocalCluster cluster(options());
+    cluster.start(1);
+    cluster.start(2);
+    BoxConfig first = cluster.config(0);
+    first.module = TALLY_MODULE;
+    cluster.folder().save_config(first);
+    // Even root can write to neither folder.
+    const os::File config(cluster.folder().config("b0"), O_RDONLY);
+    const Program host({"/usr/bin/env", "XDG_STATE_HOME=/proc/self", tandem_program(), "host", "--config",
+                        fmt::format("/proc/{}/fd/{}", ::getpid(), config.fd()), "--data", cluster.data(0)});
+    EXPECT_TRUE(eventually([&] {
+        return run_tandem({"status", "--cluster", cluster.folder().cluster_file()}).out.find("never starts empty") !=
+               std::string::npos;
+    }));
+}
+
+TEST_F(Site, ABoxMindsItsFolders) {
+    ASSERT_THAT(init({"--shards", "3"}), prints());
+    const TempFolder temporary;
+    LocalCluster::Options with_own_temporary = options();
+    with_own_temporary.prefix = [&](BoxId /*box*/) {
+        return std::vector<std::string>{"env", "TMPDIR=" + temporary.path().string()};
+    };
+    LocalCluster cluster(with_own_temporary);
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_THROW(os::lock_folder(cluster.data(0)), std::system_error) << "a second host must touch nothing there";
+
+    for (const auto& entry : std::vector(std::filesystem::directory_iterator(temporary.path()), {})) {
+        std::error_code host_was_quicker;
+        std::filesystem::remove_all(entry, host_was_quicker);
+    }
+    ASSERT_TRUE(eventually([&] {
+        return std::distance(std::filesystem::directory_iterator(temporary.path()), {}) >= 3;
+    })) << "etcd's sockets must be made again";
+    cluster.wait_healthy();
+
+    const std::string module = os::read_file(DOUBLING_MODULE);
+    std::filesystem::create_directories(cluster.data(2) / "modules" / (module_hash(module) + ".so.new") / "in the way");
+    EXPECT_TRUE(eventually([&] {
+        try {
+            rest::Connection connection(cluster.cluster_file(), cluster.endpoint(0), patience);
+            return connection.call({"POST", "/v1/deploy", module}, patience).body.find("box b2 cannot keep") !=
+                   std::string::npos;
         } catch (const rest::Unreachable&) {
             return false;
         }

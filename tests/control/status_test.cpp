@@ -177,5 +177,41 @@ TEST_F(StatusTest, TheTimelineShowsAFailoverAndHowLongItsRepairTook) {
     EXPECT_EQ(events[1].at("took_ms"), 2000);
 }
 
+TEST_F(StatusTest, AZoneWithMostOfTheSeatsCannotBeLost) {
+    for (BoxId box = 5; box < 7; ++box) {
+        map->boxes.push_back(map->boxes.front());
+        figures[box] = {.incarnation = 1, .map_version = 1};
+    }
+    const auto can_lose_one_of = [&](std::string_view zones) {
+        for (std::size_t box = 0; box < zones.size(); ++box) map->boxes[box].zone = zones.substr(box, 1);
+        return status().at("can_lose_zone") == true;
+    };
+    EXPECT_TRUE(can_lose_one_of("abcabab"));
+    EXPECT_FALSE(can_lose_one_of("abcaabb"));
+}
+
+TEST_F(StatusTest, ADrainedBoxThatIsSilentIsNamedAndDoesNotCount) {
+    map->boxes[4].state = BoxState::drained;
+    map->boxes[4].enlisted = false;
+    figures.erase(4);
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("b4 is drained and does not answer"));
+    EXPECT_EQ(status().at_pointer("/boxes/4/counts"), false);
+}
+
+TEST_F(StatusTest, AnOperatorsEtcdThatIsAwayIsNamedEvenIfBoxesAreMissing) {
+    map->site_etcd = view.site_etcd_is_away = true;
+    view.quorum = false;
+    view.heard[4] = false;
+    figures.erase(4);
+    EXPECT_THAT(serialize(status().at("advice").at(0)), HasSubstr("under [etcd]"));
+}
+
+using KnownBugStatus = StatusTest;
+
+TEST_F(KnownBugStatus, IsNotHealthyInTheMomentAfterADeath) {
+    figures.erase(0);
+    EXPECT_EQ(status().at("healthy"), false);
+}
+
 }  // namespace
 }  // namespace tandem

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -23,6 +24,15 @@ void write_mark(const std::filesystem::path& file) {
     os::sync_folder(file.parent_path());
 }
 
+// By trying, since permissions do not tell of every file system.
+bool can_write_beside(const std::filesystem::path& file) {
+    std::error_code ignored;
+    std::filesystem::create_directories(file.parent_path(), ignored);
+    std::string trial = file.parent_path() / ".trial-XXXXXX";
+    const os::Fd made(::mkostemp(trial.data(), O_CLOEXEC));
+    return made && ::unlink(trial.c_str()) == 0;
+}
+
 }  // namespace
 
 FoundingMark::FoundingMark(const BoxConfig& config) {
@@ -40,6 +50,10 @@ std::optional<std::filesystem::path> FoundingMark::find() const {
     std::error_code unreadable;
     const auto found = std::ranges::find_if(places_, [&](const auto& place) { return exists(place, unreadable); });
     return found == places_.end() ? std::nullopt : std::optional(*found);
+}
+
+bool FoundingMark::can_be_left() const {
+    return places_.empty() || std::ranges::any_of(places_, can_write_beside);
 }
 
 void FoundingMark::leave() const {

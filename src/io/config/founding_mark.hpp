@@ -17,6 +17,8 @@ public:
     explicit FoundingMark(const BoxConfig& config);
 
     [[nodiscard]] std::optional<std::filesystem::path> find() const;
+    // If not, its absence shows nothing.
+    [[nodiscard]] bool can_be_left() const;
     // The mark is durable once this returns. Throws std::system_error if no place can be written.
     void leave() const;
 

@@ -104,6 +104,14 @@ Blob map_after(const Swapped& swapped, const Blob& offered) {
     return swapped.stored.empty() ? nullptr : std::make_shared<const std::string>(swapped.stored);
 }
 
+// etcd judges both branches of a transaction before it runs either.
+Request trial_write_request(std::string_view key_prefix) {
+    const std::string key = version_key(key_prefix);
+    const json::object never{
+        {"key", to_base64(key)}, {"target", "CREATE"}, {"result", "LESS"}, {"create_revision", "0"}};
+    return request("/v3/kv/txn", {{"compare", json::array(1, never)}, {"success", json::array(1, put(key, "0"))}});
+}
+
 Request version_request(std::string_view key_prefix) {
     return request("/v3/kv/range", {{"key", to_base64(version_key(key_prefix))}});
 }

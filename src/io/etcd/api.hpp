@@ -33,6 +33,9 @@ Swapped read_swap(const boost::json::value& reply);
 // What the store holds after that answer to a swap of `offered`. Null if it is empty.
 Blob map_after(const Swapped& swapped, const Blob& offered);
 
+// Changes nothing, but is refused whenever a swap would be, for want of space or permission.
+Request trial_write_request(std::string_view key_prefix);
+
 Request version_request(std::string_view key_prefix);
 std::optional<std::uint64_t> read_version(const boost::json::value& reply);
 

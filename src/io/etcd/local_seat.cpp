@@ -37,8 +37,8 @@ std::string last_line_of(const std::filesystem::path& log) {
 
 }  // namespace
 
-LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, const SeatSockets& sockets,
-                     Tunnel& tunnel, Callbacks callbacks)
+LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, SeatSockets& sockets, Tunnel& tunnel,
+                     Callbacks callbacks)
     : config_(config),
       folder_(data / "etcd"),
       log_(data / "etcd.log"),
@@ -97,12 +97,27 @@ void LocalSeat::lead_to(const std::vector<Seat>& seats) {
     }
 }
 
+// A job that cleans the temporary folder leaves open connections working, but no new one can be made.
+bool LocalSeat::has_lost_sockets() const {
+    const auto lacks = [&](std::string_view name) {
+        std::error_code unreadable;
+        return !std::filesystem::exists(sockets_.folder() / name, unreadable);
+    };
+    const bool listens = status_.state == SeatState::serving;
+    return lacks(".") || (listens && (lacks(client_socket) || lacks(peer_socket(config_.self)))) ||
+           std::ranges::any_of(reachable_, [&](BoxId box) { return box != config_.self && lacks(peer_socket(box)); });
+}
+
 void LocalSeat::launch(const SeatStart& start) {
     std::filesystem::remove_all(folder_);
     const std::filesystem::path data = folder_.parent_path();
     if (const std::uintmax_t free = std::filesystem::space(data).available / 1'000'000; free < megabytes_needed) {
         throw std::runtime_error(
             fmt::format("the disk of {} has {} MB free, and etcd needs {}", data.string(), free, megabytes_needed));
+    }
+    if (has_lost_sockets()) {
+        sockets_.renew();
+        reachable_.clear();
     }
     // A killed etcd leaves its sockets, and the next would refuse to listen.
     std::filesystem::remove(sockets_.folder() / client_socket);
@@ -148,6 +163,7 @@ void LocalSeat::watch() {
         return give_up(fmt::format("etcd ended with {}; see {}, which ends: {}", os::describe_exit(*exit),
                                    log_.string(), last_line_of(log_)));
     }
+    if (has_lost_sockets()) return give_up(fmt::format("its sockets in {} were deleted", sockets_.folder().string()));
     ask(status_request(), [this](const Reply& reply) { on_watched(reply); });
 }
 

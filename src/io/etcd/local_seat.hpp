@@ -20,7 +20,7 @@ public:
         std::function<void(std::optional<std::vector<ListedMember>>)> on_members;
     };
 
-    LocalSeat(const BoxConfig& config, const std::filesystem::path& data, const SeatSockets& sockets, Tunnel& tunnel,
+    LocalSeat(const BoxConfig& config, const std::filesystem::path& data, SeatSockets& sockets, Tunnel& tunnel,
               Callbacks callbacks);
     LocalSeat(const LocalSeat&) = delete;
     LocalSeat& operator=(const LocalSeat&) = delete;
@@ -37,6 +37,7 @@ public:
 private:
     void launch(const SeatStart& start);
     void lead_to(const std::vector<Seat>& seats);
+    [[nodiscard]] bool has_lost_sockets() const;
     void end();
     void give_up(const std::string& why);
     void watch();
@@ -51,7 +52,7 @@ private:
     const BoxConfig& config_;
     std::filesystem::path folder_;
     std::filesystem::path log_;
-    const SeatSockets& sockets_;
+    SeatSockets& sockets_;
     Tunnel& tunnel_;
     std::set<BoxId> reachable_;
     Callbacks callbacks_;

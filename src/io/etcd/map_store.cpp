@@ -16,6 +16,10 @@ MapStore::MapStore(const BoxConfig& config, const std::filesystem::path& data, S
     if (!config.etcd.urls.empty()) site_etcd_.emplace(config, site_callbacks());
 }
 
+void MapStore::start() {
+    if (site_etcd_) site_etcd_->start();
+}
+
 void MapStore::stop() {
     if (site_etcd_) site_etcd_->stop();
     swapper_.stop();

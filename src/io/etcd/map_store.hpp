@@ -22,6 +22,8 @@ public:
     MapStore(const MapStore&) = delete;
     MapStore& operator=(const MapStore&) = delete;
     ~MapStore() override { stop(); }
+    // Nothing is posted before this.
+    void start();
     void stop();
 
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);

@@ -52,6 +52,14 @@ SeatSockets::~SeatSockets() {
     fs::remove_all(folder(), ignored);
 }
 
+void SeatSockets::renew() {
+    const os::File fresh = os::lock_folder(make_folder());
+    // Under the same number, which other threads may be using.
+    os::checked(::dup3(fresh.fd(), lock_.fd(), O_CLOEXEC), "cannot use {}", fresh.path().string());
+    std::error_code ignored;
+    fs::remove_all(std::exchange(folder_, fresh.path()), ignored);
+}
+
 os::Fd SeatSockets::listen(std::string_view name) const {
     os::Fd socket = open_socket(::bind, lock_, name);
     os::checked(socket ? ::listen(socket.get(), SOMAXCONN) : -1, "cannot make a socket in {}", folder().string());

@@ -9,7 +9,7 @@
 
 namespace tandem::etcd {
 
-// For any thread. Sockets are non-blocking.
+// `connect` is for any thread, and the rest for the seat's. Sockets are non-blocking.
 class SeatSockets {
 public:
     // Also removes the folders that killed hosts have left. Throws std::system_error.
@@ -18,7 +18,9 @@ public:
     SeatSockets& operator=(const SeatSockets&) = delete;
     ~SeatSockets();
 
-    [[nodiscard]] const std::filesystem::path& folder() const { return lock_.path(); }
+    [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+    // Moves to a new, empty folder. Throws std::system_error.
+    void renew();
     // Throws std::system_error.
     [[nodiscard]] os::Fd listen(std::string_view name) const;
     // Empty if nothing listens there.
@@ -26,6 +28,7 @@ public:
 
 private:
     os::File lock_;  // Also keeps systemd-tmpfiles away.
+    std::filesystem::path folder_ = lock_.path();
 };
 
 }  // namespace tandem::etcd

@@ -42,6 +42,9 @@ public:
     [[nodiscard]] MapAge map_age() const { return age_of(newest()); }
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
+    [[nodiscard]] bool site_etcd_is_away(Instant now) const {
+        return config_.site_etcd && now >= reading_stands_until_;
+    }
     [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
     // Whether this box's seat leads, or another box could take it over. Either is worth a wait before a stop.

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration call_limit = 1s;
 constexpr Duration reading_gap = 500ms;
+constexpr Duration trial_gap = 4s;
 constexpr Duration gap_after_failure = 50ms;
 
 asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
@@ -37,6 +38,9 @@ SiteEtcd::SiteEtcd(const BoxConfig& config, Callbacks callbacks)
       client_(loop_.context(), [this](BoxId endpoint) { return dial(endpoint); }) {
     std::ranges::transform(config.etcd.urls, std::back_inserter(endpoints_), parse_etcd_url);
     current_ = static_cast<BoxId>(config.self % endpoints_.size());
+}
+
+void SiteEtcd::start() {
     loop_.post([this] {
         for (BoxId endpoint = 0; const EtcdUrl& url : endpoints_) addresses_.set(endpoint++, {.address = url.host});
         take_reading();
@@ -82,7 +86,16 @@ void SiteEtcd::call(const Request& request, std::function<void(const Reply&)> do
     });
 }
 
+// An etcd at its quota answers reads, but is of no more use than one that is away. So the readings wait for this.
+void SiteEtcd::try_writing() {
+    call(trial_write_request(key_prefix_), [this](const Reply& reply) {
+        if (reply) next_trial_ = steady_now() + trial_gap;
+        run_after(timer_, reply ? Duration{} : gap_after_failure, [this] { take_reading(); });
+    });
+}
+
 void SiteEtcd::take_reading() {
+    if (steady_now() >= next_trial_) return try_writing();
     call(version_request(key_prefix_), [this, own = own_version_.load()](const Reply& reply) {
         if (reply) {
             last_read_ = read_version(*reply);

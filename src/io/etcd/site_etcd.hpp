@@ -26,6 +26,8 @@ public:
     SiteEtcd(const SiteEtcd&) = delete;
     SiteEtcd& operator=(const SiteEtcd&) = delete;
     ~SiteEtcd() { stop(); }
+    // No callback comes before this.
+    void start();
     void stop() { loop_.stop(); }
 
     // Of this box's newest map, for later readings to be compared with.
@@ -37,6 +39,7 @@ public:
 private:
     Client::Dialled dial(BoxId endpoint);
     void call(const Request& request, std::function<void(const Reply&)> done);
+    void try_writing();
     void take_reading();
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
@@ -48,6 +51,7 @@ private:
     Client client_;
     boost::asio::steady_timer timer_{loop_.context()};
     BoxId current_ = 0;
+    Instant next_trial_;
     std::optional<std::uint64_t> last_read_;
     std::atomic<std::uint64_t> own_version_ = 0;
 };

@@ -12,6 +12,7 @@
 
 #include "base/os/child.hpp"
 #include "base/os/error.hpp"
+#include "base/os/standard_output.hpp"
 #include "client/rest/client.hpp"
 #include "control/map_journal.hpp"
 #include "io/config/founding_mark.hpp"
@@ -107,8 +108,9 @@ std::optional<bool> revive(const ClusterFolder& folder, pid_t supervisor) {
     return false;
 }
 
-// Returns in the child, with a pipe on which it reports its start. The parent ends with that as its exit status.
-os::Fd fork_and_wait_for_start() {
+// Returns in the child, with a pipe on which it says whether it is healthy. The parent prints that and ends, so
+// output that cannot be written does not take the cluster down.
+os::Fd fork_and_wait_for_start(const ClusterFolder& folder, const UpOptions& options) {
     // A caller that waits for an inherited pipe to close must not be kept waiting by the daemon.
     ::close_range(STDERR_FILENO + 1, ~0U, 0);
     std::array<int, 2> ends{};
@@ -118,19 +120,24 @@ os::Fd fork_and_wait_for_start() {
     const pid_t child = os::checked(::fork(), "cannot fork");
     if (child == 0) return writer;
     writer.reset();
-    char status = EXIT_FAILURE;
-    if (::read(reader.get(), &status, 1) != 1) ::waitpid(child, nullptr, 0);
+    bool healthy = false;
+    if (::read(reader.get(), &healthy, 1) != 1) {
+        ::waitpid(child, nullptr, 0);
+        ::_exit(EXIT_FAILURE);
+    }
+    const int status = report_start(folder, options, healthy);
+    os::flush_standard_output();
     ::_exit(status);
 }
 
-void leave_terminal(const ClusterFolder& folder, os::Fd parent, char status) {
+void leave_terminal(const ClusterFolder& folder, os::Fd parent, bool healthy) {
     ::setsid();
     const os::File nothing("/dev/null", O_RDONLY);
     const os::File log(folder.path() / "up.log", O_WRONLY | O_CREAT | O_APPEND);
     ::dup2(nothing.fd(), STDIN_FILENO);
     ::dup2(log.fd(), STDOUT_FILENO);
     ::dup2(log.fd(), STDERR_FILENO);
-    os::checked(::write(parent.get(), &status, 1), "cannot report the start");
+    os::checked(::write(parent.get(), &healthy, 1), "cannot report the start");
 }
 
 }  // namespace
@@ -206,12 +213,15 @@ int up(const ClusterFolder& folder, const UpOptions& options) {
         if (!options.json)
             say("Resuming the cluster in {}, with the boxes, ports and code that it had.", folder.path().string());
     }
-    os::Fd parent = options.detach ? fork_and_wait_for_start() : os::Fd();
+    os::Fd parent = options.detach ? fork_and_wait_for_start(folder, options) : os::Fd();
     Supervisor supervisor(folder, options.spec);
     const Supervisor::Start start = supervisor.start();
     if (start == Supervisor::Start::interrupted) return EXIT_FAILURE;
-    const int status = report_start(folder, options, start == Supervisor::Start::healthy);
-    if (parent) leave_terminal(folder, std::move(parent), static_cast<char>(status));
+    if (const bool healthy = start == Supervisor::Start::healthy; parent) {
+        leave_terminal(folder, std::move(parent), healthy);
+    } else {
+        report_start(folder, options, healthy);
+    }
     supervisor.run();
     return EXIT_SUCCESS;
 }

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <iostream>
-#include <set>
 
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/boxes.hpp"
@@ -27,8 +26,13 @@ void require_silence(const ClusterFile& cluster, const std::vector<BoxAddress>& 
 
 // A minority that is cut off stops by itself. A majority cannot tell this from the death of the others.
 void warn_of_majority(const json::value& status, const std::vector<std::string>& gone) {
-    const std::size_t members = members_of(status).size();
-    const std::size_t named = std::set(gone.begin(), gone.end()).size();
+    std::size_t members = 0;
+    std::size_t named = 0;
+    for (const json::value& box : list_at(status, "boxes")) {
+        if (text_at(box, "state") == "removed" || field(box, "counts") == false) continue;
+        ++members;
+        named += std::ranges::count(gone, text_at(box, "name")) > 0 ? 1 : 0;
+    }
     if (2 * named <= members) return;
     fmt::print(
         stderr,

@@ -17,6 +17,14 @@ bool is_healthy(const json::value& status) {
     return field(status, "healthy") == true;
 }
 
+// SIGTERM drains a box, so the cluster is healthy without it. Whoever restarts the boxes in turn must still wait for
+// it.
+bool misses_a_drained_box(const json::value& status) {
+    return std::ranges::any_of(list_at(status, "boxes"), [](const json::value& box) {
+        return text_at(box, "state") == "drained" && field(box, "figures").is_null();
+    });
+}
+
 std::string shards_in_words(const json::value& shards) {
     std::string words = fmt::format("{} of {} have three complete copies", grouped(count_at(shards, "safe")),
                                     grouped(count_at(shards, "total")));
@@ -121,11 +129,14 @@ std::string verdict_of(const json::value& status) {
 
 bool status(Session& session, bool wait) {
     const Instant deadline = steady_now() + (wait ? session.timeout() : Duration{});
+    const auto is_good = [&](const json::value& status) {
+        return is_healthy(status) && !(wait && misses_a_drained_box(status));
+    };
     std::optional<rest::Response> response;
     for (;; std::this_thread::sleep_for(100ms)) {
         try {
             response = session.ask_status();
-            if (is_healthy(response->json()) || steady_now() >= deadline) break;
+            if (is_good(response->json()) || steady_now() >= deadline) break;
         } catch (const rest::Unreachable&) {
             if (steady_now() >= deadline) throw;
         }
@@ -133,7 +144,7 @@ bool status(Session& session, bool wait) {
     const json::value status = response->json();
     if (session.wants_json()) {
         say_json(response->body);
-        return is_healthy(status);
+        return is_good(status);
     }
     print_boxes(status);
     say_line("");
@@ -142,7 +153,7 @@ bool status(Session& session, bool wait) {
     if (is_healthy(status) && count_at(status, "parked") > 0) print_parked(session);
     say_line("");
     print_verdict(status);
-    return is_healthy(status);
+    return is_good(status);
 }
 
 }  // namespace tandem::cli

@@ -1,0 +1,12 @@
+# Open: etcd can lose its quorum to a restart, or be founded from an old map
+
+**Found by** the models that wrote that code, which noted it as a limit. With two of five boxes silent, a third's restart ends failovers. And old
+disks can found etcd without a box that was drained in their time and has the latest map.
+
+**Cause.** Seats never restart from their disks, and a founding must choose between waiting for absent boxes and trusting those present. See
+[etcd-over-the-links.md](../etcd-over-the-links.md) and [refounding-etcd.md](../refounding-etcd.md).
+
+**Fix.** None was tried. Each takes three faults or more.
+
+**Test.** `KnownBugSeats.ARestartBesideTwoSilentBoxesKeepsTheQuorum` and `OldDisksFoundNoEtcdWithoutABoxThatWasDrainedThen`, which are expected to
+fail.

@@ -1,0 +1,51 @@
+// Promises that etcd's seats do not keep yet. The README's known issues describe each.
+#include <gmock/gmock.h>
+
+#include "etcd/seat_world.hpp"
+
+namespace tandem::etcd {
+namespace {
+
+class KnownBugSeats : public testing::Test {
+protected:
+    KnownBugSeats() { world.run_for(3s); }
+
+    SeatWorld world{5};
+};
+
+TEST_F(KnownBugSeats, AMajorityThatIsWronglyNamedAsGoneStops) {
+    world.cut_off = {0, 1, 2};
+    world.run_for(4s);
+    world.recover(3, {0, 1, 2});
+    world.run_for(4s);
+    const std::uint64_t named = world.disk(0)->version;
+    const std::uint64_t recovered = world.disk(3)->version;
+    world.run_for(4s);
+    EXPECT_TRUE(world.disk(0)->version == named || world.disk(3)->version == recovered)
+        << "both sides change their maps";
+}
+
+TEST_F(KnownBugSeats, ARestartBesideTwoSilentBoxesKeepsTheQuorum) {
+    world.kill(3);
+    world.kill(4);
+    world.run_for(5s);
+    world.kill(2);
+    world.start(2);
+    world.run_for(20s);
+    EXPECT_THAT(world.voters(), testing::Contains(2));
+}
+
+TEST_F(KnownBugSeats, OldDisksFoundNoEtcdWithoutABoxThatWasDrainedThen) {
+    Map old = *world.disk(0);
+    old.boxes[4].state = BoxState::drained;
+    old.boxes[4].enlisted = false;
+    world.run_for(3s);
+    world.kill(4);
+    for (const BoxId box : box_ids(4)) world.replace_disk(box, std::make_shared<const Map>(old));
+    for (const BoxId box : box_ids(4)) world.start(box);
+    world.run_for(10s);
+    EXPECT_EQ(world.latest_founding(), 1) << "only the absent box has the latest map";
+}
+
+}  // namespace
+}  // namespace tandem::etcd
