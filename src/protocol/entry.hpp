@@ -134,8 +134,14 @@ struct Outage {
     bool lasts = false;
 };
 
+// An operator has accepted a loss in this shard's latest child before that was whole. From `protocol_of_true_answers`
+// on.
+struct Reseed {
+    ShardId child = 0;
+};
+
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split, UseProtocol, NewSplits, Outage>;
+                         Divergence, Split, UseProtocol, NewSplits, Outage, Reseed>;
 
 }  // namespace event
 

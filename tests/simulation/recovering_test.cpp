@@ -76,7 +76,7 @@ TEST(Recovering, AShardThatStartsEmptyAsItSplitsStillSeedsItsChild) {
     EXPECT_TRUE(disaster.starts(name));
 }
 
-TEST(KnownBugRecovering, KeepsTheHalfThatASoundParentStillHolds) {
+TEST(Recovering, KeepsTheHalfThatASoundParentStillHolds) {
     Disaster disaster(15);
     Cluster& cluster = disaster.cluster;
     constexpr int cells = 20;
@@ -87,6 +87,20 @@ TEST(KnownBugRecovering, KeepsTheHalfThatASoundParentStillHolds) {
     gone.resize(copies_per_shard);
     disaster.destroy(gone);
     for (int cell = 0; cell < cells; ++cell) EXPECT_TRUE(disaster.runs(fmt::format("cell/kept{}", cell))) << cell;
+}
+
+TEST(Recovering, AChildServesWheneverInItsSplitItIsDestroyed) {
+    for (Duration delay{}; delay < 100ms; delay += 10ms) {
+        Disaster disaster(15);
+        Cluster& cluster = disaster.cluster;
+        disaster.begin_split(2);
+        cluster.run_for(delay);
+        disaster.destroy(Members(cluster.map().shards[1].members()));
+        std::string name = "cell/new";
+        while (cluster.shard_of(name) != 1) name += 'w';
+        EXPECT_TRUE(disaster.starts(name)) << delay.count();
+        EXPECT_TRUE(cluster.run_until([&] { return cluster.map().shards[1].birth == Birth::whole; })) << delay.count();
+    }
 }
 
 }  // namespace

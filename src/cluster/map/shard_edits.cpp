@@ -47,7 +47,8 @@ void fork_history(Map& map, ShardId shard) {
     ShardPlan& plan = map.shards[shard];
     plan.forked = plan.epoch = next(plan.epoch);
     plan.may_lose = false;
-    if (shard >= map.first_shard_count() && shard < map.shard_count()) plan.birth = Birth::orphaned;
+    const bool is_reseeded = plan.birth == Birth::awaited && map.protocol >= protocol_of_true_answers;
+    if (shard >= map.first_shard_count() && shard < map.shard_count() && !is_reseeded) plan.birth = Birth::orphaned;
     std::erase(map.lost, shard);
     if (map.protocol < protocol_of_true_answers || shard >= map.shard_count()) return;
     std::erase_if(map.later.set_back, [&](const SetBack& earlier) { return earlier.shard == shard; });

@@ -170,6 +170,21 @@ void Primary::follow_splits() {
     lane_.announce({replica_.shard(), term(), true});  // To those whose map came sooner, and who were turned away.
 }
 
+// The child may have lost parts of its seed that it had confirmed. Beginning the service anew sends all of it again.
+void Primary::reseed_child() {
+    const Service* serving = service();
+    if (serving == nullptr || protocol_ < protocol_of_true_answers) return;
+    const ShardId child = serving->ownership.edition;
+    if (child <= replica_.shard() || child >= lane_.map->shard_count()) return;
+    const ShardPlan& plan = lane_.plan_of(child);
+    if (plan.birth != Birth::awaited || plan.forked == Epoch{}) return;
+    if (const std::pair loss(child, plan.forked); std::exchange(reseeded_, loss) == loss) return;
+    seal();
+    log(event::Reseed{child});
+    lead_generation_ = 0;
+    close_entry();
+}
+
 void Primary::add_to(Petition& petition) const {
     petition.is_whole =
         service_ && service_->ownership.is_whole() && service_->inherited_by <= replica_.log().committed();
@@ -192,7 +207,7 @@ void Primary::take(Service& service, const peer::Message& message) {
     // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    if (gap || full() || lane_.map->is_set_back(replica_.shard()) ||
+    if (gap || full() || (lane_.map->is_set_back(replica_.shard()) && !service.ownership.awaits_seed) ||
         (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
@@ -355,6 +370,7 @@ void Primary::sweep() {
     judge_differences();
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
+    reseed_child();
     Service* serving = service();
     if (serving == nullptr) return;
     log_outages();

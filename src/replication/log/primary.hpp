@@ -81,6 +81,7 @@ private:
     void seal();
     void follow_protocol();
     void log_outages();
+    void reseed_child();
     void follow_splits();
     void own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership);
     void log_confirmed(Service& service);
@@ -114,6 +115,7 @@ private:
     bool in_outage_ = false;                      // As the log has it.
     Protocol protocol_ = first_rolling_protocol;  // The log has at least that.
     std::optional<SplitWish> wish_;
+    std::pair<ShardId, Epoch> reseeded_{};
     std::optional<Step> park_logged_;
     LogIndex divergence_logged_at_{};
 };

@@ -68,6 +68,8 @@ public:
 
     void operator()(const event::Split& split) { on_split(turn_, split); }
 
+    void operator()(const event::Reseed& reseed) { on_reseed(turn_, reseed); }
+
     void operator()(const event::NewSplits& news) { on_new_splits(turn_, news); }
 
     void operator()(const event::Park& /*park*/) {}

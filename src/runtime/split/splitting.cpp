@@ -93,6 +93,13 @@ void on_new_splits(Turn& turn, const event::NewSplits& news) {
     on_split(turn, {std::move(splits)});
 }
 
+// If the child had confirmed its seed, that is gone, and the child gets one without processes.
+void on_reseed(Turn& turn, const event::Reseed& reseed) {
+    if (reseed.child <= turn.shard.id || turn.layout().edition_of(turn.shard.id) != reseed.child) return;
+    const std::optional<Splitting::Bequest>& bequest = splitting_of(turn).bequest;
+    if (!bequest || bequest->seed.empty()) fork(turn, reseed.child);
+}
+
 // Copies of a process that is not deterministic save different bytes, so each primary sends the whole seed afresh,
 // under higher numbers than the one before.
 void append_seed(const ShardState& shard, Buffer& outputs) {

@@ -44,6 +44,7 @@ struct Splitting {
 };
 
 void on_split(Turn& turn, const event::Split& split);
+void on_reseed(Turn& turn, const event::Reseed& reseed);
 void on_new_splits(Turn& turn, const event::NewSplits& news);
 void on_seed(Turn& turn, const letter::Seed& part);
 void on_handover(Turn& turn, const letter::Handover& handover);
