@@ -36,8 +36,8 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
-    Deployer::ChangeMap change_map = [this](const change::Any& change, auto done, IsWanted is_wanted) {
-        control.change(change, back_here<ChangeResult>(std::move(done)), std::move(is_wanted));
+    Deployer::ChangeMap change_map = [this](const change::Any& change, auto done, const IsWanted& is_wanted) {
+        control.change(change, back_here<ChangeResult>(std::move(done)), is_wanted);
     };
     Deployer deployer{dispatcher, change_map};
     Reviver reviver{dispatcher, change_map};
