@@ -132,3 +132,146 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking the tests that changed for 0.5.0](checking-the-changed-tests.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
 - [The faults of 0.4.0, and the tests that show them closed](faults-of-0.4.0.md)
+
+## Bugs that 0.5.1 fixes
+
+- [A `recover` that failed kept the cluster from its etcd](bugs/failed-recover-fences.md)
+- [A backup could succeed and never be restored](bugs/backup-that-cannot-be-restored.md)
+- [A batch's line was applied ahead of the one before it, or after a `reused`](bugs/batch-out-of-order.md)
+- [A blackout during the repair of a large shard did not end](bugs/splice-of-a-large-shard-never-ends.md)
+- [A box that was off while the others were replaced never rejoined](bugs/stranded-box.md)
+- [A box whose map lagged read inputs by a module that had been replaced](bugs/inputs-read-by-a-replaced-module.md)
+- [A box whose map lagged sent blank records and left replies out](bugs/records-of-an-unknown-module.md)
+- [A broadcast or an `Exited` started a process that had ended, and a watch went unanswered](bugs/mail-outlives-its-life.md)
+- [A cleaned temporary folder ended all failovers, and the status said healthy](bugs/cleaned-temporary-folder.md)
+- [A client waited for the reply of a life that had ended, or got the reply to another question](bugs/deferred-reply-without-identity.md)
+- [A command that was given up landed later, and undid a confirmed one](bugs/given-up-command-lands-later.md)
+- [A confirmed change was undone, because a drained box's disk had counted](bugs/drained-disk-counts.md)
+- [A consumer's reader got no `reset` after a second restore, or if the consumer was newer than the backup](bugs/consumer-ids-name-no-history.md)
+- [A consumer's reader skipped what another acknowledged](bugs/second-reader-skips.md)
+- [A deadline overtook earlier messages or never fired, while any process had unsent letters](bugs/roll-call-answer-stays-home.md)
+- [A deeply nested reply hung the Python client](bugs/python-deep-reply-hangs.md)
+- [A deploy discarded kept output unasked](bugs/rollback-trims-output.md)
+- [A deploy into a held cluster could not be taken back](bugs/held-deploy-cannot-be-taken-back.md)
+- [A deploy stopped a shard for 30 s and more beside one large state](bugs/large-state-stalls-a-deploy.md)
+- [A deploy that renamed a record starved a consumer in silence](bugs/renamed-record-starves-a-consumer.md)
+- [A deploy was refused, and ran all the same](bugs/refused-deploy-runs.md)
+- [A disk that had gone back in time counted as sound](bugs/old-disk-counts.md)
+- [A drain was forgotten if the box stalled](bugs/drain-is-forgotten.md)
+- [A handler could change a shared table](bugs/handler-changes-a-table.md)
+- [A hook from an integer to an enum ran at every deploy, or never](bugs/hook-from-integer-to-enum.md)
+- [A host stopped when it won a claim for a shard that it had just left](bugs/moved-claimant-crashes.md)
+- [A host that was refused a folder in use had deleted its etcd](bugs/refused-host-deletes-etcd.md)
+- [A map lost entries when a deploy changed its order](bugs/map-loses-entries.md)
+- [A move put three of a shard's members in one zone](bugs/three-members-in-a-zone.md)
+- [A negative amount was exported as text that a spreadsheet does not add up](bugs/negative-amount-in-csv.md)
+- [A number that an enum lacked was accepted if it lay outside -128 to 1,023](bugs/far-number-never-refused.md)
+- [A primary whose map lagged threw away what it sent to a new shard](bugs/stale-map-drops-sends.md)
+- [A process that started again showed `records: 0`](bugs/records-zero-after-expiry.md)
+- [A producer that was named like a hash was told a wrong next number](bugs/producer-named-like-a-hash.md)
+- [A repeat was refused if it wrote a number with an exponent](bugs/number-with-an-exponent.md)
+- [A reply or refusal was dropped before its client had it, and the client was not told](bugs/replies-dropped-early.md)
+- [A restore after a split lost the replies of keys, and recent exits](bugs/restore-after-a-split-loses-replies.md)
+- [A restore that had stalled deployed old code into the live cluster](bugs/stalled-restore-deploys-old-code.md)
+- [A returned message switched a shard before the others were prepared](bugs/shard-switches-early.md)
+- [A revoked token finished a request that it had begun](bugs/revoked-token-finishes-a-request.md)
+- [A rollback past a hook was accepted if the fields had kept their names](bugs/rollback-past-a-hook.md)
+- [A rollback went two versions back](bugs/rollback-goes-two-versions-back.md)
+- [A scan with mail never ended well while an `Undelivered` waited](bugs/scan-fails-on-undelivered.md)
+- [A shard that a recovery emptied ran the first module, and fed no consumer](bugs/emptied-shard-runs-the-first-module.md)
+- [A shard was handed to its home box every second, and never got there](bugs/home-box-never-leads.md)
+- [A slow process stopped its shard for 9 to 20 s](bugs/slow-process-stops-its-shard.md)
+- [A split was chosen twice, differently, and its shard never resumed](bugs/split-chosen-twice.md)
+- [A step of the clocks by 30 to 35 s ended prefix streams](bugs/clock-step-ends-prefix-streams.md)
+- [A stray index in a handler of many processes stopped every shard](bugs/stray-index-stops-every-shard.md)
+- [A stream of many readers said `alive` while one's shard was stopped](bugs/alive-for-a-stopped-reader.md)
+- [A stream outlived its consumer's deletion, and in a restored cluster dropped records](bugs/stream-outlives-its-consumer.md)
+- [A time in UTC became a local time with no hook](bugs/utc-becomes-local-time.md)
+- [A token with a prefix saw a message from outside it](bugs/parked-mail-shown-beyond-a-prefix.md)
+- [A valid session got 401 from a box that had not heard of its token](bugs/new-session-called-unknown.md)
+- [A watcher's new life was not told of a process that had just ended](bugs/new-watcher-not-told.md)
+- [After `recover`, a split's child never served](bugs/recover-strands-a-child.md)
+- [After a recovery, a feeder refused every input for good](bugs/hold-outlives-recovery.md)
+- [After the clocks stepped back, a split stopped the time of the processes that moved](bugs/split-freezes-the-clock.md)
+- [Among fewer than five boxes a change was confirmed from two disks](bugs/confirmed-from-two-disks.md)
+- [An accepted deploy parked processes later](bugs/accepted-deploy-parks-processes.md)
+- [An emptied disk counted as sound once it had claimed](bugs/emptied-claimant-counts.md)
+- [An erased input stayed in the memory that a host shares with its nodes](bugs/erased-input-in-shared-memory.md)
+- [An export that a deploy overtook had two numberings of one enum](bugs/export-mixes-enums.md)
+- [An input that got 400 started its process](bugs/refused-input-starts-process.md)
+- [An input that waited as mail was answered a bare `saved`](bugs/saved-before-it-ran.md)
+- [An input that was answered "not applied" was applied by the gateway's second copy](bugs/refused-but-applied.md)
+- [An old timer passed by an upgrade hook](bugs/timer-passes-by-a-hook.md)
+- [An outage during a split counted against the processes that moved](bugs/outage-in-a-split-expires-keys.md)
+- [An outage of the network counted against kept records, replies and keys](bugs/network-outage-expires-replies.md)
+- [Checking a module whose hook crashed stopped the whole cluster](bugs/crashing-hook-stops-the-cluster.md)
+- [Connections with no token shut every client out](bugs/connections-with-no-token-shut-clients-out.md)
+- [Damage to the last synced blocks passed for a torn write](bugs/damage-passes-for-a-torn-write.md)
+- [Deferred replies starved the Python and TypeScript senders](bugs/deferred-replies-starve-senders.md)
+- [Deploys timed out with no cause while one box could not write a module](bugs/box-cannot-keep-a-module.md)
+- [Dropping the purpose of an ask discarded its reply too](bugs/dropped-purpose-takes-the-reply.md)
+- [Every command crashed beside a preloaded library whose look-up had failed](bugs/crash-beside-a-preloaded-library.md)
+- [Founders that could write no mark started again empty](bugs/founders-without-a-mark.md)
+- [Four kinds of enum changed their meaning in a deploy](bugs/enums-change-their-meaning.md)
+- [In a restored cluster an erased process's records stayed on disk](bugs/erasure-misses-restored-shards.md)
+- [Kept records changed their meaning once their enum had moved](bugs/record-of-a-moved-enum.md)
+- [Large inputs made a host resend without end](bugs/uploads-resent-without-end.md)
+- [Many erasures at once stopped the other processes of their shards](bugs/erasures-stall-their-neighbours.md)
+- [One box with a bad network stopped the cluster for as long as its fault lasted](bugs/sound-box-stays-out.md)
+- [One byte that is not UTF-8 broke the history on every box](bugs/history-broken-by-one-byte.md)
+- [One description of types hung a gateway](bugs/description-hangs-a-gateway.md)
+- [One finite batch parked two processes on each other for good](bugs/finite-batch-parks-both.md)
+- [One refused `follow` stopped a whole C++ client](bugs/refused-reader-ends-connection.md)
+- [One request with many readers took gigabytes on four boxes](bugs/many-readers-take-gigabytes.md)
+- [Python's `read` gave one chunk, and not all that had arrived](bugs/python-read-falls-behind.md)
+- [Slow readers of a state took gigabytes](bugs/slow-readers-of-states.md)
+- [The C++ `scan` failed on, or changed, states that `read` gave exactly](bugs/cpp-scan-changes-states.md)
+- [The C++ client dropped refusals, threw them from the wrong call, and hung in `flush`](bugs/one-slot-for-client-errors.md)
+- [The C++ client passed over a record whose callback threw](bugs/callback-that-throws-loses-record.md)
+- [The C++ client said `denied` of an input that was applied](bugs/denied-but-applied.md)
+- [The Python and TypeScript clients applied inputs twice, or out of order](bugs/clients-renumber-inputs.md)
+- [The TypeScript client changed a whole `number` beyond 2^53](bugs/typescript-long-number-changed.md)
+- [The bridge dropped commands to keys that a topic can hold](bugs/bridge-drops-valid-key.md)
+- [The bridges of two brokers took each other's commands](bugs/bridges-share-a-consumer.md)
+- [The fault scenarios starved each other in CI](bugs/fault-tests-starved-each-other.md)
+- [The historian hung for two hours when a machine died](bugs/historian-hangs-on-dead-machine.md)
+- [The historian lost records or stalled because of how it started](bugs/historian-start-up.md)
+- [The manual understated what a crash of Mosquitto loses](bugs/broker-loses-two-seconds.md)
+- [The status said healthy while the operator's etcd refused writes](bugs/full-etcd-looks-healthy.md)
+- [The upgrade test did not notice a change of replay](bugs/upgrade-test-missed-a-changed-replay.md)
+- [Valid inputs got 400 during a rollback](bugs/valid-inputs-refused-in-a-rollback.md)
+- [With an operator's etcd, a host could crash or hang as it started](bugs/start-crash-with-own-etcd.md)
+- [`ask` took a reply that was out of reach for no reply](bugs/ask-without-its-reply.md)
+- [`box add` and `rotate` broke relative paths in the boxes' files](bugs/saved-paths-turn-absolute.md)
+- [`can_lose_zone` ignored etcd's seats](bugs/zone-with-most-seats.md)
+- [`init` and `up` overwrote a cluster's keys](bugs/init-overwrites-keys.md)
+- [`now()` stayed hours ahead, and nothing said so](bugs/clock-ahead-unreported.md)
+- [`now()` went back over a restore](bugs/clock-goes-back-over-a-restore.md)
+- [`recover` did not warn of a majority if a drained box was listed](bugs/recover-hides-a-majority.md)
+- [`recover` started a shard empty though a box that was not named had all of it](bugs/recover-skips-a-former-member.md)
+- [`recover` threw away half of a sound shard that was splitting](bugs/recover-drops-a-seed.md)
+- [`replay --since` called a running process not running after a split](bugs/replay-since-before-a-split.md)
+- [`rotate` could not finish with `client_certificate`](bugs/rotate-with-a-site-certificate.md)
+- [`status --wait` passed although a restarted box never came back](bugs/wait-passes-without-the-box.md)
+- [`table set` took a value that could not be loaded](bugs/table-that-cannot-be-loaded.md)
+- [`tandem inputs` left out an acknowledged input](bugs/inputs-omits-a-saved-input.md)
+- [`tandem send` misread an empty key, and a number with a leading zero](bugs/send-misreads-key-and-number.md)
+- [`up --detach | head` left no cluster](bugs/up-into-a-closed-pipe.md)
+- [`upgrade` was accepted while a drained box had the old program](bugs/upgrade-past-a-drained-box.md)
+
+## Bugs that are open
+
+- [A different input under an old number is taken for a repeat](bugs/different-input-under-old-number.md)
+- [A handler that fails only on a replay can send twice](bugs/failure-only-on-replay.md)
+- [A handler that is not deterministic can reach its neighbours](bugs/fickle-handler-reaches-neighbours.md)
+- [A majority that is wrongly named to `recover` serves on](bugs/majority-named-as-gone.md)
+- [A reader with plain ids is not told of a restore once the output has grown past it](bugs/plain-ids-miss-a-restore.md)
+- [A shard keeps 12 bytes for good for every name that has emitted](bugs/twelve-bytes-for-each-name.md)
+- [A state that cannot be loaded goes unnoticed while it is in memory](bugs/unloadable-state-unnoticed.md)
+- [A state that changes just after a deploy's check can park its process](bugs/change-after-a-deploys-check.md)
+- [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)
+- [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
+- [Signing out ends nothing on the server](bugs/signing-out-ends-nothing-on-the-server.md)
+- [The first admin token cannot be revoked](bugs/first-admin-token-cannot-be-revoked.md)
+- [The released records of a handler that is not deterministic can be replaced](bugs/fickle-records-replaced.md)
+- [The status says healthy just after a death, and while a stuck shard is idle](bugs/healthy-just-after-a-death.md)
