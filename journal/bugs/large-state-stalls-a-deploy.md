@@ -5,5 +5,6 @@
 **Cause.** Each copy converted the state field by field, for the trial, for each repeat of it, and for the switch.
 
 **Fix.** A state whose type is unchanged is loaded as it is, and a repeated check is answered from memory.
+The longest wait was then 1.5 s. [A struct that changes](large-state-whose-struct-changes.md) can still cost more.
 
 **Test.** `ChangedState.ACheckThatIsSentAgainIsNotRunAgain`.
