@@ -32,6 +32,7 @@ TEST_F(SlowProcesses, ManyTimersThatAreDueTogetherAreSpreadOverTicks) {
 
 TEST_F(SlowProcesses, MessagesToItselfAreSpreadOverTicks) {
     rig.run(a, {{send_each, 200, a}, {toil, 50'000}, {add, 1}});
+    EXPECT_LT(time_of([&] { rig.tick(0); }), 1s);  // Before any read, which would work some off too.
     EXPECT_LT(longest_tick_until_total(200), 1s);
 }
 
