@@ -72,7 +72,7 @@ def acknowledge_again(consumer: tandem.Consumer, position: str) -> None:
     try:
         consumer.ack(position)
     except tandem.TandemError as error:
-        if error.status != HTTPStatus.CONFLICT:  # The position is of another history, so the stream begins with a reset.
+        if error.status != HTTPStatus.CONFLICT:  # It is of another history, so the stream begins with a reset.
             raise
 
 

@@ -49,6 +49,16 @@ TEST_F(FeedsTest, AReaderGoesBackToTheForkWhenARecoveryGivesItsNumbersOutAgain) 
     EXPECT_THAT(reader.seen, ElementsAre("after 4", "reset to 2", "3", "4", "5"));
 }
 
+TEST_F(FeedsTest, AReaderThatCatchesUpIsToldEachRecordsOwnEra) {
+    struct EraReader : Reader {
+        void on_era(Era era) override { seen.push_back("era " + std::to_string(era)); }
+    } behind;
+    feeds.add(behind, "meter/1", 1);
+    rig.answer(expect_subscribe(1), answer::Subscribed{1, records_between(2, 4), false, {{70, 1}, {80, 4}}});
+    EXPECT_THAT(behind.seen, ElementsAre("after 1", "era 70", "2", "3", "era 80", "4"));
+    feeds.remove(behind);
+}
+
 TEST(Eras, ShowWhereAReadersHistoryLeftTheOutputs) {
     const std::vector<EraStart> starts{{20, 5}, {40, 11}};
     EXPECT_EQ(find_fork(starts, 100, 10, 20), std::nullopt);

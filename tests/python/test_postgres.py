@@ -33,7 +33,8 @@ def keepalive_timers() -> list[float]:
     with open("/proc/net/tcp") as table:
         sockets = [line.split() for line in table]
     port, keepalive = f":{SERVER_PORT:04X}", "02:"
-    return [int(timer.removeprefix(keepalive), 16) / os.sysconf("SC_CLK_TCK") for _, near, far, _, _, timer, *_ in sockets
+    return [int(timer.removeprefix(keepalive), 16) / os.sysconf("SC_CLK_TCK")
+            for _, near, far, _, _, timer, *_ in sockets
             if (near.endswith(port) or far.endswith(port)) and timer.startswith(keepalive)]
 
 

@@ -30,7 +30,8 @@ interface Batch {
 
 function pause({ failures, numbering: { deferredAt } }: Destination): Promise<void> {
     if (failures > 0 || deferredAt === undefined) return backOff(failures);
-    return new Promise((resolve) => setTimeout(resolve, Math.min((performance.now() - deferredAt) / 4, longestReplyPauseMs)));
+    const pauseMs = Math.min((performance.now() - deferredAt) / 4, longestReplyPauseMs);
+    return new Promise((resolve) => setTimeout(resolve, pauseMs));
 }
 
 export class Sender {
@@ -105,7 +106,8 @@ export class Sender {
         }
         let first = 0;
         for (const { to, lines: count } of parts) {
-            const progressed = answers !== undefined && to.numbering.settle(answers.slice(first, first + count), performance.now());
+            const progressed =
+                answers !== undefined && to.numbering.settle(answers.slice(first, first + count), performance.now());
             first += count;
             if (progressed) Object.assign(to, { failures: 0, progressAt: performance.now() });
             else ++to.failures;

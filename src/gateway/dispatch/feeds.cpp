@@ -18,6 +18,13 @@ Era latest_era(const answer::Subscribed& subscribed) {
     return subscribed.eras.empty() ? 0 : subscribed.eras.back().era;
 }
 
+// The oldest stands for any that has been forgotten.
+Era era_of(RecordNumber number, std::span<const EraStart> starts) {
+    if (starts.empty()) return 0;
+    const auto later = std::ranges::upper_bound(starts, number, {}, &EraStart::first);
+    return later == starts.begin() ? later->era : std::prev(later)->era;
+}
+
 }  // namespace
 
 // The tag is the feed's key. A feed is closed only while no Subscribe of its own is pending.
@@ -199,9 +206,11 @@ void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
         reader->era_ = 0;
         reader->on_reset(*feed.position);
     }
-    enter(feed, latest_era(subscribed));
+    // Given a later era than its record's, a reader would be reset by a backup from before that era.
+    enter(feed, era_of(*feed.position, subscribed.eras));
     if (fork) return join_line(feed);
-    pass_on(feed, subscribed.after + 1, subscribed.records);
+    pass_on(feed, subscribed.after + 1, subscribed.records, subscribed.eras);
+    if (!subscribed.more && !awaiting_modules_.contains(feed.key)) enter(feed, latest_era(subscribed));
     if (!pause_full_readers(feed)) return;
     if (subscribed.more && !awaiting_modules_.contains(feed.key)) return join_line(feed);
     feed.live = true;
@@ -245,7 +254,7 @@ void Feeds::enter(Feed& feed, Era era) {
     }
 }
 
-void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records) {
+void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records, std::span<const EraStart> eras) {
     wire::Reader list(records);
     for (RecordNumber number = first; !list.done(); ++number) {
         const auto message = list.get<ByteView>();
@@ -255,6 +264,7 @@ void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records) {
             awaiting_modules_.insert(feed.key);
             return;
         }
+        if (!eras.empty()) enter(feed, era_of(number, eras));
         feed.position = number;
         for (FeedReader* reader : feed.readers) reader->on_record(number, message);
     }

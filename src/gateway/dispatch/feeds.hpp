@@ -124,7 +124,7 @@ private:
     void probe_quiet_boxes();
     void on_renewed(ShardId shard, const answer::Renewed& renewed);
     static void enter(Feed& feed, Era era);
-    void pass_on(Feed& feed, RecordNumber first, ByteView records);
+    void pass_on(Feed& feed, RecordNumber first, ByteView records, std::span<const EraStart> eras = {});
     [[nodiscard]] bool pause_full_readers(Feed& feed);
     void merge_if_level(Feed& feed);
     [[nodiscard]] std::vector<FeedKey> live_feeds(ShardId shard) const;
