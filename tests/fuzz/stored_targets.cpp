@@ -99,15 +99,18 @@ bool map_of_0_4(ByteView input) {
 bool high_water(ByteView input) {
     const storage::Folder folder{scratch(), place.cluster};
     write_file(folder.high_water(place.file), block_of(input));
-    const storage::HighWater mark(folder, false, [](const std::exception_ptr&) { TANDEM_CHECK(false); });
-    return mark.of(1) != Position{};
+    storage::Completions completions;
+    const bool has_mark = storage::HighWater(folder, false, completions).of(1) != Position{};
+    TANDEM_CHECK(completions.take().empty());  // One would be a failure.
+    return has_mark;
 }
 
 Seeds high_water_seeds() {
     const support::TempFolder made;
     const storage::Folder folder{made.path(), place.cluster};
     {
-        storage::HighWater mark(folder, false, {});
+        storage::Completions completions;
+        storage::HighWater mark(folder, false, completions);
         mark.witness(2, {3, 4});
         mark.note_saved(1, {Term{2}, LogIndex{300}});
         mark.add_segment(1, 4096);
