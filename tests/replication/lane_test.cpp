@@ -408,6 +408,23 @@ TEST(Blackout, AnEmptiedDiskStillCountsAsLostAfterItHasClaimed) {
     EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
 }
 
+TEST(KnownBugBlackout, AHoleAmongEntriesThatNeverCommittedStopsNothing) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.grant_petitions();
+    shard.run();
+    for (const BoxId box : {1, 2, 3}) shard.boxes[box].disk_stuck = true;
+    std::string& entries = shard.boxes[0].disk.entries;
+    const std::size_t committed = entries.size();
+    answers_to(shard, "b");
+    const std::size_t damaged = entries.size() - committed;
+    answers_to(shard, "c");
+    entries.erase(committed, damaged);
+    for (const BoxId box : {1, 2, 3}) shard.boxes[box].disk_stuck = false;
+    black_out(shard, {0, 1, 2, 3});
+    EXPECT_FALSE(is_lost(shard));
+}
+
 TEST(Frames, RandomBytesFromAStrangerChangeNothing) {
     Shard shard;
     std::mt19937 random(1);  // NOLINT(cert-msc*): the seed is fixed on purpose.

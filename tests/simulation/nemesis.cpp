@@ -60,7 +60,6 @@ void Nemesis::await_repair() {
     };
     // A bad disk can show a hole among entries that never committed. Only an operator may rule that they did not.
     while (cluster_.run_until([&] { return cluster_.healthy() || is_stuck(); }, 30s) && is_stuck()) {
-        cluster_.run_for(100ms);  // An operator hears of it from a box, which is some packets behind the store.
         world_.trace("an operator recovers the lost shards");
         // It is refused if a restart has meanwhile begun the recovery anew.
         if (cluster_.change(change::Recover{}) && is_stuck()) break;

@@ -29,6 +29,21 @@ TEST_P(EitherWay, ALossyBoxGoesOnceAndReturnsWhenItsLinksAreSound) {
     EXPECT_LE(copied, story.bytes_of_share(3));
 }
 
+// Only one link is given a large packet, and that alone would tell against the sound end as much as the sick one.
+TEST(LargePackets, TheBoxThatLosesThemIsFoundByItsOtherLinks) {
+    for (const bool is_sender_sick : {true, false}) {
+        Story story(with_boxes(5));
+        const std::string name(2000, 'x');
+        const BoxId receiver = story.cluster.primary_of(name).value_or(0);
+        const auto sender = static_cast<BoxId>((receiver + 1) % 5);
+        const BoxId sick = is_sender_sick ? sender : receiver;
+        story.cluster.network().set_weather(sick, {.loses_large_packets = true});
+        story.client_at(sender).call(story.cluster.shard_of(name), request::Read{name}, [](const answer::Any&) {});
+        story.cluster.run_for(2s);
+        EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(sick));
+    }
+}
+
 TEST_P(EitherWay, TwoLossyBoxesOfFourSeldomTakeEachOthersPlace) {
     Story story(slow_to_accuse(boxes(4)), {.cells = 40, .gap = 20ms});
     story.workload.start();

@@ -1,0 +1,11 @@
+# Open: after two deaths, acknowledgements wait for a whole copy
+
+**Found by** the model that designed the repair, and shown by a model testing the core under load.
+
+**How it showed.** With 120 MiB in a shard and links of 100 Mbit/s, an input waited 10.5 s.
+
+**Cause.** Two complete copies are left, and an acknowledged input must survive the loss of any two boxes.
+
+**Fix.** None is possible with four members. Until a third disk has the state, an acknowledgement would break promise 2, and the link bounds how soon that is. A fifth member for every shard would cure it.
+
+**Test.** `KnownBugRepair.AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths`.

@@ -1,0 +1,15 @@
+# Open: a box that loses packets can be readmitted, or get a sound box blamed
+
+**Found by** the model that checked 0.5.0, and the simulator on seed 1667.
+
+**How it showed.** With two faults, one of them a box that lost packets, real clusters now and then waited 5.5 to 7.5 s. A sound box was taken down on a sick one's word, or a sick one came back while it was still sick.
+
+**Cause.** One stalled link does not show which of its ends is at fault. A box on trial sends only heartbeats, which pass a link that loses large packets.
+
+**Fix.** Partly mended: a sound box that is out for its link to the sick one now [takes its place](sound-box-stays-out.md). After that, 1 of 160 simulated runs, each with four pairs of sick boxes, waited over 5 s: 5.5 s, with two boxes that lost large packets.
+The failing runs on real clusters were not repeated.
+
+**Test.** `KnownBugSickBoxes.OneThatLosesOnlyLargePacketsStaysOut` and `KnownBugSickBoxes.TheSoundEndOfALossyLinkIsNotReplaced`.
+
+**What failed.** Padding the heartbeats of a box on trial kept the sick box out, but 4 of those 160 runs then waited over 5 s, up to 8.4 s. The likely reason is that a sound box on trial then jams its
+control links to the sick ones, and returns later. It was undone.
