@@ -47,6 +47,32 @@ void Nemesis::play_contest() {
     await_repair();
 }
 
+// A parent's last messages wait behind a cut link while its child could send, and one box hears of the split late.
+void Nemesis::split_behind_a_cut() {
+    go_beyond_promise();
+    constexpr Duration length = 700ms;
+    const Load& load = workload_.load();
+    const auto primary_of = [&](std::size_t cell) { return cluster_.primary_of(cell_name(cell)).value_or(0); };
+    const auto will_move = [&](std::size_t cell) {
+        const Range range = cluster_.map().layout().range_of(cluster_.shard_of(cell_name(cell)));
+        return point_of(cell_name(cell)) >= range.from + range.width() / 2;
+    };
+    std::size_t sender = 0;
+    while (sender + 1 < load.cells && !will_move(sender)) ++sender;
+    std::size_t other = 0;
+    while (other + 1 < load.cells && primary_of(other) == primary_of(sender)) ++other;
+    cut_between(primary_of(sender), primary_of(other), length, false);
+    if (Host* const host = cluster_.host(pick_victim())) {
+        host->slow_maps_down(random_.between({}, 400ms));
+        undo_after(length, [host] { host->slow_maps_down({}); });
+    }
+    for (Duration delay{}; delay < length; delay += 15ms)
+        undo_after(delay, [=, this] { workload_.send(workload_.client(0), cell_name(sender), 2); });
+    cluster_.change(change::SplitShards{2 * cluster_.map().shard_count()});
+    cluster_.run_until([&] { return pending_ == 0; });
+    await_repair();
+}
+
 void Nemesis::strike_at_birth() {
     go_beyond_promise();
     cluster_.run_for(random_.between(0ms, 200ms));

@@ -17,6 +17,8 @@ public:
     void play_round();
     // A round aimed at the election of one shard. No pause is promised in it, but every answer must be right.
     void play_contest();
+    // A round aimed at the order of messages through a split. No pause is promised in it either.
+    void split_behind_a_cut();
     // Makes the first round fall while the cluster is being founded and its shards born.
     void strike_at_birth();
     // Runs until the cluster is healthy again.

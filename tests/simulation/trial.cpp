@@ -130,6 +130,10 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     for (int rounds = is_contest ? 4 : random.one_of({1, 2, 3}); rounds > 0 && world.problems().empty(); --rounds)
         is_contest ? nemesis.play_contest() : nemesis.play_round();
     nemesis.await_repair();
+    if (shape == Shape::small && seed % 10 == 1 && !is_contest && options.lane_tuning.window_bytes != tight_window) {
+        nemesis.check_bystanders();  // Now, since this round would excuse what came before.
+        nemesis.split_behind_a_cut();
+    }
     const Duration longest_wait = workload.finish();
     if (historian) historian->finish();
     nemesis.await_rest();
