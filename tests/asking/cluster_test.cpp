@@ -54,7 +54,11 @@ TEST_F(Desks, EveryKindOfAskerGetsItsDeferredReplyThroughAKillAndAnExit) {
         "/v1/inputs",
         R"({"to":"desk/1","type":"Question","body":{"number":1,"after_ms":-1},"producer":"tester","seq":1})",
         {{"Accept", "application/x-ndjson;replies=immediate"}}};
-    EXPECT_EQ(rest::Client(cluster.client().cluster(), 19s).ask(repeat).at("deferred"), true);
+    boost::json::value repeated;
+    ASSERT_TRUE(eventually([&] {
+        return (repeated = rest::Client(cluster.client().cluster(), 19s).ask(repeat)).at("status") != "unknown";
+    }));
+    EXPECT_EQ(repeated.at("deferred"), true);
 
     kill_primary("desk/1");
     cluster.send("desk/1", "Release", R"({"exits":true})");

@@ -190,12 +190,12 @@ TEST(SilentMajority, StatusStillComesFromTheBoxesThatAreLeft) {
 }
 
 TEST(DrainedBox, IsAwaitedByTheStatusAndMakesNoMajority) {
-    TestCluster cluster({.module = TALLY_MODULE, .boxes = 4});
-    ASSERT_TRUE(eventually([&] { return cluster.tandem({"box", "drain", "b3"}).status == 0; }));
-    cluster.kill(3);
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 6});
+    ASSERT_TRUE(eventually([&] { return cluster.tandem({"box", "drain", "b5"}).status == 0; }));
+    cluster.kill(5);
     cluster.wait_healthy();
     EXPECT_EQ(cluster.tandem({"status", "--wait", "--timeout", "1"}).status, 1);
-    EXPECT_THAT(cluster.tandem({"recover", "b1", "b2"}), fails_with("2 of the 3 boxes: a majority"));
+    EXPECT_THAT(cluster.tandem({"recover", "b1", "b2", "b3"}), fails_with("3 of the 5 boxes: a majority"));
 }
 
 }  // namespace

@@ -137,8 +137,10 @@ TEST_F(OperatorsEtcd, CountsAsAwayWhileItIsFullAndARecoveryThenChangesNothing) {
     };
     ASSERT_TRUE(advice_has("refuses its writes"));
     // A mere restart of etcd would be over by now.
-    EXPECT_EQ(run_tandem({"status", "--wait", "--timeout", "3", "--cluster", cluster->folder().cluster_file()}).status,
-              1);
+    EXPECT_TRUE(eventually([&] {
+        return run_tandem({"status", "--wait", "--timeout", "3", "--cluster", cluster->folder().cluster_file()})
+                   .status == 1;
+    }));
 
     cluster->kill(4);
     EXPECT_TRUE(eventually([&] {

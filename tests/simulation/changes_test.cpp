@@ -45,6 +45,12 @@ TEST(ConfirmedChange, WaitsForNoDeadBoxAndNoStuckDiskThatItCanSpare) {
     }
 }
 
+TEST(ConfirmedChange, AmongThreeBoxesWithOneDeadIsOnlyUnknown) {
+    Story story(with_boxes(3));
+    story.cluster.power_off(1);
+    EXPECT_THAT(story.cluster.change(add_token), Optional(HasSubstr("unknown: the change is made")));
+}
+
 TEST(ConfirmedChange, SurvivesTwoStuckDisksAndTheLossOfTwoOthers) {
     for (const std::vector<BoxId>& wiped : {std::vector<BoxId>{0, 1}, {0, 2}, {1, 2}}) {
         Story story(with_boxes(5));

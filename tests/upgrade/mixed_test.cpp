@@ -60,6 +60,7 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
     play("a kill", [&] { std::ignore = cluster.tandem({"kill", "player/29"}); });  // It may have ended by itself.
     play("a parked process", [&] {
         cluster.send("player/20", "Trip", "{}");
+        ASSERT_TRUE(eventually([&] { return cluster.inspect("player/20").at("parked").is_object(); }));
         run({"resume", "--skip", "player/20"});
     });
     play("a split", [&] { run({"split", "--to", "6"}); });
