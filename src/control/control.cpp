@@ -69,8 +69,8 @@ void Control::status(std::function<void(std::string)> done) {
     plane_->status(std::move(done));
 }
 
-void Control::record(OperatorAction action) {
-    plane_->errands().record(std::move(action));
+void Control::record(OperatorAction action, std::function<void()> done) {
+    plane_->errands().record(std::move(action), std::move(done));
 }
 
 void Control::history(WallTime since, std::function<void(std::string)> done) {

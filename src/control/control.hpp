@@ -82,8 +82,8 @@ public:
     // A JSON object, described in docs/status.md. Ends within a third of a second, whatever state the cluster is in.
     void status(std::function<void(std::string json)> done);
 
-    // Adds to the cluster's history.
-    void record(OperatorAction action);
+    // Adds to the cluster's history. Calls `done` once this box's disk has it, or has failed or proved stuck.
+    void record(OperatorAction action, std::function<void()> done);
     // A JSON object, described in docs/history.md. It is read from this box's own copy, so it needs no other box.
     void history(WallTime since, std::function<void(std::string json)> done);
 

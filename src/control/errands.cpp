@@ -79,8 +79,14 @@ void Errands::status(ClusterView view, std::function<void(std::string)> done) {
     });
 }
 
-void Errands::record(OperatorAction action) {
-    loop_.post([this, action = std::move(action)] { history_.record(action); });
+void Errands::record(OperatorAction action, std::function<void()> done) {
+    loop_.post([this, action = std::move(action), done = std::move(done)] {
+        constexpr std::chrono::seconds patience_with_disk{5};
+        const auto wait = std::make_shared<boost::asio::steady_timer>(loop_.context(), patience_with_disk);
+        wait->async_wait([wait, done](boost::system::error_code /*cancelled*/) { done(); });
+        history_.record(action);
+        disk_.post([this, wait] { loop_.post([wait] { wait->cancel(); }); });
+    });
 }
 
 void Errands::history(WallTime since, std::function<void(std::string)> done) {

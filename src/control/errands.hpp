@@ -30,7 +30,7 @@ public:
     void report(LaneId lane, const ClientWaits& waits);
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
-    void record(OperatorAction action);
+    void record(OperatorAction action, std::function<void()> done);
     void history(WallTime since, std::function<void(std::string)> done);
 
 private:

@@ -1,6 +1,7 @@
 // What a running cluster can say of its past, and of what is slowing it.
 #include <fmt/format.h>
 
+#include "base/os/file.hpp"
 #include "support/eventually.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
@@ -121,6 +122,15 @@ TEST(ClusterHistory, EveryBoxTellsOfAKillAnOutageABlackoutAndWhoDidWhat) {
     EXPECT_TRUE(std::ranges::any_of(charts.at("samples").as_array(),
                                     [](const json::value& sample) { return sample.at("events_per_second") != 0; }));
     EXPECT_EQ(cluster.call(1, {.target = "/v1/history?since_ms=yesterday"}).status, 400);
+}
+
+TEST(ClusterHistory, AnActionIsOnDiskBeforeItIsAnswered) {
+    const TestCluster cluster({.module = PLODDER_MODULE, .boxes = 3});
+    for (int number = 0; number < 5; ++number) {
+        const std::string target = fmt::format("/v1/producers/desk-{}", number);
+        ASSERT_TRUE(eventually([&] { return cluster.call(0, {"DELETE", target}).ok(); }));
+        EXPECT_NE(os::read_file(cluster.data(0) / "history").find(target), std::string::npos) << target;
+    }
 }
 
 TEST(FindingTheCause, TopNamesTheSlowHandlerAndNotItsBusyNeighboursThroughAKill) {

@@ -52,7 +52,7 @@ ClusterHistory HistoryFile::load() const {
 }
 
 void HistoryFile::save(const ClusterHistory& history) {
-    if (history.served.empty()) return;
+    if (history.served.empty() && history.actions == saved_.actions) return;
     const bool has_news = history.milestones != saved_.milestones || history.actions != saved_.actions ||
                           history.waits != saved_.waits || history.served.size() != saved_.served.size();
     try {

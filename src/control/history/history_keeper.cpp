@@ -22,7 +22,8 @@ void HistoryKeeper::record(OperatorAction action) {
         if (box != self_ && map_->boxes[box].serves()) links_.send(box, told);
     }
     links_.flush();
-    save();
+    // Even if a save is under way, since that one lacks it.
+    disk_.post([this, history = historian_.history()] { file_.save(history); });
 }
 
 void HistoryKeeper::on_frame(BoxId from, const errand::TellHistory& told) {

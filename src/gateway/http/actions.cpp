@@ -26,10 +26,10 @@ void record_if_action(const Route& route, std::string_view target, Exchange& exc
     // A route that takes a larger body takes code or users' data, which the history must not hold.
     const bool has_arguments = route.body_bytes == limits::command_bytes && exchange.body.starts_with('{');
     if (has_arguments && exchange.body.size() <= most_recorded_bytes) action.request += " " + exchange.body;
-    exchange.reply.when_sent([&control = services.control, action](Status status) mutable {
-        if (to_status_class(status) == boost::beast::http::status_class::client_error) return;
+    exchange.reply.before_sending([&services, action](Status status, const std::function<void()>& go_on) mutable {
+        if (to_status_class(status) == boost::beast::http::status_class::client_error) return go_on();
         action.status = static_cast<std::uint16_t>(status);
-        control.record(action);
+        services.control.record(action, [&services, go_on] { services.post(go_on); });
     });
 }
 

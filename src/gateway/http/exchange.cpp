@@ -30,7 +30,13 @@ std::string problem_json(Status status, std::string_view detail, std::string_vie
 }
 
 void Reply::send(const Response& response) const {
-    if (note_) note_(response.status);
+    if (note_) {
+        return note_(response.status,
+                     [plain = Reply(responder_), status = response.status, body = std::string(response.body),
+                      type = std::string(response.content_type), headers = std::string(response.headers)] {
+                         plain.send({status, body, type, headers});
+                     });
+    }
     if (const auto responder = responder_.lock()) responder->respond(response);
 }
 

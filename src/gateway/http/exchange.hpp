@@ -42,8 +42,10 @@ class Reply {
 public:
     explicit Reply(std::weak_ptr<Responder> responder) : responder_(std::move(responder)) {}
 
+    // The answer leaves when the note calls `go_on`, on the gateway's thread.
+    using Note = std::function<void(Status, std::function<void()> go_on)>;
     // Holds for later copies too, and even if the client has gone.
-    void when_sent(std::function<void(Status)> note) { note_ = std::move(note); }
+    void before_sending(Note note) { note_ = std::move(note); }
 
     void send(const Response& response) const;
     void json(std::string body) const;
@@ -58,7 +60,7 @@ public:
 
 private:
     std::weak_ptr<Responder> responder_;
-    std::function<void(Status)> note_;
+    Note note_;
 };
 
 // Lasts until the handler returns. A handler either sees to it that the reply is used, or throws a Refusal.
