@@ -100,6 +100,17 @@ test("the table sorts by the column that is pressed, and both it and the output 
     await page.sees("#output", /^2 Note/);
 });
 
+test("an erased process's records leave the page, and all of them count as no longer kept", async () => {
+    await Promise.all(Array.from({ length: 120 }, () => client.send("tally/erased", "Note", { text: "private" })));
+    await page.enter("#prefix", "tally/erased");
+    await page.sees("#output", /^120 Note/);
+    await eventually(async () => {
+        await administer("POST", "/v1/processes/tally/erased/erase");
+    });
+    await client.send("tally/erased", "Note", { text: "new" });
+    await page.sees("#output", /^121 Note { "text": "new" }\s+120 no longer kept$/);
+});
+
 test("the module shows, and a box's card takes the focus and says how its machine is doing", async () => {
     await page.sees("#verdict", String((await client.status()).module));
     await page.evaluate("document.querySelector('.box').focus()");
@@ -148,6 +159,7 @@ test("with three boxes frozen it says stopped and the wait climbs, and a reload 
     frozen.forEach(freeze);
     await page.sees("#verdict", /^Stopped.*Shards safe\s+0 \//s);
     await page.sees("#wait strong", /^([4-9]|\d\d)[.\d]* s/);
+    await page.sees("#incidents", "Still going on");
     await page.screenshot("stopped");
 
     // A box that is cut off cannot check this token, so it shows nothing.
@@ -210,6 +222,8 @@ test("with every box silent the page stops saying that it is safe", async () => 
     await page.sees("#verdict", /^Safe/);
     boxes.forEach(freeze);
     await page.sees("#verdict", /^No answer/);
+    await page.sees("#source", /^Last heard from/);
+    await page.sees("#boxes", "Keep it on");
     await page.screenshot("no-answer");
     boxes.forEach(thaw);
     await page.sees("#verdict", /^Safe/);

@@ -3,6 +3,7 @@ import { test } from "node:test";
 import type { BoxStatus, Status } from "tandem-client";
 import { abridge } from "../../src/gateway/dashboard/abridge.js";
 import { switchingOff } from "../../src/gateway/dashboard/boxes.js";
+import { Fallbacks } from "../../src/gateway/dashboard/fallbacks.js";
 import { Rates } from "../../src/gateway/dashboard/rates.js";
 import { verdictOf } from "../../src/gateway/dashboard/verdict.js";
 import { box, figures, status } from "./statuses.js";
@@ -42,4 +43,21 @@ test("only a healthy cluster is called safe", () => {
     assert.equal(titleOf({ shards: { ...shards, stopped: shards.total } }), "Stopped");
     assert.equal(titleOf({ in_touch: false }), "Stopped, or cut off");
     assert.equal(verdictOf(status({ parked: 33 })).tone, "warn");
+});
+
+test("boxes that die are not taken for boxes that this browser cannot reach", async (context) => {
+    const origin = "http://own:7400";
+    Object.assign(globalThis, { location: { origin, protocol: "http:" } });
+    let areOthersDead = false;
+    context.mock.method(performance, "now", () => (areOthersDead ? 60_000 : 0));
+    Object.assign(globalThis, {
+        fetch: (url: string) =>
+            areOthersDead && !url.startsWith(origin) ? Promise.reject(new Error("silent")) : Promise.resolve({}),
+    });
+    const fallbacks = new Fallbacks();
+    const healthy = status({ healthy: true, boxes: [0, 1, 2, 3].map((id) => box(id, {})) });
+    await fallbacks.check(healthy);
+    areOthersDead = true;
+    await fallbacks.check(healthy);
+    assert.equal(fallbacks.areMissing, false);
 });

@@ -15,6 +15,7 @@ export function figures(uptime_ms: number, events_logged: number): BoxFigures {
         memory_available_bytes: 16e9,
         disk_bytes: 1e12,
         disk_available_bytes: 5e10,
+        erased_through: 0,
     };
 }
 

@@ -109,6 +109,7 @@ export interface BoxFigures {
     memory_available_bytes: number;
     disk_bytes: number;
     disk_available_bytes: number;
+    erased_through: number;
 }
 
 export interface BoxStatus {

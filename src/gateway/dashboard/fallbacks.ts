@@ -29,6 +29,8 @@ export class Fallbacks {
         try {
             await Promise.any(others.map((box) => ping(endpointOf(box))));
             this.unreached = [];
+            // This browser can reach them, so a later silence is theirs.
+            this.nextTryAt = Infinity;
         } catch {
             await ping(location.origin).then(
                 () => (this.unreached = others),

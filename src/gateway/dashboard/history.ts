@@ -56,10 +56,25 @@ export class HistoryView {
         timeline: [],
     };
     private next = { spanMs: 0, readAt: 0 };
+    private ongoing: string | undefined;
 
     drawCharts(headlines: Headlines): void {
         this.headlines = headlines;
         showCharts(this.latest, headlines);
+    }
+
+    /** The history has an outage only once it is over, so the caller describes any that goes on. */
+    drawIncidents(ongoing: string | undefined): void {
+        this.ongoing = ongoing;
+        const { incidents, now_ms } = this.latest;
+        const entries = incidents.map(incidentEntry);
+        if (ongoing !== undefined) entries.push({ atMs: now_ms, tone: "bad", content: [`Still going on: ${ongoing}`] });
+        const isUnread = this.latest.step_ms === 0;
+        show(
+            "#incidents",
+            heading("Incidents"),
+            isUnread && entries.length === 0 ? muted("Loading…") : list(entries, now_ms),
+        );
     }
 
     /** Reads it again if that is due, and no read is under way. */
@@ -74,8 +89,8 @@ export class HistoryView {
         if (!history || signal.aborted) return;
         this.latest = history;
         this.drawCharts(this.headlines);
-        const { incidents, actions, timeline, now_ms } = history;
-        show("#incidents", heading("Incidents"), list(incidents.map(incidentEntry), now_ms));
+        this.drawIncidents(this.ongoing);
+        const { actions, timeline, now_ms } = history;
         const events = [...actions.map(actionEntry), ...timeline.map(milestoneEntry)];
         show("#timeline", heading("What operators and boxes did"), list(events, now_ms));
     }

@@ -11,7 +11,7 @@ import { linkTo, watchProcess } from "./process.js";
 import { Rates } from "./rates.js";
 import { repeat, restartable } from "./repeat.js";
 import { type Credentials, keep, offerSignIn, showSignedIn, signOut } from "./sign_in.js";
-import { showNoAnswer, showVerdict } from "./verdict.js";
+import { showNoAnswer, showVerdict, verdictOf } from "./verdict.js";
 
 const statusPauseMs = 900;
 const typingPauseMs = 200;
@@ -35,8 +35,22 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
     let last: Status | undefined;
     let answeredAt = performance.now();
     let isShown = false;
+    let erasedThrough = 0;
     signal.addEventListener("abort", () => client?.close());
+    const showSilence = (why: string): void => {
+        if (signal.aborted) return;
+        showNoAnswer(why, last, fallbacks);
+        // The last figures before a silence are the most misleading, so they give way to its length.
+        const wait = `no answer for ${duration(performance.now() - answeredAt)}`;
+        history.drawCharts({ throughput: "unknown", wait });
+        history.drawIncidents(wait);
+        show("#source", last && `Last heard from ${last.answered_by}`);
+        if (last) showBoxes({ ...last, healthy: false, can_lose: 0 }, new Map());
+        find("main", HTMLElement).classList.add("stale");
+    };
     void repeat(statusPauseMs, signal, async () => {
+        // One try at a silent box can outlast the client's patience.
+        const overdue = setInterval(() => showSilence("No box has answered yet."), patienceMs);
         try {
             client ??= new Client({ endpoints: [location.origin], token }, { patienceMs });
             client.setEndpoints(endpoints);
@@ -45,6 +59,7 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             answeredAt = performance.now();
             endpoints = endpointsOf(last);
             rates.add(last);
+            erasedThrough = Math.max(erasedThrough, ...last.boxes.map((box) => box.figures?.erased_through ?? 0));
             void history.refresh(client, last.now_ms, signal);
             void parked.refresh(client, last.parked, signal);
             void fallbacks.check(last);
@@ -55,17 +70,16 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
                 signOut(`${isShown ? "Signed out" : "Not signed in"}: ${messageOf(error)}`);
                 return;
             }
-            showNoAnswer(messageOf(error), last, fallbacks);
-            // The last figures before a silence are the most misleading, so they give way to its length.
-            const wait = `no answer for ${duration(performance.now() - answeredAt)}`;
-            history.drawCharts({ throughput: "unknown", wait });
-            find("main", HTMLElement).classList.add("stale");
+            showSilence(messageOf(error));
+        } finally {
+            clearInterval(overdue);
         }
         keep({ token, endpoints });
         if (isShown) return;
         isShown = true;
         showSignedIn(true);
-        watchProcesses(client, signal);
+        // An erasure takes records and states away, and a deploy can change how they read.
+        watchProcesses(client, () => [last?.module, last?.deploying, erasedThrough].join(), signal);
     });
 }
 
@@ -77,13 +91,15 @@ function showCluster(status: Status, rates: Rates, history: HistoryView, fallbac
         throughput: rates.total === undefined ? "measuring…" : `${grouped(rates.total)} events/s`,
         wait: duration(status.longest_wait_ms),
     });
+    const { tone, detail } = verdictOf(status);
+    history.drawIncidents(tone === "bad" ? detail : undefined);
     showBoxes(status, rates.byBox);
     find("main", HTMLElement).classList.remove("stale");
 }
 
-function watchProcesses(client: Client, session: AbortSignal): void {
+function watchProcesses(client: Client, edition: () => string, session: AbortSignal): void {
     const relist = restartable(session, (signal) => watchListing(client, signal));
-    const reopen = restartable(session, (signal) => watchProcess(client, signal));
+    const reopen = restartable(session, (signal) => watchProcess(client, edition, signal));
     const search = find("#search", HTMLFormElement);
     let typing: ReturnType<typeof setTimeout> | undefined;
     search.oninput = ({ target }) => {

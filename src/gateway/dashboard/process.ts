@@ -3,9 +3,9 @@ import { type Client, type OutputRecord, type Parked, type Process, stringifyJso
 import { abridge } from "./abridge.js";
 import { facts, find, heading, html, muted, show } from "./dom.js";
 import { bytes, clipped, clock, grouped, messageOf } from "./format.js";
+import { RecentRecords } from "./recent_records.js";
 import { repeat } from "./repeat.js";
 
-const mostRecords = 100;
 const recordChars = 2000;
 const statePauseMs = 1000;
 // A state may be megabytes, and reading it costs its primary time. So a larger one is read less often.
@@ -24,7 +24,8 @@ function parkedNotice({ reason, event, waiting }: Parked): Element {
 function recordLines({ number, missed, type, body }: OutputRecord): Element[] {
     const text = clipped(stringifyJson(body, 1).replace(/\n */g, " "), recordChars);
     const line = html("li", {}, html("span", { class: "muted" }, `${number} `), html("b", {}, `${type} `), text);
-    return missed > 0 ? [line, html("li", { class: "warn" }, `${grouped(missed)} no longer kept`)] : [line];
+    // The oldest go first, so none before a gap is kept.
+    return missed > 0 ? [line, html("li", { class: "warn" }, `${grouped(number - 1)} no longer kept`)] : [line];
 }
 
 class ProcessView {
@@ -33,22 +34,32 @@ class ProcessView {
     private stateTitle = "State";
     private trouble = "Loading…";
     private nextReadAt = 0;
-    private following = false;
-    /** Oldest first. */
-    private readonly records: OutputRecord[] = [];
+    private readonly output: RecentRecords;
+    private edition = "";
     private changed = true;
 
     constructor(
         private readonly client: Client,
         private readonly name: `${string}/${string}`,
         private readonly signal: AbortSignal,
-    ) {}
+    ) {
+        this.output = new RecentRecords(client, name, (error) => {
+            if (error !== undefined) this.trouble = messageOf(error);
+            this.changed = true;
+        });
+        signal.addEventListener("abort", () => this.output.forget());
+    }
 
     readSoon(): void {
         this.nextReadAt = 0;
     }
 
-    async read(): Promise<void> {
+    async read(edition: string): Promise<void> {
+        if (edition !== this.edition) {
+            this.edition = edition;
+            this.output.forget();
+            this.readSoon();
+        }
         if (document.hidden || performance.now() < this.nextReadAt) return;
         try {
             this.process = await this.client.inspect(this.name);
@@ -61,7 +72,7 @@ class ProcessView {
             const rarely =
                 pauseMs > 2 * statePauseMs ? `. It is large, so it is read every ${Math.round(pauseMs / 1000)} s` : "";
             this.stateTitle = `State at ${clock(Date.now())}${rarely}`;
-            if (!this.following) void this.follow(Math.max(0, (this.process?.records ?? 0) - mostRecords));
+            if (!this.signal.aborted) void this.output.follow(this.process?.records ?? 0);
         } catch (error) {
             this.trouble = messageOf(error);
         }
@@ -83,7 +94,7 @@ class ProcessView {
                 Mail: grouped(process.mail),
                 Timers: grouped(process.timers),
             });
-        const lines = [...this.records].reverse().flatMap(recordLines);
+        const lines = [...this.output.records].reverse().flatMap(recordLines);
         const state = html("div", {}, html("h3", {}, this.stateTitle), html("pre", { id: "state" }, this.stateText));
         const output = html("div", {}, html("h3", {}, "Output, newest first"), html("ol", { id: "output" }, ...lines));
         show(
@@ -98,25 +109,10 @@ class ProcessView {
             html("div", { class: "halves" }, state, output),
         );
     }
-
-    private async follow(after: number): Promise<void> {
-        this.following = true;
-        try {
-            for await (const record of await this.client.follow(this.name, { after, signal: this.signal })) {
-                if (this.records.push(record) > mostRecords) this.records.shift();
-                this.changed = true;
-            }
-        } catch (error) {
-            this.trouble = messageOf(error);
-            this.changed = true;
-            this.following = false;
-            this.records.length = 0;
-        }
-    }
 }
 
-/** Shows the process that the address names now, until the signal fires. */
-export function watchProcess(client: Client, signal: AbortSignal): void {
+/** Shows the process that the address names now, until the signal fires. It reads all again when `edition` changes. */
+export function watchProcess(client: Client, edition: () => string, signal: AbortSignal): void {
     const name = new URLSearchParams(location.hash.slice(1)).get("process");
     find("#process-controls", HTMLElement).hidden = name === null;
     find("#hold-process", HTMLInputElement).checked = false;
@@ -130,6 +126,6 @@ export function watchProcess(client: Client, signal: AbortSignal): void {
     }
     const view = new ProcessView(client, name as `${string}/${string}`, signal);
     find("#read-now", HTMLElement).onclick = () => view.readSoon();
-    void repeat(statePauseMs, signal, () => view.read());
+    void repeat(statePauseMs, signal, () => view.read(edition()));
     void repeat(redrawMs, signal, () => view.draw());
 }
