@@ -6,6 +6,6 @@
 
 **Cause.** The claimant had to splice a log from all disks. Each source copied its whole shard twice on the lane's thread before it sent a byte. The claimant gave up after a second of silence and began again, and the source was taken out for a stuck lane.
 
-**Fix.** A source cuts each chunk from the snapshot and the entries where they lie. The bytes on the link are the same. The claimant still copies the chosen snapshot once, but by then it has won.
+**Fix.** A source cuts each chunk from the snapshot and the entries where they lie. The bytes on the link are the same. The claimant still copies the chosen snapshot once, but by then it has won. In the one run since, on a very busy machine, the shard of 640 MB resumed after 72 s, and boxes were still taken out for stuck lanes meanwhile.
 
 **Test.** `Blackout.ABoxSendsItsDiskToAClaimantWithoutFirstCopyingIt`.

@@ -144,5 +144,37 @@ TEST(Erasures, ReachAProcessThatASplitIsMoving) {
     }
 }
 
+TEST(KnownBugErasures, OutlastARecoveryFromABoxThatWasAway) {
+    Options options = with_boxes(9);
+    options.shards = 1;
+    Story story(options);
+    story.expect_loss();
+    Cluster& cluster = story.cluster;
+    Client& client = cluster.add_client("operator");
+    const std::string name = name_of_customer(0);
+    client.send(name, encode_message(Start{"operator", 1, {}, secret_of(0)}));
+    cluster.run_for(2s);
+    const BoxId away = story.member(1);
+    cluster.power_off(away);
+    cluster.run_for(1s);
+    change::Purge purge;
+    client.call(0, request::Erase{name, ProducerId{1}}, [&](const answer::Any& answer) {
+        if (const auto* erased = std::get_if<answer::Erased>(&answer)) purge.erasures.push_back({0, erased->through});
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return !purge.erasures.empty(); }));
+    ASSERT_EQ(cluster.change(purge), std::nullopt);
+
+    change::Recover recover;
+    for (const Member& member : Members(cluster.map().shards[0].members())) {
+        cluster.power_off(member.box);
+        recover.gone.push_back(cluster.map().boxes[member.box].name);
+    }
+    cluster.start(away);
+    cluster.run_for(3s);
+    ASSERT_EQ(cluster.change(recover), std::nullopt);
+    cluster.run_for(10s);
+    EXPECT_FALSE(holds(cluster.machine(away).disk, secret_of(0)));
+}
+
 }  // namespace
 }  // namespace tandem::sim

@@ -174,5 +174,24 @@ TEST(Splits, AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat) {
     EXPECT_TRUE(cluster.run_until([&] { return is_saved; }));
 }
 
+TEST(KnownBugSplits, AHalfThatIsLargeForItsLinkPausesNobodyForFiveSeconds) {
+    Options options = one_shard_on(5);
+    options.link_bytes_per_second = 2'000'000;
+    options.entries_per_snapshot = 10'000;
+    Story story(options);
+    Client& client = story.cluster.add_client("filler");
+    Random random(1);
+    std::string ballast(100'000, ' ');
+    for (std::size_t cell = 1000; cell < 1300; ++cell) {
+        for (char& letter : ballast) letter = static_cast<char>('a' + random.below(26));
+        client.send(cell_name(cell), encode_message(Start{"filler", 1, {}, ballast}));
+        ASSERT_TRUE(story.cluster.run_until([&] { return client.unanswered() == 0; }));
+    }
+    story.workload.start();
+    ask_for(story, 2);
+    story.cluster.run_for(10s);
+    EXPECT_LE(story.finish(), 5s);
+}
+
 }  // namespace
 }  // namespace tandem::sim
