@@ -143,6 +143,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A box whose map lagged read inputs by a module that had been replaced](bugs/inputs-read-by-a-replaced-module.md)
 - [A box whose map lagged sent blank records and left replies out](bugs/records-of-an-unknown-module.md)
 - [A broadcast or an `Exited` started a process that had ended, and a watch went unanswered](bugs/mail-outlives-its-life.md)
+- [A change made just before a blackout was in no history](bugs/action-missing-after-a-blackout.md)
 - [A cleaned temporary folder ended all failovers, and the status said healthy](bugs/cleaned-temporary-folder.md)
 - [A client waited for the reply of a life that had ended, or got the reply to another question](bugs/deferred-reply-without-identity.md)
 - [A command that was given up landed later, and undid a confirmed one](bugs/given-up-command-lands-later.md)
@@ -169,6 +170,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A primary whose map lagged threw away what it sent to a new shard](bugs/stale-map-drops-sends.md)
 - [A process that started again showed `records: 0`](bugs/records-zero-after-expiry.md)
 - [A producer that was named like a hash was told a wrong next number](bugs/producer-named-like-a-hash.md)
+- [A reader from before a backup's cut was told `reset`](bugs/false-reset-after-restore.md)
 - [A repeat was refused if it wrote a number with an exponent](bugs/number-with-an-exponent.md)
 - [A reply or refusal was dropped before its client had it, and the client was not told](bugs/replies-dropped-early.md)
 - [A restore after a split lost the replies of keys, and recent exits](bugs/restore-after-a-split-loses-replies.md)
@@ -195,6 +197,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [After the clocks stepped back, a split stopped the time of the processes that moved](bugs/split-freezes-the-clock.md)
 - [Among fewer than five boxes a change was confirmed from two disks](bugs/confirmed-from-two-disks.md)
 - [An accepted deploy parked processes later](bugs/accepted-deploy-parks-processes.md)
+- [An alarm about numbers that a sender never used fired with sound disks](bugs/numbers-that-were-never-sent.md)
 - [An emptied disk counted as sound once it had claimed](bugs/emptied-claimant-counts.md)
 - [An erased input stayed in the memory that a host shares with its nodes](bugs/erased-input-in-shared-memory.md)
 - [An export that a deploy overtook had two numberings of one enum](bugs/export-mixes-enums.md)
@@ -233,6 +236,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The TypeScript client changed a whole `number` beyond 2^53](bugs/typescript-long-number-changed.md)
 - [The bridge dropped commands to keys that a topic can hold](bugs/bridge-drops-valid-key.md)
 - [The bridges of two brokers took each other's commands](bugs/bridges-share-a-consumer.md)
+- [The dashboard showed what was no longer so](bugs/dashboard-shows-what-is-no-longer-so.md)
 - [The fault scenarios starved each other in CI](bugs/fault-tests-starved-each-other.md)
 - [The historian hung for two hours when a machine died](bugs/historian-hangs-on-dead-machine.md)
 - [The historian lost records or stalled because of how it started](bugs/historian-start-up.md)
@@ -261,16 +265,23 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 
 ## Bugs that are open
 
+- [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
 - [A different input under an old number is taken for a repeat](bugs/different-input-under-old-number.md)
 - [A handler that fails only on a replay can send twice](bugs/failure-only-on-replay.md)
 - [A handler that is not deterministic can reach its neighbours](bugs/fickle-handler-reaches-neighbours.md)
+- [A hole among entries that never committed stops a shard](bugs/hole-among-uncommitted-entries.md)
 - [A majority that is wrongly named to `recover` serves on](bugs/majority-named-as-gone.md)
 - [A reader with plain ids is not told of a restore once the output has grown past it](bugs/plain-ids-miss-a-restore.md)
 - [A shard keeps 12 bytes for good for every name that has emitted](bugs/twelve-bytes-for-each-name.md)
+- [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
 - [A state that cannot be loaded goes unnoticed while it is in memory](bugs/unloadable-state-unnoticed.md)
 - [A state that changes just after a deploy's check can park its process](bugs/change-after-a-deploys-check.md)
+- [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
+- [An erased process comes back if `tandem recover` goes on from a box that was away](bugs/erased-process-returns-after-a-recovery.md)
+- [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
+- [One slow disk prolongs a blackout](bugs/slow-disk-prolongs-a-blackout.md)
 - [Signing out ends nothing on the server](bugs/signing-out-ends-nothing-on-the-server.md)
 - [The first admin token cannot be revoked](bugs/first-admin-token-cannot-be-revoked.md)
 - [The released records of a handler that is not deterministic can be replaced](bugs/fickle-records-replaced.md)

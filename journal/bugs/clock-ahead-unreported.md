@@ -8,4 +8,4 @@
 
 **Fix.** Each box also compares it with its shards' times, so the advice lasts as long as their lead does, through restarts and after a restore too. The cluster's clock still follows most boxes forward at once.
 
-**Test.** `Clocks.AStatusSaysThatTheShardsAreAheadOfTheClock`.
+**Test.** The scenario `clock_glitch`.

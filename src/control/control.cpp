@@ -41,6 +41,10 @@ void Control::report(LaneId lane, LaneReport report) {
     plane_->report(lane, std::move(report));
 }
 
+void Control::note_shards_time(WallTime time) {
+    plane_->note_shards_time(time);
+}
+
 void Control::report(LaneId lane, LaneFigures figures) {
     plane_->errands().report(lane, std::move(figures));
 }

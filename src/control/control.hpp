@@ -66,6 +66,7 @@ public:
 
     void report(LaneId lane, LaneReport report);
     void report(LaneId lane, LaneFigures figures);
+    void note_shards_time(WallTime time);
     // From that lane's gateway.
     void report(LaneId lane, const ClientWaits& waits);
 

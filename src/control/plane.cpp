@@ -343,8 +343,12 @@ void Control::Plane::depart(Instant now) {
     }
 }
 
+void Control::Plane::note_shards_time(WallTime time) {
+    post([this, time] { shards_time_ = std::max(shards_time_, time); });
+}
+
 Surroundings Control::Plane::surroundings(Instant moment) {
-    WallTime latest;
+    WallTime latest = shards_time_;
     for (const Box& box : store_.seats().boxes()) latest = std::max(latest, box.since);
     return {.clock_error = own_clock() - now(),
             .cluster_clock_behind = std::max(latest - now(), Duration()),

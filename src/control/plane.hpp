@@ -35,6 +35,7 @@ public:
     void drain(Duration limit, std::function<void()> done);
 
     [[nodiscard]] std::uint64_t incarnation() const { return incarnation_; }
+    void note_shards_time(WallTime time);
     [[nodiscard]] WallTime now() const { return WallTime(steady_now().time_since_epoch() + clock_offset_.load()); }
     [[nodiscard]] bool in_touch() const { return steady_now() < in_touch_until_.load(); }
     [[nodiscard]] const ModuleStore& modules() const { return modules_; }
@@ -102,6 +103,7 @@ private:
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;
     ClockSteps clock_steps_;
+    WallTime shards_time_;  // The latest that a copy on this box has had.
     std::atomic<Instant> in_touch_until_{};
     std::vector<std::atomic<Instant>> answered_pings_{std::size_t{std::numeric_limits<BoxId>::max()} + 1};
 };

@@ -256,6 +256,7 @@ void LaneThread::report() {
     figures.replay_since = store_.counters().replay_since;
     figures.longest_turn = std::exchange(longest_turn_, {});
     control_.report(id_, std::move(figures));
+    control_.note_shards_time(lane_.latest_time());
 }
 
 }  // namespace tandem

@@ -423,6 +423,12 @@ LaneFigures Lane::take_figures() {
     return figures;
 }
 
+WallTime Lane::latest_time() const {
+    WallTime latest;
+    for (const Membership* membership : memberships_) latest = std::max(latest, membership->replica.time());
+    return latest;
+}
+
 std::optional<Term> Lane::term_led(ShardId shard) const {
     const Membership* membership = shard < by_shard_.size() ? by_shard_[shard].get() : nullptr;
     return membership != nullptr && membership->primary ? std::optional(membership->primary->term()) : std::nullopt;

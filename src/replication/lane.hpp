@@ -44,6 +44,8 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
+    // Of any copy here. It is after the cluster's time if that has gone back.
+    [[nodiscard]] WallTime latest_time() const;
     [[nodiscard]] bool is_copying() const { return lane_.downloads > 0 || !uploads_.empty(); }
     // The lanes with which this one shares a shard.
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }

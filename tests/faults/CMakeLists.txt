@@ -20,7 +20,7 @@ endif()
 
 # The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
-                 bad_boots three_boxes lagging_member live_copies throws guild_faults)
+                 bad_boots three_boxes lagging_member live_copies throws guild_faults clock_glitch)
     add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
     set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors} COST 60)

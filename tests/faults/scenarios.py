@@ -166,6 +166,15 @@ def clocks(stage: Stage) -> None:
         time.sleep(LONG_ENOUGH)
 
 
+def clock_glitch(stage: Stage) -> None:
+    """Every clock runs a minute ahead for a moment. The status says that the shards' time stays there."""
+    set_clocks(stage, 60)
+    stage.until("the cluster's clock to jump", lambda: stage.metric("clock_seconds") > time.time() + 30)
+    time.sleep(1)
+    set_clocks(stage, 0)
+    surroundings.await_advice(stage, "before a time that it has already recorded")
+
+
 def first_message(stage: Stage) -> None:
     """Twenty clients start one new process through different boxes, while a box joins and another dies."""
     for attempt in range(3):
@@ -419,6 +428,7 @@ SHAPES: dict[Scenario, Shape] = {
     workloads.long_computation: Shape(journal_mb=128)}  # Frequent snapshots would leave nothing to replay.
 
 SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in [
+    clock_glitch,
     crashes, pauses, partitions, bad_disks, blackouts, recover, clocks, first_message, successors, split_brain,
     flapping, probation, three_left, few_seats, steward_links, healed_cuts, lone_learner, sick_boxes, lossy_joiner,
     lossy_box, lossy_link, slow_joiner, long_sickness, two_sick, slow_disks, rolling_restart, deploys, slow_reader,
