@@ -9,3 +9,6 @@
 **Fix.** It forks for its latest child, which ignores the seed if it has one. Protocol 8.
 
 **Test.** `Recovering.AShardThatStartsEmptyAsItSplitsStillSeedsItsChild`.
+
+**What failed.** A model testing this fix found that the child then had the first module, and no tables or consumers, since its parent forked before it was brought forward.
+A child that is not yet whole now counts as set back with its parent.

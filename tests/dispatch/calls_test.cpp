@@ -171,6 +171,29 @@ TEST_F(CallsTest, AnInputThatIsAlwaysTurnedAwayEndsAsBusy) {
     EXPECT_THAT(outcomes->seen, ElementsAre("1 busy"));
 }
 
+TEST(KnownBugCalls, RetriesForAPressedProcessDoNotCrowdOutThoseForAnother) {
+    Rig rig{{}};
+    const auto outcomes = std::make_shared<Outcomes>();
+    const auto send = [&](ByteView process, std::uint64_t seq) {
+        ASSERT_TRUE(rig.dispatcher.calls().send_input({process, producer_id("p"), seq, "body"}, outcomes, seq));
+    };
+    // Turns every input away, and counts those for the sound process.
+    const auto tries_in_a_while = [&] {
+        int tries = 0;
+        for (int round = 0; round < 20; ++round, rig.pass(30ms)) {
+            for (const SentRequest& request : rig.sent()) {
+                tries += request.as<request::Input>().process == "meter/{a}sound" ? 1 : 0;
+                rig.answer(request.id, answer::Busy{});
+            }
+        }
+        return tries;
+    };
+    for (std::uint64_t seq = 1; seq <= 1000; ++seq) send("meter/{a}pressed", seq);
+    tries_in_a_while();
+    send("meter/{a}sound", 1);
+    EXPECT_GT(tries_in_a_while(), 1);
+}
+
 TEST_F(CallsTest, OneShardTakesOnlyItsShareOfTheLimit) {
     send_through(4);
     EXPECT_FALSE(send(5));

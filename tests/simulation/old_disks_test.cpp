@@ -43,6 +43,27 @@ TEST_P(EitherWay, AnOldDiskBesideTwoEmptyOnesStopsTheShard) {
     expect_a_stop_until_recovery(story);
 }
 
+TEST(KnownBugOldDisks, OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard) {
+    Story story(with_spares(0, with_boxes(5)));
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    save_one_input(story);
+    const BoxId old = story.member(2);
+    const std::map<BoxId, Disk> emptied{{story.member(0), {}}, {story.member(1), {}}};
+    const Disk copy = cluster.machine(old).disk;
+    save_one_input(story);
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.power_off(box);
+    cluster.machine(old).disk = copy;
+    for (int start = 0; start < 30; ++start) {
+        cluster.start(old);
+        cluster.run_for(3s);
+        cluster.power_off(old);
+        ++cluster.machine(old).disk.ages[0].own;  // A real store writes a mark as it opens.
+    }
+    black_out(cluster, emptied);
+    EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
+}
+
 TEST(OldDisks, CopiesOfEveryDiskFromDifferentMomentsStopTheShards) {
     Story story(with_boxes(5), {.cells = 40, .gap = 20ms});
     story.workload.start();

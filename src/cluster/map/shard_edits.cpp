@@ -51,8 +51,14 @@ void fork_history(Map& map, ShardId shard) {
     if (shard >= map.first_shard_count() && shard < map.shard_count() && !is_reseeded) plan.birth = Birth::orphaned;
     std::erase(map.lost, shard);
     if (map.protocol < protocol_of_true_answers || shard >= map.shard_count()) return;
-    std::erase_if(map.later.set_back, [&](const SetBack& earlier) { return earlier.shard == shard; });
-    map.later.set_back.push_back({shard, map.version});
+    const auto set_back = [&](ShardId id) {
+        std::erase_if(map.later.set_back, [&](const SetBack& earlier) { return earlier.shard == id; });
+        map.later.set_back.push_back({id, map.version});
+    };
+    set_back(shard);
+    // Its child may get its seed before this shard has caught up.
+    const ShardId child = map.layout().edition_of(shard);
+    if (child > shard && map.shards[child].birth == Birth::awaited) set_back(child);
 }
 
 }  // namespace tandem
