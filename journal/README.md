@@ -189,6 +189,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A stream of many readers said `alive` while one's shard was stopped](bugs/alive-for-a-stopped-reader.md)
 - [A stream outlived its consumer's deletion, and in a restored cluster dropped records](bugs/stream-outlives-its-consumer.md)
 - [A time in UTC became a local time with no hook](bugs/utc-becomes-local-time.md)
+- [A timer could fire after it was cancelled, or in the next life](bugs/input-overtakes-a-parked-timer.md)
 - [A token with a prefix saw a message from outside it](bugs/parked-mail-shown-beyond-a-prefix.md)
 - [A valid session got 401 from a box that had not heard of its token](bugs/new-session-called-unknown.md)
 - [A watcher's new life was not told of a process that had just ended](bugs/new-watcher-not-told.md)
@@ -266,18 +267,25 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 ## Bugs that are open
 
 - [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
+- [A burst of inputs waits behind the retries for a pressed process](bugs/burst-waits-behind-a-pressed-process.md)
+- [A client can call an applied input refused](bugs/blank-taken-for-a-repeat.md)
+- [A command that was given up still lands after a short cut](bugs/given-up-command-after-a-short-cut.md)
 - [A different input under an old number is taken for a repeat](bugs/different-input-under-old-number.md)
 - [A handler that fails only on a replay can send twice](bugs/failure-only-on-replay.md)
 - [A handler that is not deterministic can reach its neighbours](bugs/fickle-handler-reaches-neighbours.md)
 - [A hole among entries that never committed stops a shard](bugs/hole-among-uncommitted-entries.md)
 - [A majority that is wrongly named to `recover` serves on](bugs/majority-named-as-gone.md)
 - [A reader with plain ids is not told of a restore once the output has grown past it](bugs/plain-ids-miss-a-restore.md)
+- [A recovered shard can keep a table's old value](bugs/recovered-shard-keeps-an-old-table.md)
 - [A shard keeps 12 bytes for good for every name that has emitted](bugs/twelve-bytes-for-each-name.md)
+- [A shard that is emptied during a deploy skips the modules between](bugs/emptied-shard-skips-a-module.md)
 - [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
 - [A state that cannot be loaded goes unnoticed while it is in memory](bugs/unloadable-state-unnoticed.md)
 - [A state that changes just after a deploy's check can park its process](bugs/change-after-a-deploys-check.md)
+- [A true repeat can be refused just after the upgrade](bugs/repeat-refused-at-the-upgrade.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 - [An erased process comes back if `tandem recover` goes on from a box that was away](bugs/erased-process-returns-after-a-recovery.md)
+- [An old disk that is restarted often passes for a sound one](bugs/old-disk-ages-by-restarts.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)

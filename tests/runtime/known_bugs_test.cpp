@@ -70,6 +70,12 @@ TEST_F(KnownBugRuntime, NothingIsKeptForGoodOfProcessesThatHaveEnded) {
     EXPECT_LT(bytes_after_lives(20, 400), after_few + 100);
 }
 
+TEST_F(KnownBugRuntime, AShortBurstOfVerySlowMessagesIsPaced) {
+    const Instant before = handler_clock();
+    rig.run(b, {{send_each, 250, a}, {toil, 50'000}});
+    EXPECT_LT(handler_clock() - before, 5s);
+}
+
 TEST_F(KnownBugRuntime, ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced) {
     rig.run(b, {{send_each, 1000, a}});
     rig.work_off();

@@ -42,6 +42,20 @@ TEST_F(SlowProcesses, AFirstBurstWaitsAsMail) {
     EXPECT_LT(longest_tick_until_total(3000), 100ms);
 }
 
+TEST_F(SlowProcesses, NoInputOvertakesTheTimerOnWhichItHadParked) {
+    whim() = -1;
+    for (int input = 0; input < 260; ++input) rig.run(a, {});
+    rig.run(a, {{after, 0}, {follow_whim}, {add, 1}});
+    rig.tick(0);
+    ASSERT_TRUE(rig.summary(a).parked);
+    whim() = 0;
+    rig.ask(request::Resume{.process = a, .once = rig.fresh_key()});
+    const bool has_cancelled = is<answer::Saved>(rig.run(a, {{cancel}}));
+    const std::int64_t fired_by_then = rig.state(a).total;
+    rig.work_off();
+    EXPECT_EQ(rig.state(a).total, has_cancelled ? fired_by_then : 1);
+}
+
 TEST_F(SlowProcesses, AQuickOneIsFreedAfterTwoTicks) {
     rig.run(b, {{send_each, 3000, a}, {add, 1}});
     restart_from_snapshots();
