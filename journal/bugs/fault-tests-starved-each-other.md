@@ -10,3 +10,7 @@ and the rest of the wait matches the driver's own stall. That is inferred from t
 **Fix.** A scenario reserves 8 processors, or 16 under sanitizers, and `throws` runs alone. No limit, timing, workload or seed has changed. CI takes some minutes longer.
 
 **Test.** None. The failure did not repeat on demand.
+
+**A second case.** `faults.guild_faults` then failed once under sanitizers, beside other tests. The driver's readers saw a record up to 7.48 s after the C++ reader had, and the driver was held up for 33 s.
+It had taken 58 s to damage two disks in a blackout, and was still working off that backlog. The scenario now runs alone too. A fault of the product is not ruled out, since the late readers used other boxes.
+Doing the damage in a process of its own cut the blackout to 5 s. That was undone: a second model judged that it shrinks the backlog, and so weakens the test.

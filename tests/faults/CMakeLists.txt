@@ -27,3 +27,5 @@ foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks fi
 endforeach()
 # It churns through gigabytes of memory, which stalls every program on the machine, the clients' driver included.
 set_tests_properties(faults.throws PROPERTIES RUN_SERIAL ON)
+# Its clients share one interpreter, which only just keeps up on a quiet machine.
+set_tests_properties(faults.guild_faults PROPERTIES RUN_SERIAL ON)
