@@ -238,7 +238,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The bridge dropped commands to keys that a topic can hold](bugs/bridge-drops-valid-key.md)
 - [The bridges of two brokers took each other's commands](bugs/bridges-share-a-consumer.md)
 - [The dashboard showed what was no longer so](bugs/dashboard-shows-what-is-no-longer-so.md)
-- [The fault scenarios starved each other in CI](bugs/fault-tests-starved-each-other.md)
+- [The fault scenarios' driver fell behind its own clients](bugs/fault-tests-driver-falls-behind.md)
 - [The historian hung for two hours when a machine died](bugs/historian-hangs-on-dead-machine.md)
 - [The historian lost records or stalled because of how it started](bugs/historian-start-up.md)
 - [The manual understated what a crash of Mosquitto loses](bugs/broker-loses-two-seconds.md)

@@ -46,7 +46,7 @@ class Load:
 
     def __init__(self, access: Access, folder: Path, cpp_client: Path, seed: int, pace: float) -> None:
         self.access = access
-        self.recorder = Recorder(folder / "http.record")
+        self.recorder = Recorder(folder / "http.record", gathers_sights=True)
         self._folder = folder
         self._cpp_client = cpp_client
         self._chance = random.Random(seed)
@@ -115,6 +115,7 @@ class Load:
             crowd.join()
         for follower in self._followers:
             follower.join(PATIENCE)
+        self.recorder.flush()
 
     def _drain(self) -> None:
         for sender in self._senders:

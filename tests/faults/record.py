@@ -4,6 +4,8 @@ Times are seconds on the clients' monotonic clock. A box is its index among the 
 """
 import json
 import os
+import threading
+from collections import deque
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple, get_args
 
@@ -211,12 +213,24 @@ KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 class Recorder:
     """Appends events to a file, from any thread. The file stays open for as long as the program runs."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, gathers_sights: bool = False) -> None:
+        """Gathered sights are written with the next other event. A write for each would make its reader queue for the
+        interpreter again, and fall seconds behind."""
+        self._gathers_sights = gathers_sights
+        self._lines: deque[str] = deque()
+        self._writing = threading.Lock()
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
     def add(self, event: Event) -> None:
         line = json.dumps([type(event).__name__, *event], separators=(",", ":"))
-        os.write(self._file, f"{line}\n".encode())
+        self._lines.append(f"{line}\n")
+        if not (self._gathers_sights and isinstance(event, Seen)):
+            self.flush()
+
+    def flush(self) -> None:
+        with self._writing:
+            if lines := [self._lines.popleft() for _ in range(len(self._lines))]:
+                os.write(self._file, "".join(lines).encode())
 
 
 def load(folder: Path) -> Iterator[Event]:
