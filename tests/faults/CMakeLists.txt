@@ -25,7 +25,6 @@ foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks fi
                                              --build ${PROJECT_BINARY_DIR} --seed 1)
     set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors} COST 60)
 endforeach()
-# It churns through gigabytes of memory, which stalls every program on the machine, the clients' driver included.
+# The clients of these two share one interpreter, which only just keeps up on a quiet machine.
 set_tests_properties(faults.throws PROPERTIES RUN_SERIAL ON)
-# Its clients share one interpreter, which only just keeps up on a quiet machine.
 set_tests_properties(faults.guild_faults PROPERTIES RUN_SERIAL ON)
