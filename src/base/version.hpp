@@ -13,7 +13,8 @@ using Protocol = std::uint32_t;
 constexpr Protocol first_rolling_protocol = 6;    // Earlier programs ran only beside their own kind.
 constexpr Protocol protocol_of_new_splits = 7;    // A shard logs only the splits that are new to it.
 constexpr Protocol protocol_of_true_answers = 8;  // The cures of 0.5.1 that change a replay, a frame or a format.
-constexpr Protocol newest_protocol = 8;
+constexpr Protocol protocol_of_0_6 = 9;           // All that 0.6.0 changes in a replay, a frame or a format.
+constexpr Protocol newest_protocol = 9;
 
 // A program runs its newest protocol and the one before.
 constexpr bool can_run(Protocol newest_of_program, Protocol of_cluster) {

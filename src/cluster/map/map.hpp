@@ -81,10 +81,16 @@ struct SetBack {
     friend bool operator==(const SetBack&, const SetBack&) = default;
 };
 
+// A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
+struct MapOfProtocol9 {
+    friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
+};
+
 // What protocol 8 added. A coordinator of 0.5.0 would drop it, so it keeps its defaults until the upgrade.
 struct LaterMap {
     std::vector<SetBack> set_back;
     std::vector<BoxId> interrupted_drains;  // These were taken down while draining, and go on with that if they return.
+    wire::Tail<MapOfProtocol9> since_9;
     friend bool operator==(const LaterMap&, const LaterMap&) = default;
 };
 

@@ -34,6 +34,11 @@ struct LocalLetters {
 
 using Tally = from_node::Census::OfType;
 
+// It must keep its defaults until the shard runs that protocol, so that a box of 0.5.1 can load the snapshot.
+struct StateOfProtocol9 {
+    friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
+};
+
 // What protocol 8 added to a snapshot. It must keep its defaults until the shard runs that protocol.
 struct LaterState {
     bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
@@ -42,6 +47,7 @@ struct LaterState {
     RecentBatches batches;
     std::vector<ConsumerLife> consumers;  // By name. Filled only while a snapshot is saved or loaded.
     std::optional<LatestCheck> latest_check;
+    wire::Tail<StateOfProtocol9> since_9;
     friend bool operator==(const LaterState&, const LaterState&) = default;
 };
 
