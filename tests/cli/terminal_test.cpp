@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 #include <random>
 
+#include "tools/cli/watch_commands.hpp"
+
 namespace tandem::cli {
 namespace {
 
@@ -36,6 +38,16 @@ TEST(Terminal, EscapedJsonMeansTheSame) {
 TEST(Terminal, BriefCutsBetweenCharacters) {
     EXPECT_EQ(brief(boost::json::parse(R"({"a":[1,0.5,"x"],"b":null})")), R"({a: [1, 0.5, "x"], b: null})");
     EXPECT_EQ(brief("ééé", 3), "é...");
+}
+
+TEST(Terminal, AnIncidentIsSummedUpOnlyAfterWhatAnOperatorDidDuringIt) {
+    std::string told;
+    for (const HistoryLine& line : lines_of_history(boost::json::parse(R"({"timeline":[],
+            "incidents":[{"at_ms":1,"until_ms":5,"text":"b0 died."},{"at_ms":7,"until_ms":9,"text":"b1 died."}],
+            "actions":[{"at_ms":3,"token":"ann","request":"PUT /x","status":200}]})"))) {
+        told += std::to_string(line.at_ms) + " " + line.text + "\n";
+    }
+    EXPECT_EQ(told, "1 An incident began.\n3 ann: PUT /x\n5 It ended. b0 died.\n7 b1 died.\n");
 }
 
 }  // namespace

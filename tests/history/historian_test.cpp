@@ -107,6 +107,28 @@ TEST_F(HistorianTest, AFailoverThatEveryBoxSeesIsOneIncidentWithItsShortWait) {
     EXPECT_THAT(incidents(2)[0].boxes, testing::ElementsAre("b9"));
 }
 
+TEST_F(HistorianTest, AnOrdinaryWaitBeforeADeathDoesNotDateItsIncident) {
+    for (const Duration caused_by_death : {80ms, 600ms}) {
+        run_for(10s);
+        boxes[1].waits.longest_ended = {now.steady - 3ms, now.steady};
+        run_for(250ms);
+        boxes[1].waits = {};
+        run_for(1s);
+        const Moment death = now;
+        run_for(750ms);
+        boxes[2].waits.longest_ended = {death.steady, death.steady + caused_by_death};
+        run_for(250ms);
+        boxes[2].waits = {};
+        const Milestone failover{.at = now.wall, .kind = "failover", .box = "b9", .map_version = incidents(0).size()};
+        for (Box& box : boxes) box.historian.on_milestones({failover}, now);
+        run_for(3s);
+
+        ASSERT_THAT(incidents(0), testing::Not(testing::IsEmpty()));
+        EXPECT_GE(incidents(0).back().from, death.wall);
+        EXPECT_EQ(incidents(0).back().longest_wait, caused_by_death);
+    }
+}
+
 TEST_F(HistorianTest, AShortWaitSomeSecondsAfterAFailoverIsNoIncidentOfItsOwn) {
     run_for(5s);
     boxes[1].historian.on_milestones({{.at = now.wall, .kind = "failover", .box = "b9", .map_version = 7}}, now);

@@ -37,9 +37,11 @@ void Historian::on_milestones(std::vector<Milestone> milestones, Moment now) {
     ClusterHistory news;
     if (std::ranges::count(milestones, "failover", &Milestone::kind) > 0) {
         keeps_every_wait_until_ = now.steady + near_failover;
-        // As one period that reaches the failover, so that they are one incident.
+        // As one period that reaches the failover, so that they are one incident. A short wait may be an ordinary one
+        // from before the box failed, so it must not say when the incident began.
         for (const Period& wait : recent_waits_) {
-            if (wait.to > now.wall - near_failover) news.waits.push_back({wait.from, now.wall, wait.longest_wait});
+            const WallTime from = wait.longest_wait >= long_wait ? wait.from : now.wall;
+            if (wait.to > now.wall - near_failover) news.waits.push_back({from, now.wall, wait.longest_wait});
         }
         if (!news.waits.empty()) news.waits = {std::ranges::max(news.waits, {}, &Period::longest_wait)};
     }

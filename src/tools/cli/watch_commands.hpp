@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tools/cli/session.hpp"
 
@@ -31,6 +32,14 @@ struct TopOptions {
     std::optional<std::uint64_t> count;  // By default one picture, or at a terminal no end.
 };
 void top(Session& session, const TopOptions& options);
+
+struct HistoryLine {
+    std::uint64_t at_ms = 0;
+    std::string kind;
+    std::string text;
+};
+// The incidents, actions and milestones of `GET /v1/history`, oldest first.
+std::vector<HistoryLine> lines_of_history(const boost::json::value& history);
 
 // By default all that is kept.
 void history(Session& session, std::optional<double> hours);
