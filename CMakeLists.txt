@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Tandem VERSION 0.6.0 LANGUAGES CXX)
 
 include(cmake/Toolchain.cmake)
+include(cmake/Unity.cmake)
 include(cmake/Components.cmake)
 
 # Every folder with a CMakeLists.txt is a component. Each names the components that it depends on.

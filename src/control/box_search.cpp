@@ -4,7 +4,7 @@
 
 namespace tandem {
 
-using Step = control_frame::Search::Step;
+using SearchStep = control_frame::Search::Step;
 
 void BoxSearch::begin(std::vector<BoxId> sought) {
     sought_ = std::move(sought);
@@ -12,19 +12,19 @@ void BoxSearch::begin(std::vector<BoxId> sought) {
 }
 
 void BoxSearch::ask(BoxId witness) {
-    for (const BoxId box : sought_) send_(witness, {.step = Step::seek, .asker = self_, .sought = box});
+    for (const BoxId box : sought_) send_(witness, {.step = SearchStep::seek, .asker = self_, .sought = box});
 }
 
 void BoxSearch::on_frame(BoxId from, const control_frame::Search& search) {
-    const auto pass_on = [&](BoxId to, Step step) { send_(to, {step, search.asker, search.sought}); };
+    const auto pass_on = [&](BoxId to, SearchStep step) { send_(to, {step, search.asker, search.sought}); };
     switch (search.step) {
-        case Step::seek:
-            return pass_on(search.sought, Step::knock);
-        case Step::knock:
-            return pass_on(from, Step::here);
-        case Step::here:
-            return pass_on(search.asker, Step::found);
-        case Step::found:
+        case SearchStep::seek:
+            return pass_on(search.sought, SearchStep::knock);
+        case SearchStep::knock:
+            return pass_on(from, SearchStep::here);
+        case SearchStep::here:
+            return pass_on(search.asker, SearchStep::found);
+        case SearchStep::found:
             if (std::ranges::count(sought_, search.sought) > 0) sighting_ = {.box = search.sought, .witness = from};
     }
 }

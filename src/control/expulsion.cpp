@@ -4,10 +4,10 @@
 
 namespace tandem {
 
-constexpr std::chrono::milliseconds reminder_gap{500};
+constexpr std::chrono::milliseconds notice_gap{500};
 
 bool Expulsions::is_due(BoxId box, Instant now) {
-    if (told_.contains(box) && now < told_[box] + reminder_gap) return false;
+    if (told_.contains(box) && now < told_[box] + notice_gap) return false;
     told_[box] = now;
     return true;
 }

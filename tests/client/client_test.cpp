@@ -3,6 +3,7 @@
 
 #include <tandem/client.hpp>
 
+#include "client/fails_with.hpp"
 #include "examples/grid/messages.hpp"
 #include "support/test_cluster.hpp"
 
@@ -67,11 +68,6 @@ Access access_to(const TestCluster& cluster) {
 }
 
 using Kind = ClientError::Kind;
-
-auto fails_with(Kind kind, const std::string& words) {
-    return testing::Throws<ClientError>(testing::AllOf(testing::Property(&ClientError::kind, kind),
-                                                       testing::Property(&ClientError::what, HasSubstr(words))));
-}
 
 // Returns the child's exit status: 0 if the work was done, and 1 if it threw ClientError.
 int in_child(const std::function<void()>& work) {

@@ -8,6 +8,7 @@
 #include <tandem/client.hpp>
 #include <thread>
 
+#include "client/fails_with.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/notice.hpp"
 #include "support/eventually.hpp"
@@ -104,11 +105,6 @@ private:
     std::atomic<int> acknowledgements_ = 0;
     std::jthread thread_{[this] { serve(); }};
 };
-
-auto fails_with(Kind kind, const std::string& words) {
-    return testing::Throws<ClientError>(testing::AllOf(testing::Property(&ClientError::kind, kind),
-                                                       testing::Property(&ClientError::what, HasSubstr(words))));
-}
 
 class ClientFailures : public testing::Test {
 protected:

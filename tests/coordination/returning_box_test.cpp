@@ -51,7 +51,7 @@ TEST(DrainedBox, HoldsUpAnUpgradeWhileItHasTheOldProgram) {
     EXPECT_EQ(apply_change(map, change::Upgrade{}), std::nullopt);
 }
 
-struct RecordingShell : AgentShell {
+struct AddressRecorder : AgentShell {
     void send(BoxId to, ByteView /*frame*/) override { addressed.push_back(to); }
     void try_swap(std::uint64_t /*expected*/, std::uint64_t /*version*/, Blob /*bytes*/) override {}
     void journal(Blob /*bytes*/) override {}
@@ -64,7 +64,7 @@ struct RecordingShell : AgentShell {
 };
 
 TEST(ReturningBox, FetchesTheMapFromABoxThatWasAddedWhileItWasAway) {
-    RecordingShell shell;
+    AddressRecorder shell;
     Agent agent({.self = 4, .incarnation = 2, .known_boxes = 5}, shell, {});
     ASSERT_TRUE(agent.on_map(encode_map(placed_map(5, 5)), {}));
     Map later = placed_map(6, 5);

@@ -6,14 +6,12 @@ target_link_libraries(tandem_planted PUBLIC tandem_sim)
 
 file(GLOB_RECURSE sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
 foreach(source IN LISTS sources)
-    file(READ ${source} text)
-    string(REGEX MATCHALL "TANDEM_PLANTED\\(\"[a-z-]+" found "${text}")
+    tandem_planted_bugs(found ${source})
     if(found)
         target_sources(tandem_planted PRIVATE ${source})
         list(APPEND bugs ${found})
     endif()
 endforeach()
-list(TRANSFORM bugs REPLACE ".*\"" "")
 list(REMOVE_DUPLICATES bugs)
 
 # These test the checkers, so the sanitizers have nothing to add.

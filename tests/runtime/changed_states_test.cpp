@@ -9,7 +9,7 @@ using ChangedState = Versions;
 struct Touch {};
 TANDEM_FIELDS(Touch)
 
-enum class Position : std::uint8_t { open, closed, unknown };
+enum class SwitchPosition : std::uint8_t { open, closed, unknown };
 
 struct Coded {
     std::uint8_t position = 1;  // Open.
@@ -18,8 +18,10 @@ struct Coded {
 TANDEM_FIELDS(Coded, position)
 
 struct Named {
-    Position position = Position::unknown;
-    void upgrade(const Coded& coded) { position = coded.position == 1 ? Position::open : Position::unknown; }
+    SwitchPosition position = SwitchPosition::unknown;
+    void upgrade(const Coded& coded) {
+        position = coded.position == 1 ? SwitchPosition::open : SwitchPosition::unknown;
+    }
     void on(Context& /*context*/, const Touch& /*touch*/) {}
 };
 TANDEM_FIELDS(Named, position)
@@ -34,7 +36,7 @@ TEST_F(ChangedState, AHookFromAnIntegerToAnEnumIsNeededAndRunsOnce) {
     EXPECT_THAT(check(version<plain<Named, Touch>>()), HasSubstr("position was an integer and is now an enum"));
     ASSERT_EQ(deploy(version<hooked<Named, Coded, Touch>>()), "");
     ASSERT_EQ(deploy(version<named_again>()), "");
-    EXPECT_EQ(rig.state<Named>(p).position, Position::open);
+    EXPECT_EQ(rig.state<Named>(p).position, SwitchPosition::open);
 
     EXPECT_THAT(check(version<plain<Coded, Touch>>()), HasSubstr("position was an enum and is now an integer"));
     ASSERT_EQ(deploy(version<plain<Coded, Touch>>(), {"Named.position"}), "");

@@ -12,7 +12,7 @@ void send_and_wait(Story& story, Duration length = 1s) {
     story.cluster.run_for(length);
 }
 
-void black_out(Story& story) {
+void power_off_all(Story& story) {
     story.promise_no_pause();
     for (BoxId box = 0; box < story.cluster.box_count(); ++box) story.cluster.power_off(box);
     story.cluster.run_for(100ms);
@@ -155,7 +155,7 @@ TEST(Rules, NoSnapshotHoldsEntriesThatAreLaterCut) {
     EXPECT_FALSE(files.entries.empty());
     send_and_wait(story);
 
-    black_out(story);
+    power_off_all(story);
     story.cluster.network().heal_all();
     start_all(story);
     story.settle();
@@ -200,7 +200,7 @@ TEST(Blackout, TheClusterResumesByItselfWithTwoOldDisks) {
     const std::array boxes{story.member(0), story.member(1)};
     const std::array old_disks{story.cluster.machine(boxes[0]).disk, story.cluster.machine(boxes[1]).disk};
     story.cluster.run_for(1s);
-    black_out(story);
+    power_off_all(story);
     for (const std::size_t place : {0, 1}) story.cluster.machine(boxes.at(place)).disk = old_disks.at(place);
     start_all(story);
     story.settle();
@@ -211,7 +211,7 @@ TEST(Blackout, TheClusterWaitsForAMissingDiskUntilAnOperatorNamesItGone) {
     Story story;
     send_and_wait(story);
     const BoxId gone = story.member(0);
-    black_out(story);
+    power_off_all(story);
     for (BoxId box = 0; box < 5; ++box) {
         if (box != gone) story.cluster.start(box);
     }
@@ -229,7 +229,7 @@ TEST(Blackout, AShardWhoseDisksAreAllEmptyStaysStoppedAndSaysSo) {
     send_and_wait(story);
     story.expect_loss();
     const ExpectRarePath rare_path("recovery found a hole");
-    black_out(story);
+    power_off_all(story);
     for (const Member& member : story.cluster.plan_of(story.cell).members())
         story.cluster.machine(member.box).disk = {};
     start_all(story);

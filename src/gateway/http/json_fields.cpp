@@ -20,12 +20,12 @@ void expect(JsonReader& reader, JsonKind kind, std::string_view name) {
     throw Refusal(fmt::format("{}: expected {}, got {}", name, describe(kind), describe(reader.peek())));
 }
 
-void read(JsonReader& reader, std::string_view name, std::string& into) {
+void read_field(JsonReader& reader, std::string_view name, std::string& into) {
     expect(reader, JsonKind::string, name);
     into = reader.string();
 }
 
-void read(JsonReader& reader, std::string_view name, std::uint64_t& into) {
+void read_field(JsonReader& reader, std::string_view name, std::uint64_t& into) {
     expect(reader, JsonKind::number, name);
     std::string_view fraction = reader.number();
     const std::string_view written = fraction;
@@ -34,17 +34,17 @@ void read(JsonReader& reader, std::string_view name, std::uint64_t& into) {
     into = parse_count(fraction.find_first_not_of('0') == std::string_view::npos ? whole : written, name);
 }
 
-void read(JsonReader& reader, std::string_view name, bool& into) {
+void read_field(JsonReader& reader, std::string_view name, bool& into) {
     expect(reader, JsonKind::boolean, name);
     into = reader.boolean();
 }
 
-void read(JsonReader& reader, std::string_view name, std::vector<std::string>& into) {
+void read_field(JsonReader& reader, std::string_view name, std::vector<std::string>& into) {
     expect(reader, JsonKind::array, name);
-    reader.array([&] { read(reader, name, into.emplace_back()); });
+    reader.array([&] { read_field(reader, name, into.emplace_back()); });
 }
 
-void read(JsonReader& reader, std::string_view /*name*/, RawJson& into) {
+void read_field(JsonReader& reader, std::string_view /*name*/, RawJson& into) {
     into.text = reader.skip();
 }
 
@@ -67,7 +67,7 @@ void read_json_fields(std::string_view json, std::initializer_list<JsonField> fi
             auto was_seen = seen[static_cast<std::size_t>(field - fields.begin())];
             if (was_seen) throw Refusal(fmt::format("{}: given twice", field->name));
             was_seen = true;
-            std::visit([&](auto* into) { read(reader, field->name, *into); }, field->into);
+            std::visit([&](auto* into) { read_field(reader, field->name, *into); }, field->into);
         });
         reader.expect_end();
     }

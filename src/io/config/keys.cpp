@@ -76,9 +76,9 @@ std::string to_pem(EVP_PKEY* key) {
 }
 
 // A new key and its certificate, not yet signed. Without an issuer it vouches for itself.
-class Draft {
+class CertificateDraft {
 public:
-    Draft(const std::string& name, X509* issuer)
+    CertificateDraft(const std::string& name, X509* issuer)
         : key_(EVP_EC_gen("P-256")),
           certificate_(X509_new()),
           issuer_(issuer != nullptr ? issuer : certificate_.get()) {
@@ -136,7 +136,7 @@ std::string alternative_names(const BoxAddress& box, std::vector<std::string> ho
 }  // namespace
 
 Authority make_authority() {
-    Draft draft(fmt::format("Tandem cluster {:02x}", fmt::join(random_bytes<4>(), "")), nullptr);
+    CertificateDraft draft(fmt::format("Tandem cluster {:02x}", fmt::join(random_bytes<4>(), "")), nullptr);
     draft.extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
     draft.extend(NID_key_usage, "critical,keyCertSign");
     return {draft.signed_by(draft.key()), to_pem(draft.key())};
@@ -153,7 +153,7 @@ Keys issue_keys(const Authority& authority, const BoxAddress& box, BoxId number,
     const Certificate issuer = read_certificate(authority.certificate, "the authority's certificate is damaged");
     const Key signer = read_key(authority.private_key, "the authority's key is damaged");
     require(X509_check_private_key(issuer.get(), signer.get()) == 1, "the authority's key belongs to another cluster");
-    Draft draft(box.name, issuer.get());
+    CertificateDraft draft(box.name, issuer.get());
     draft.add_to_subject(NID_serialNumber, std::to_string(number));
     draft.extend(NID_basic_constraints, "critical,CA:FALSE");
     draft.extend(NID_key_usage, "critical,digitalSignature");

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration call_limit = 1s;
+constexpr Duration swapper_call_limit = 1s;
 constexpr Duration probe_gap = 25ms;
 constexpr Duration longest_retry_gap = 300ms;  // A swap that is not retried by then is no longer wanted.
 constexpr Duration slow_swap = 100ms;
@@ -53,7 +53,7 @@ void Swapper::attempt(const SwapPtr& swap) {
 }
 
 void Swapper::send(const SwapPtr& swap, const Seat& seat) {
-    client_.call(seat.box, swap->request, call_limit, [this, swap, box = seat.box](const Reply& reply) {
+    client_.call(seat.box, swap->request, swapper_call_limit, [this, swap, box = seat.box](const Reply& reply) {
         if (!reply) return;
         const Swapped swapped = read_swap(*reply);
         if (unanswered_ && *unanswered_->map == *swap->map) {
@@ -63,7 +63,7 @@ void Swapper::send(const SwapPtr& swap, const Seat& seat) {
         }
         if (const Blob stored = map_after(swapped, swap->map)) on_stored_(stored);
         if (swapped.won && swapped.revision % swaps_between_compactions == 0) {
-            client_.call(box, compaction_request(swapped.revision), call_limit, [](const Reply&) {});
+            client_.call(box, compaction_request(swapped.revision), swapper_call_limit, [](const Reply&) {});
         }
     });
 }
@@ -77,7 +77,7 @@ void Swapper::seek_leader() {
 
 void Swapper::probe(const Seat& seat) {
     if (!probed_.insert(seat.member).second) return;
-    client_.call(seat.box, status_request(), call_limit, [this, member = seat.member](const Reply& reply) {
+    client_.call(seat.box, status_request(), swapper_call_limit, [this, member = seat.member](const Reply& reply) {
         probed_.erase(member);
         if (!reply) return;
         const SeatStatus status = read_status(*reply);

@@ -9,19 +9,19 @@ namespace {
 
 using description::Enumerator;
 
-std::uint64_t bits_of(const Enumerator& enumerator) {
+std::uint64_t enumerator_bits(const Enumerator& enumerator) {
     return static_cast<std::uint64_t>(enumerator.number);
 }
 
 std::optional<std::uint64_t> find_name(const Enum& named, std::string_view name) {
     const auto found = std::ranges::find(named.enumerators, name, &Enumerator::name);
-    return found == named.enumerators.end() ? std::nullopt : std::optional(bits_of(*found));
+    return found == named.enumerators.end() ? std::nullopt : std::optional(enumerator_bits(*found));
 }
 
 std::uint64_t named_bits(const Enum& named) {
     std::uint64_t all = 0;
     for (const Enumerator& enumerator : named.enumerators) {
-        if (std::has_single_bit(bits_of(enumerator))) all |= bits_of(enumerator);
+        if (std::has_single_bit(enumerator_bits(enumerator))) all |= enumerator_bits(enumerator);
     }
     return all;
 }
@@ -29,7 +29,9 @@ std::uint64_t named_bits(const Enum& named) {
 // Without an operator|, it takes three bits to tell: 0, 1 and 2 are how a plain enum begins.
 bool is_flags(const Enum& named) {
     const std::uint64_t all = named_bits(named);
-    const auto fits = [&](const Enumerator& one) { return std::popcount(bits_of(one)) <= 1 || bits_of(one) == all; };
+    const auto fits = [&](const Enumerator& one) {
+        return std::popcount(enumerator_bits(one)) <= 1 || enumerator_bits(one) == all;
+    };
     return named.has_or || (std::popcount(all) >= 3 && std::ranges::all_of(named.enumerators, fits));
 }
 
@@ -37,7 +39,7 @@ std::optional<std::uint64_t> renumber_flags(const Enum& from, const Enum& to, st
     std::uint64_t carried = bits & ~named_bits(from);
     if ((carried & named_bits(to)) != 0) return std::nullopt;
     for (const Enumerator& flag : from.enumerators) {
-        if (!std::has_single_bit(bits_of(flag)) || (bits & bits_of(flag)) == 0) continue;
+        if (!std::has_single_bit(enumerator_bits(flag)) || (bits & enumerator_bits(flag)) == 0) continue;
         const std::optional<std::uint64_t> later = find_name(to, flag.name);
         if (!later) return std::nullopt;
         carried |= *later;
@@ -51,12 +53,12 @@ bool is_made_of_named_bits(const Enum& named, std::uint64_t bits) {
 
 bool has_no_gaps(const Enum& named) {
     const auto& all = named.enumerators;  // In the order of their numbers.
-    return all.empty() || bits_of(all.back()) - bits_of(all.front()) + 1 == all.size();
+    return all.empty() || enumerator_bits(all.back()) - enumerator_bits(all.front()) + 1 == all.size();
 }
 
 // An operator| proves nothing, since it may be a template for every enum.
 bool may_be_plain(const Enum& named) {
-    const auto is_mask = [&](const Enumerator& one) { return is_made_of_named_bits(named, bits_of(one)); };
+    const auto is_mask = [&](const Enumerator& one) { return is_made_of_named_bits(named, enumerator_bits(one)); };
     return has_no_gaps(named) || !std::ranges::all_of(named.enumerators, is_mask);
 }
 
@@ -64,7 +66,7 @@ bool may_be_plain(const Enum& named) {
 bool changes_as_flags_do(const Enum& from, const Enum& to) {
     const auto sort_of = [](std::uint64_t bits) { return std::min(std::popcount(bits), 2); };
     return std::ranges::all_of(from.enumerators, [&](const Enumerator& one) {
-        return sort_of(find_name(to, one.name).value_or(bits_of(one))) == sort_of(bits_of(one));
+        return sort_of(find_name(to, one.name).value_or(enumerator_bits(one))) == sort_of(enumerator_bits(one));
     });
 }
 
@@ -72,9 +74,9 @@ bool changes_as_flags_do(const Enum& from, const Enum& to) {
 // enum must go by its name. Where the two ways differ and the enums could be of either kind, there is no answer.
 std::optional<std::uint64_t> renumber_named_flags(const Enum& from, const Enum& to, const Enumerator& named) {
     const auto by_name = find_name(to, named.name);
-    const auto by_bits = renumber_flags(from, to, bits_of(named));
+    const auto by_bits = renumber_flags(from, to, enumerator_bits(named));
     if (by_name == by_bits) return by_name;
-    if (!is_made_of_named_bits(from, bits_of(named))) return by_name;
+    if (!is_made_of_named_bits(from, enumerator_bits(named))) return by_name;
     if (!may_be_plain(from) && !may_be_plain(to)) return by_bits;
     if (!changes_as_flags_do(from, to)) return by_name;
     return may_be_plain(from) && may_be_plain(to) ? std::nullopt : by_bits;
@@ -92,7 +94,7 @@ bool may_be_far_enumerator(const Schema& schema, const Enum& named, std::uint64_
 }  // namespace
 
 const Enumerator* find_number(const Enum& named, std::uint64_t bits) {
-    const auto found = std::ranges::find(named.enumerators, bits, bits_of);
+    const auto found = std::ranges::find(named.enumerators, bits, enumerator_bits);
     return found == named.enumerators.end() ? nullptr : &*found;
 }
 

@@ -1,3 +1,7 @@
+# Under sanitizers, GCC 12 wrongly finds an uninitialized member inside <regex>.
+set_source_files_properties(moment.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON
+                            COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+
 find_package(CLI11 REQUIRED)
 tandem_library(cli tandem_config tandem_host tandem_launch tandem_module tandem_replay tandem_rest tandem_scaffold)
 target_link_libraries(tandem_cli PRIVATE CLI11::CLI11)
@@ -6,6 +10,3 @@ add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
 add_dependencies(tandem tandem-bench)
 install(TARGETS tandem)
-
-# Under sanitizers, GCC 12 wrongly finds an uninitialized member inside <regex>.
-set_source_files_properties(moment.cpp PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
