@@ -62,6 +62,20 @@ TEST_F(Answers, NoneIsAcknowledgedWhileAResumedProcessHasInputsToRun) {
     EXPECT_GT(rig.summary(a).mail, 0) << "the messages behind those inputs hold up no new one";
 }
 
+TEST_F(Answers, AProcessThatHasParkedOnATimerOrADeadlineTakesInputsAndRepeats) {
+    std::uint64_t seq = 0;
+    for (const Verb timer : {after, deadline}) {
+        const std::vector<Action> failing_later{{timer, 10}, {fail}};
+        submit(++seq, failing_later);
+        rig.pass(1s);
+        EXPECT_TRUE(has(submit(seq, failing_later), Kind::parked));
+        EXPECT_TRUE(has(submit(++seq, asking), Kind::parked));
+        skip();
+        rig.work_off();
+    }
+    EXPECT_EQ(rig.state(a).total, 2);
+}
+
 TEST_F(Answers, ARepeatOfAnInputThatAnOperatorDroppedIsRefused) {
     submit(1, refusing);
     submit(2, {{fail}});

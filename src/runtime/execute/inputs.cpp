@@ -105,6 +105,7 @@ private:
     // No new input joins them, so the wait ends however many messages the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
         if (process_ == nullptr || !process_->is_behind() || !runs_at_once()) return false;
+        if (process_->is_parked() && shard_.protocol >= protocol_of_0_6) return false;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
     }
