@@ -1,5 +1,6 @@
 // What was meant for one life of a process neither starts nor reaches the next.
 #include "runtime/fixture.hpp"
+#include "runtime/limits.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -50,6 +51,28 @@ TEST_F(Lives, AnExitedThatWaitsBehindAnExitNeitherStartsNorReachesTheNextLife) {
     EXPECT_FALSE(runs(a));
     EXPECT_TRUE(runs(beside_a));
     EXPECT_THAT(rig.records(beside_a), IsEmpty());
+}
+
+TEST_F(Lives, ABroadcastThatBeginsATrialStartsNothingAfterAnExit) {
+    rig.run(c, {{send_each, runtime::limits::surge_events, job}});
+    rig.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
+    rig.tick(0);
+    ASSERT_EQ(rig.summary(job).mail, 1);
+    rig.run(job, {{exit}});
+    rig.work_off();
+    EXPECT_FALSE(runs(job));
+    EXPECT_THAT(rig.records(job), IsEmpty());
+}
+
+TEST_F(Lives, AnExitedThatBeginsATrialDoesNotReachTheNextLife) {
+    rig.run(a, {{watch, 0, b}});
+    rig.run(c, {{send_each, runtime::limits::surge_events - 1, a}});
+    rig.run(b, {{exit}});
+    ASSERT_EQ(rig.summary(a).mail, 1);
+    rig.run(a, {{exit}});
+    rig.run(a, {});
+    rig.work_off();
+    EXPECT_THAT(rig.records(a), IsEmpty());
 }
 
 TEST_F(Lives, AnExitedThatWaitsAsMailReachesItsOwnLifeOnce) {

@@ -356,10 +356,16 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
     return true;
 }
 
+bool will_keep(Turn& turn, Process& process, Cause cause) {
+    const Protocol protocol = turn.shard.protocol;
+    if (protocol >= protocol_of_0_6 && process.rate.begins_surge(turn.shard.now)) begin_trial(turn, process);
+    return process.must_keep(cause, protocol);
+}
+
 void receive_broadcast(Turn& turn, const letter::Message& message) {
     Process& process = receiver_of(turn, message);
-    const Protocol protocol = turn.shard.protocol;
-    const bool is_marked = protocol >= protocol_of_true_answers && process.must_keep(Cause::broadcast, protocol);
+    const bool is_marked =
+        turn.shard.protocol >= protocol_of_true_answers && will_keep(turn, process, Cause::broadcast);
     deliver(turn, process, {is_marked ? Cause::broadcast : Cause::message, message.from, message.message});
     turn.shard.processes.tidy(process);
 }

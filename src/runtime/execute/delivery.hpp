@@ -9,6 +9,8 @@ namespace tandem::runtime {
 // Handles the event now, or keeps it. False if it is an input that cannot be decoded, and so was not taken.
 // A reply to an input is left in the workspace. The caller tidies the process afterwards.
 bool deliver(Turn& turn, Process& process, const Event& event);
+// Whether `deliver` will keep the next event as mail. It begins the trial, if that event would.
+bool will_keep(Turn& turn, Process& process, Cause cause);
 
 // For one of its receivers.
 void receive_broadcast(Turn& turn, const letter::Message& message);

@@ -83,9 +83,8 @@ void on_watch(Turn& turn, const letter::Watch& letter) {
 void on_exited(Turn& turn, const letter::Exited& letter) {
     Process* const watcher = turn.shard.processes.find(letter.to);
     if (watcher == nullptr || !is_watching(*watcher, letter.from, letter.id)) return;
-    const Protocol protocol = turn.shard.protocol;
     const bool waits =
-        protocol >= protocol_of_true_answers && letter.id != 0 && watcher->must_keep(Cause::exit, protocol);
+        turn.shard.protocol >= protocol_of_true_answers && letter.id != 0 && will_keep(turn, *watcher, Cause::exit);
     if (!waits) accept_exit(turn, *watcher, letter.from, letter.id);
     deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from), {}, waits ? letter.id : 0});
     turn.shard.processes.tidy(*watcher);
