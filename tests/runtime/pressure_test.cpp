@@ -1,4 +1,8 @@
+#include <ctime>
+
+#include "protocol/parcel.hpp"
 #include "runtime/fixture.hpp"
+#include "runtime/state/letters.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -225,6 +229,27 @@ TEST_F(Pressure, OneThatFloodsItselfLevelsOff) {
     EXPECT_EQ(rig.state(a).total, total);
     EXPECT_NE(rig.summary(a).parked, std::nullopt);
     EXPECT_FALSE(is_pressed(beside_a));
+}
+
+// By processor time, which other programs hardly change.
+TEST(Holds, CostNoMoreEachWhenAProcessHasMany) {
+    const auto cost_of = [](int holds) {
+        Rig rig;
+        Buffer parcel;
+        Parcel::put_head(parcel, holds);
+        const std::string sender = name_on(0);
+        for (int nth = 0; nth < holds; ++nth) {
+            wire::put_frame<runtime::letter::Any>(
+                parcel, runtime::letter::Pressure{sender, "w/" + std::to_string(nth), {.hops = 2}});
+        }
+        rig.run(sender, {});
+        const std::clock_t before = std::clock();
+        rig.log(0, event::Message{1, 1, parcel.view()});
+        const std::clock_t cost = std::clock() - before;
+        EXPECT_TRUE(rig.summary(sender).pressed);
+        return cost;
+    };
+    EXPECT_LT(cost_of(16'000), 16 * 5 * cost_of(1000));
 }
 
 }  // namespace

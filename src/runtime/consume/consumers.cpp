@@ -137,8 +137,8 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         if (const std::uint64_t quotas = fullness(turn, consumer); quotas != 0) {
             TANDEM_RARE("a full backlog holds a process");
             consumer.held.insert(process.name);
-            ensure(process.ties).holds[hold_of(consumer)] = {
-                .hops = 1, .halt = quotas > 1 ? Signal::Halt::all : Signal::Halt::nobody};
+            const Signal signal{.hops = 1, .halt = quotas > 1 ? Signal::Halt::all : Signal::Halt::nobody};
+            ensure(process.ties).holds.set(hold_of(consumer), signal);
             is_held = true;
         }
     }

@@ -36,8 +36,7 @@ Halt halt_of(const Ties& ties, Protocol protocol) {
 // Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
 Signal signal_of(const Ties& ties, Protocol protocol) {
     if (is_congested(ties)) return {1, halt_of(ties, protocol)};
-    std::uint8_t nearest = limits::pressure_hops;
-    for (const auto& [receiver, hold] : ties.holds) nearest = std::min(nearest, hold.hops);
+    const std::uint8_t nearest = ties.holds.fewest_hops();
     return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1)} : Signal{};
 }
 
@@ -46,17 +45,14 @@ std::optional<std::string> broken_quota(const Ties& ties, Protocol protocol) {
         return fmt::format("over {} MiB of its sends are undelivered; it goes on by itself once they are",
                            limits::park_unsettled_bytes / limits::mib);
     }
-    for (const auto& [receiver, hold] : ties.holds) {
-        if (hold.halt == Halt::nobody) continue;
-        if (hold.halt == Halt::unless_halting && halt_of(ties, protocol) != Halt::nobody) continue;
-        if (receiver.starts_with(consumer_hold)) {
-            return fmt::format("the backlog of {} is at twice its quota; it goes on by itself once there is room",
-                               receiver);
-        }
-        return fmt::format("{} has over {} MiB of mail waiting; it goes on by itself once that is worked off", receiver,
-                           limits::park_senders_mail_bytes / limits::mib);
+    const std::optional<std::string_view> receiver = ties.holds.first_to_halt(halt_of(ties, protocol) != Halt::nobody);
+    if (!receiver) return std::nullopt;
+    if (receiver->starts_with(consumer_hold)) {
+        return fmt::format("the backlog of {} is at twice its quota; it goes on by itself once there is room",
+                           *receiver);
     }
-    return std::nullopt;
+    return fmt::format("{} has over {} MiB of mail waiting; it goes on by itself once that is worked off", *receiver,
+                       limits::park_senders_mail_bytes / limits::mib);
 }
 
 void set_parked(Turn& turn, Process& process, Parked::Why why, std::string reason) {
@@ -181,13 +177,8 @@ void press_feeder(Turn& turn, Process& process, std::string_view sender) {
 
 void on_pressure(Turn& turn, const letter::Pressure& letter) {
     Process& process = turn.shard.processes.find_or_add(letter.to);
-    auto& holds = ensure(process.ties).holds;
-    if (letter.signal.hops == 0) {
-        holds.erase(std::string(letter.from));
-    } else {
-        holds[std::string(letter.from)] = letter.signal;
-        turn.shard.has_expiring = true;  // A sweep asks whether it still stands.
-    }
+    ensure(process.ties).holds.set(letter.from, letter.signal);
+    turn.shard.has_expiring |= letter.signal.hops != 0;  // A sweep asks whether it still stands.
     reconsider(turn, process);
     turn.shard.processes.tidy(process);
 }

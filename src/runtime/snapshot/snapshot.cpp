@@ -151,7 +151,7 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     ties.slice = saved.slice;
     ties.slice_used = saved.slice_used;
     ties.debt = saved.debt;
-    for (const SavedHold& hold : saved.holds) ties.holds.emplace(hold.receiver, hold.signal);
+    for (const SavedHold& hold : saved.holds) ties.holds.set(hold.receiver, hold.signal);
     ties.signal = saved.signal;
     ties.feeders = names_of(saved.feeders);
     ties.mail.load(spill, in);

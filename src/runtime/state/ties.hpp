@@ -10,6 +10,7 @@
 #include "base/spool.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/limits.hpp"
+#include "runtime/state/holds.hpp"
 #include "runtime/state/letters.hpp"
 #include "runtime/state/log_lines.hpp"
 
@@ -81,8 +82,8 @@ struct Ties {
     std::uint32_t inputs_since_tick = 0;  // Counted only while it is held back.
 
     Debt debt;
-    std::map<std::string, Signal, std::less<>> holds;  // What congested receivers have asked of it.
-    Signal signal;                                     // What it asks of `feeders`.
+    Holds holds;
+    Signal signal;  // What it asks of `feeders`.
     Names feeders;
     WallTime holds_queried;
 
