@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/notice.hpp"
 #include "rig.hpp"
 
 namespace tandem {
@@ -171,7 +172,7 @@ TEST_F(CallsTest, AnInputThatIsAlwaysTurnedAwayEndsAsBusy) {
     EXPECT_THAT(outcomes->seen, ElementsAre("1 busy"));
 }
 
-TEST(KnownBugCalls, RetriesForAPressedProcessDoNotCrowdOutThoseForAnother) {
+TEST(Retries, RetriesForAPressedProcessDoNotCrowdOutThoseForAnother) {
     Rig rig{{}};
     const auto outcomes = std::make_shared<Outcomes>();
     const auto send = [&](ByteView process, std::uint64_t seq) {
@@ -233,6 +234,38 @@ TEST_F(CallsTest, AWithheldReplyIsFetchedOnceItsClientHasRoom) {
     EXPECT_THAT(sent(), ElementsAre(1));
     rig.answer(id_of[1], answer::Duplicate{"reply"});
     EXPECT_THAT(outcomes->seen, ElementsAre("1 saved"));
+}
+
+TEST_F(CallsTest, AReplyThatStaysWithheldKeepsNoCallWaitingForGood) {
+    EXPECT_TRUE(send(1));
+    EXPECT_TRUE(send(2));
+    for (int step = 0; step < 1100; ++step, rig.pass(10ms)) {
+        for (const std::uint64_t seq : sent())
+            seq == 1 ? rig.answer(id_of[1], answer::Withheld{}) : rig.answer(id_of[2], answer::Busy{});
+    }
+    EXPECT_THAT(outcomes->seen, ElementsAre("2 busy", "1 unknown"));
+}
+
+TEST_F(CallsTest, NoInputIsGivenUpWhileWithheldRepliesKeepComing) {
+    send_through(3);
+    for (std::uint64_t seq = 1; seq <= 3; ++seq) {
+        for (int step = 0; step < 200; ++step) {
+            for (std::uint64_t open = seq; open <= 3; ++open) rig.answer(id_of[open], answer::Withheld{});
+            rig.pass(30ms);
+            sent();
+        }
+        rig.answer(id_of[seq], answer::Duplicate{"reply"});
+    }
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 saved", "2 saved", "3 saved"));
+}
+
+TEST_F(CallsTest, InputsAndDeferredRepliesAreSoonGivenUpOnceTheirClientHasLeft) {
+    send_through(2);
+    rig.answer(id_of[1], answer::Saved{seal(Notice{Notice::Kind::awaited, "meter/1"})});
+    outcomes->left = true;
+    rig.pass(2100ms);
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 unknown", "2 unknown"));
+    EXPECT_EQ(rig.dispatcher.calls().pending(), 0);
 }
 
 TEST_F(CallsTest, AShardThatStaysOverloadedIsOfferedNoNewInputsNorThoseBehindThem) {

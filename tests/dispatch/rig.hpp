@@ -99,8 +99,10 @@ public:
         note(tag, failure == Failure::busy ? "busy" : "unknown");
     }
     [[nodiscard]] bool is_full() const override { return full; }
+    [[nodiscard]] bool has_left() const override { return left; }
 
     bool full = false;
+    bool left = false;
     std::vector<std::string> seen;
 
 private:

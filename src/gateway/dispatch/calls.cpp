@@ -135,6 +135,8 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.attempts = {};
     call.deferred = false;
     call.awaits_link = false;
+    call.was_withheld = false;
+    call.rebuffs = 0;
     call.series = 0;
     call.seq = 0;
     call.made = now_;
@@ -173,6 +175,7 @@ void Calls::join_series(Slot slot) {
     const auto [newest, is_first] = newest_in_series_.try_emplace(slots_[slot].series, slot);
     if (is_first) return;
     slots_[slot].in_series.earlier = newest->second;
+    slots_[slot].rebuffs = slots_[newest->second].rebuffs;
     slots_[newest->second].in_series.later = slot;
     newest->second = slot;
 }
@@ -234,6 +237,8 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     if (slot == queue.oldest) queue.advanced_at = now_;
     if (!std::holds_alternative<answer::Saved>(answer) && absorbs(slot, id, answer)) return true;
     settle_line(call, answer);
+    if (call.was_withheld) call.caller->setbacks().fetched_at = now_;
+    if (call.in_series.later != no_slot) slots_[call.in_series.later].rebuffs = 0;
     if (queue.window < open_window) ++queue.window;
     const std::uint64_t tag = call.tag;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
@@ -261,7 +266,7 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
 bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     Call& call = slots_[slot];
     if (std::holds_alternative<answer::Withheld>(answer)) {
-        call.caller->setbacks().withheld_at = now_;
+        call.was_withheld = true;
         defer_from(slot);
         return true;
     }
@@ -297,6 +302,7 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     if (call.deferred && (is_busy || gap != nullptr)) return true;
     if (is_busy) {
         shards_[call.shard].turned_away = true;
+        if (!call.is_stuck()) ++call.rebuffs;
         defer_from(slot);
         return true;
     }
@@ -350,6 +356,7 @@ void Calls::on_busy(RequestId id) {
 void Calls::defer_from(Slot first) {
     Queue& queue = shards_[slots_[first].shard];
     if (queue.deferred == 0) queue.retry_at = now_ + retry_interval;
+    queue.has_hopeful_retries |= !slots_[first].is_stuck();
     for (Slot slot = first; slot != no_slot && !slots_[slot].deferred; slot = slots_[slot].in_series.later) {
         slots_[slot].deferred = true;
         set_on_link(slots_[slot], false);
@@ -418,9 +425,10 @@ void Calls::expire(ShardId shard) {
         const Slot later = call.in_shard.later;
         // Large replies come a few at a time, so the inputs behind them are not given up while more keep coming.
         const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
-        const Duration waited = now_ - (setbacks == nullptr ? call.made : std::max(call.made, setbacks->withheld_at));
+        const Duration waited = now_ - (setbacks == nullptr ? call.made : std::max(call.made, setbacks->fetched_at));
         const bool had_no_effect = call.deferred && !call.attempts.has_open();
-        if (waited >= (had_no_effect && !call.awaits_link ? limits_.busy_patience : limits_.patience)) {
+        const Duration patience = had_no_effect && !call.awaits_link ? limits_.busy_patience : limits_.patience;
+        if (waited >= patience || (call.series != 0 && call.caller->has_left())) {
             const std::uint64_t tag = call.tag;
             release(slot)->on_failure(tag, had_no_effect ? Failure::busy : Failure::unknown);
         } else if (!call.deferred) {
@@ -452,16 +460,28 @@ void Calls::retry_deferred(Queue& queue) {
     queue.retry_at = now_ + retry_interval;
     if (queue.room_in_window() < queue.deferred) queue.overloaded_until = now_ + 2 * retry_interval;
     queue.awaits_link = false;
-    std::uint32_t left = std::min({queue.retry_window, queue.room_in_window(), queue.deferred});
-    for (Slot slot = queue.oldest; left > 0 && slot != no_slot; slot = slots_[slot].in_shard.later) {
-        if (!slots_[slot].deferred || slots_[slot].caller->is_full()) continue;
+    std::uint32_t left = std::min(queue.room_in_window(), queue.deferred);
+    std::uint32_t left_for_stuck = queue.retry_window;
+    std::uint32_t left_for_others = queue.retry_window;
+    const bool seeks_others = std::exchange(queue.has_hopeful_retries, false);
+    for (Slot slot = queue.oldest; slot != no_slot; slot = slots_[slot].in_shard.later) {
+        if (left_for_stuck == 0 && !seeks_others) return;
+        if (left == 0 || left_for_others == 0) {
+            queue.has_hopeful_retries = true;
+            return;
+        }
+        Call& call = slots_[slot];
+        if (call.in_series.earlier != no_slot) call.rebuffs = slots_[call.in_series.earlier].rebuffs;
+        std::uint32_t& share = call.is_stuck() ? left_for_stuck : left_for_others;
+        if (!call.deferred || share == 0 || call.caller->is_full()) continue;
+        --share;
         --left;
-        if (!has_room_on_link(queue, slots_[slot])) {
+        if (!has_room_on_link(queue, call)) {
             queue.awaits_link = true;
             continue;
         }
         ++resends_;
-        transmit(slots_[slot]);
+        transmit(call);
     }
 }
 

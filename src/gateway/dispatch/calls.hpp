@@ -41,6 +41,8 @@ public:
     }
     // While this is true its deferred calls are not sent again, so the replies that shards withheld stay there.
     [[nodiscard]] virtual bool is_full() const { return false; }
+    // Its client is gone, so its inputs get the shortest patience, and nobody asks for their deferred replies.
+    [[nodiscard]] virtual bool has_left() const { return false; }
     // Otherwise it is told at once, with a Notice, that the handler has deferred its reply.
     [[nodiscard]] virtual bool waits_for_reply(std::uint64_t /*tag*/) const { return true; }
     // Before its first input. Those to one process are then taken in order, whatever their producers and numbers.
@@ -58,7 +60,7 @@ private:
         boost::unordered_flat_map<std::uint64_t, Reuse> reuses;
         boost::unordered_flat_map<std::uint64_t, std::uint64_t> turned_away;  // The lowest such input's number.
         Instant turned_away_until;
-        Instant withheld_at;
+        Instant fetched_at;  // When a reply that had been withheld last came.
     };
 
     Setbacks& setbacks() { return *(setbacks_ ? setbacks_ : setbacks_ = std::make_unique<Setbacks>()); }
@@ -173,11 +175,15 @@ private:
         bool deferred = false;  // Waiting for its shard's next retry.
         bool is_on_link = false;
         bool awaits_link = false;  // It was deferred for want of room there.
+        bool was_withheld = false;
+        std::uint8_t rebuffs = 0;  // How often in a row its process has turned away the first of its series.
         Instant made;
         Instant sent;
         std::shared_ptr<Caller> caller;
         std::uint64_t tag = 0;
         Payload payload;  // A numbered input's ends in input_note::Follows, which is sent only if it is true.
+
+        [[nodiscard]] bool is_stuck() const { return rebuffs >= 3; }
     };
 
     struct alignas(64) Queue {
@@ -193,9 +199,10 @@ private:
         bool awaits_link = false;  // Some call does, and new inputs wait behind it.
         bool listed = false;       // In `waiting_shards_`.
         // Retries for pressed processes are paced apart from the window, so that they hold up no other input.
-        bool turned_away = false;  // Since the last retry.
-        std::uint32_t retry_window = 4096;
-        Instant advanced_at;  // When the oldest call was last answered.
+        bool turned_away = false;           // Since the last retry.
+        bool has_hopeful_retries = false;   // Some deferred call may not be stuck.
+        std::uint32_t retry_window = 4096;  // For the calls that are stuck, and as much again for the others.
+        Instant advanced_at;                // When the oldest call was last answered.
         // How many calls may be on their way. An overloaded primary halves it, and each answer adds one.
         std::uint32_t window = open_window;
         Instant window_cut_at = Instant::min();

@@ -30,6 +30,7 @@ public:
         calls_.awaited_.emplace(calls_.now_ + interval, shared_from_this());
     }
     void ask() {
+        if (caller_->has_left()) return on_failure(0, Failure::unknown);
         calls_.call(calls_.shard_of(process_), request::FindReply{process_, producer_, seq_}, shared_from_this());
     }
     void tell(ByteView reply) {
