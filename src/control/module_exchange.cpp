@@ -92,8 +92,7 @@ void ModuleExchange::on_frame(BoxId from, const errand::ModuleFile& file) {
                   links_.send(from, errand::HaveModule{name});
               } else {
                   spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
-                  if (map_ && map_->protocol >= protocol_of_true_answers)
-                      links_.send(from, errand::CannotKeepModule{name, result.detail});
+                  links_.send(from, errand::CannotKeepModule{name, result.detail});
               }
               links_.flush();
           });

@@ -28,8 +28,12 @@ std::uint64_t draw_incarnation() {
 }
 
 // A cluster that has run gets its modules by the map, so the configuration's file may be long gone.
-MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, bool marked, ModuleStore& modules) {
-    if (const MapPtr stored = decode_map(journal.found())) require_agreement(config, *stored);
+MapPtr prepare_first_map(const BoxConfig& config, std::uint64_t incarnation, const MapJournal& journal, bool marked,
+                         ModuleStore& modules) {
+    if (const MapPtr stored = decode_map(journal.found())) {
+        require_protocol(*stored, config.self, incarnation);
+        require_agreement(config, *stored);
+    }
     std::string module;
     const bool is_wanted = marked ? std::filesystem::exists(config.module) : !config.module.empty();
     if (journal.found().empty() && is_wanted && config.self < config.founders) {
@@ -69,7 +73,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       mark_(config),
       found_mark_(mark_.find()),
       modules_(data / "modules", "/proc/self/exe"),
-      first_map_(prepare_first_map(config, journal_, found_mark_.has_value(), modules_)),
+      first_map_(prepare_first_map(config, incarnation_, journal_, found_mark_.has_value(), modules_)),
       links_(loop_, listener, net::Service::control),
       agent_({.self = config.self,
               .incarnation = incarnation_,
@@ -307,6 +311,7 @@ void Control::Plane::take_lane_reports(Instant now) {
 void Control::Plane::notice_newest_map() {
     const MapPtr& map = agent_.newest();
     if (map == noticed_) return;
+    require_protocol(*map, config_.self, incarnation_);
     // The first map may be this box's own, from before an upgrade that it missed.
     if (!noticed_ || noticed_->protocol != map->protocol) require_agreement(config_, *map);
     if (noticed_) expulsions_.on_map(*noticed_, *map);

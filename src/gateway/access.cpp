@@ -121,10 +121,10 @@ void Access::require_still_valid(const Token& token) const {
     if (is_revoked(token)) throw Refusal(unknown_token, Status::unauthorized);
 }
 
-// Like a secret, the key names a map that lists its token. A box of 0.5.0 would take such a key for a false one.
+// Like a secret, the key names a map that lists its token.
 SessionPass Access::pass_for(const Token& token) const {
     SessionPass pass = signed_pass(token);
-    if (map_ && map_->protocol >= protocol_of_true_answers) pass.key = issued_secret(pass.key, map_->version);
+    if (map_) pass.key = issued_secret(pass.key, map_->version);
     return pass;
 }
 

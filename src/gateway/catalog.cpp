@@ -112,7 +112,6 @@ ByteView Catalog::convert_input(std::string_view process, ByteView original, Con
 }
 
 void Catalog::note_modules(InputNotes& notes) const {
-    if (!shards_check_module_) return;
     notes.read_by = read_by_;
     notes.alternative = alternative_;
 }

@@ -22,7 +22,6 @@ public:
 
     // Schemas are never dropped, so pointers to them last.
     void set_modules(const Modules& modules, Source source);
-    void set_protocol(Protocol protocol) { shards_check_module_ = protocol >= protocol_of_true_answers; }
     // Takes any description that has reached the box later than the map did.
     void complete() {
         if (!lacking_.empty()) add_lacking();
@@ -38,9 +37,8 @@ public:
     // `senders` is the client's own description of the message, if it gave one.
     ByteView input_from_binary(std::string_view process, ByteView message, const schema::Schema* senders);
     // Says which modules judged the latest of those inputs, so that its shard can tell if this box's map is behind.
-    // It does nothing unless `shards_check_module`. The views last until the next input.
+    // The views last until the next input.
     void note_modules(InputNotes& notes) const;
-    [[nodiscard]] bool shards_check_module() const { return shards_check_module_; }
 
     // Appends {"type":...,"body":...}. The type is null if no module explains the message.
     void append_json(ByteView message, Buffer& out) const;
@@ -68,7 +66,6 @@ private:
     const schema::Schema* deploying_ = nullptr;
     ModuleHash current_hash_{};
     ModuleHash deploying_hash_{};
-    bool shards_check_module_ = false;
     // These five are of the latest input.
     ModuleHash read_by_{};
     input_note::Alternative alternative_;

@@ -67,8 +67,7 @@ void change_everywhere(const auto& ask, OnChanged done, bool some_suffice = fals
 void command_everywhere(Services& services, const request::Any& request, std::string_view consumer,
                         const IsWanted& is_wanted, OnChanged done, bool some_suffice = false) {
     const auto ask = [&](const auto&... callbacks) {
-        command_shards(services.calls(), services.map().protocol, {request, wire::Fixed64{hash64(consumer)}, is_wanted},
-                       callbacks...);
+        command_shards(services.calls(), {request, wire::Fixed64{hash64(consumer)}, is_wanted}, callbacks...);
     };
     change_everywhere(ask, std::move(done), some_suffice);
 }
@@ -173,7 +172,7 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
     const auto ask_all = [&calls, name = std::string(consumer), reach = token.prefix, through, done] {
         ask_everywhere(calls, request::Acknowledge{name, reach, through.position}, done);
     };
-    if (!through.issuer || services.map().protocol < protocol_of_true_answers) return ask_all();
+    if (!through.issuer) return ask_all();
     const auto judge = [&services, issuer = *through.issuer, through, done, ask_all](const answer::Any& answer) {
         const auto* const found = std::get_if<answer::Followed>(&answer);
         if (found == nullptr) return done(no_such_consumer());

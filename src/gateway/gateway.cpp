@@ -133,7 +133,6 @@ private:
                 return module ? std::optional(module->description) : std::nullopt;
             });
         }
-        services_.catalog.set_protocol(map->protocol);
         services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));
         if (before && before->tokens != services_.map().tokens) port_.on_cluster_change();

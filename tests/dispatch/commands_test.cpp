@@ -13,9 +13,9 @@ namespace {
 using testing::IsEmpty;
 
 struct Commands : testing::Test, Rig {
-    void forget(Protocol protocol) {
+    void forget() {
         gateway::command_shards(
-            dispatcher.calls(), protocol, {request::ForgetProducer{}, {}, is_wanted}, [](ShardId, const auto&) {},
+            dispatcher.calls(), {request::ForgetProducer{}, {}, is_wanted}, [](ShardId, const auto&) {},
             [this](const auto& silent) { outcome = silent.empty() ? "done" : "unknown"; });
     }
 
@@ -25,7 +25,7 @@ struct Commands : testing::Test, Rig {
 };
 
 TEST_F(Commands, AreGivenUnderEachNewFenceUntilTheyAreDone) {
-    forget(newest_protocol);
+    forget();
     answer(sent().at(0).id, Fence{3});
     answer(sent().at(0).id, Fence{4});
     const SentRequest last = sent().at(0);
@@ -36,18 +36,10 @@ TEST_F(Commands, AreGivenUnderEachNewFenceUntilTheyAreDone) {
 
 TEST_F(Commands, AreNotGivenOnceTheirCallerHasLeft) {
     caller_waits = false;
-    forget(newest_protocol);
+    forget();
     answer(sent().at(0).id, Fence{3});
     EXPECT_THAT(sent(), IsEmpty());
     EXPECT_EQ(outcome, "unknown");
-}
-
-TEST_F(Commands, UseNoNewFrameBeforeTheUpgrade) {
-    forget(protocol_of_true_answers - 1);
-    const SentRequest first = sent().at(0);
-    EXPECT_TRUE(first.is<request::WhichModules>());
-    answer(first.id, answer::Modules{});
-    EXPECT_TRUE(sent().at(0).is<request::ForgetProducer>());
 }
 
 TEST_F(Commands, ATableThatWasOvertakenIsNotSetAgainForACallerWhoHasLeft) {

@@ -148,29 +148,6 @@ TEST_F(Binary, TurnsAwayAClientThatHasSeenALaterRecovery) {
     EXPECT_EQ(client.next<to_client::Goodbye>().fault, Fault::busy);
 }
 
-TEST_F(Binary, DescribesANewModuleToAClientOf040InTheFormatThatItReads) {
-    const std::string seven = encode_message(Add{7});
-    const from_client::Input input{1, "tally/a", 1, seven};
-    Speaker old(connect(), admin_token());
-    old.say(input);
-    const schema::Schema described(old.next<to_client::Describe>().schema);
-    EXPECT_TRUE(described.is_of_0_4());
-    EXPECT_EQ(described.find_message(fingerprint_of<Total>)->name, "Total");
-    EXPECT_NE(described.find_process("tally"), nullptr);
-
-    Speaker current(connect(), admin_token());
-    current.say(from_client::History{0}, input);
-    EXPECT_FALSE(schema::Schema(current.next<to_client::Describe>().schema).is_of_0_4());
-}
-
-TEST_F(Binary, EndsTheReaderOfAClientOf040InPlaceOfAReset) {
-    Speaker old(connect(), admin_token());
-    old.say(from_client::Subscribe{10, "tally/a", 100});
-    const auto failed = old.next<to_client::Failed>();
-    EXPECT_EQ(failed.id, 10);
-    EXPECT_EQ(failed.detail, "the cluster has gone back in time: follow from record 0");
-}
-
 TEST_F(Binary, ValidatesInputsAndTranscodesThoseOfAnotherVersion) {
     Speaker client(connect(), admin_token());
     const std::string old = encode_message(older::Add{3});

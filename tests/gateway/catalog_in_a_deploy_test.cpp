@@ -26,7 +26,6 @@ TEST(Catalog, DuringARollbackReadsAnInputByBothModules) {
     const Schema wide = schema_of<Nothing, wider::Reading>();
     const Schema narrow = schema_of<Nothing, narrower::Reading>();
     gateway::Catalog catalog;
-    catalog.set_protocol(newest_protocol);
     catalog.set_modules({.current = "02", .deploying = "01", .known = {"01", "02"}},
                         [&](const std::string& name) { return (name == "01" ? narrow : wide).encoded(); });
     InputNotes notes;

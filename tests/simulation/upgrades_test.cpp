@@ -1,6 +1,5 @@
 // Boxes that restart with another program. Every simulated box runs this code, and only says that it is another.
 #include "base/box_ids.hpp"
-#include "base/rare.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -44,11 +43,9 @@ TEST(Upgrade, WaitsForEveryBoxAndThenAdmitsNoOlderOne) {
     EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest() && cluster.map().boxes[3].serves(); }));
 }
 
-TEST(Upgrade, SwitchesOnNewEventsOnlyOnceItIsMadeAndTheyOutlastABlackout) {
-    const auto new_events = [] { return rare_paths_taken()["a shard is told only of the new splits"]; };
+TEST(Upgrade, OutlastsABlackoutBetweenSplits) {
     Options options = with_boxes(5);
-    options.protocol = protocol_of_new_splits - 1;
-    options.program = protocol_of_new_splits;
+    options.protocol = newest_protocol - 1;
     Story story(options, busy);
     Cluster& cluster = story.cluster;
     const auto split_to = [&](std::uint32_t shards) {
@@ -57,18 +54,36 @@ TEST(Upgrade, SwitchesOnNewEventsOnlyOnceItIsMadeAndTheyOutlastABlackout) {
     };
     story.promise_no_pause();
     story.workload.start();
-    const std::uint64_t before = new_events();
     split_to(25);
-    EXPECT_EQ(new_events(), before);
+    EXPECT_EQ(cluster.map().protocol, newest_protocol - 1);
 
     ASSERT_EQ(cluster.change(change::Upgrade{}), std::nullopt);
     split_to(30);
-    EXPECT_GT(new_events(), before);
     for (const BoxId box : box_ids(5)) cluster.power_off(box);
     cluster.end_faults();
     story.settle();
     split_to(35);
+    EXPECT_EQ(cluster.map().protocol, newest_protocol);
     EXPECT_THAT(cluster.alerts(), testing::IsEmpty());
+}
+
+TEST(Upgrade, AProgramThatIsTwoAheadTakesOverOnlyOnceTheClusterHasStopped) {
+    constexpr Protocol two_ahead = newest_protocol + 2;
+    Story story(with_boxes(5), busy);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    restart_with(story, 0, two_ahead);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.map().protocol, newest_protocol);
+    EXPECT_FALSE(cluster.map().boxes[0].serves());
+
+    for (const BoxId box : box_ids(5)) {
+        cluster.power_off(box);
+        cluster.machine(box).protocol = two_ahead;
+    }
+    cluster.end_faults();
+    story.settle();
+    EXPECT_EQ(cluster.map().protocol, two_ahead);
 }
 
 }  // namespace

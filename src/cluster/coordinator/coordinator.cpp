@@ -1,5 +1,7 @@
 #include "cluster/coordinator/coordinator.hpp"
 
+#include <fmt/core.h>
+
 #include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/liveness/ring.hpp"
@@ -102,6 +104,7 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
 
     Draft draft(map);
     if (roster_.in_touch(now)) {
+        if (map.protocol + 1 < config_.equipment.protocol && !open_old_data(draft, conditions, now)) return;
         plan_boxes(draft, conditions, config_.tuning, time);
         plan_shards(draft, conditions, rank == 0, now, time);
     }
@@ -123,6 +126,25 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
         if (rank > 0) TANDEM_RARE("coordinator: the next in line stands in");
         propose(draft, now);
     }
+}
+
+// This program cannot run the map's protocol. If the cluster was stopped as a whole, the first map that takes any box
+// back moves to the newest protocol that all the running programs have. No lane sees an older one, since a host acts
+// only on maps that record its start. While most boxes still run the old program, their coordinators keep the map.
+bool Coordinator::open_old_data(Draft& draft, const std::vector<Condition>& conditions, Instant now) const {
+    const Protocol own = config_.equipment.protocol;
+    const auto program_of = [&](BoxId box) {
+        return conditions[box].report == nullptr ? Protocol{} : conditions[box].report->equipment.protocol;
+    };
+    Protocol shared = own;
+    for (const BoxId box : roster_.boxes()) {
+        if (roster_.hears_of(box, now)) shared = std::min(shared, program_of(box));
+    }
+    const auto renewed = std::ranges::count(roster_.counted(), own, program_of);
+    if (!can_run(own, shared) || std::cmp_less_equal(2 * renewed, roster_.counted().size())) return false;
+    draft.note(fmt::format("the cluster moves from protocol {} to {}", draft.map().protocol, shared));
+    draft.edit().protocol = shared;
+    return true;
 }
 
 void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& conditions, bool leads, Instant now,

@@ -47,10 +47,10 @@ void fork_history(Map& map, ShardId shard) {
     ShardPlan& plan = map.shards[shard];
     plan.forked = plan.epoch = next(plan.epoch);
     plan.may_lose = false;
-    const bool is_reseeded = plan.birth == Birth::awaited && map.protocol >= protocol_of_true_answers;
+    const bool is_reseeded = plan.birth == Birth::awaited;
     if (shard >= map.first_shard_count() && shard < map.shard_count() && !is_reseeded) plan.birth = Birth::orphaned;
     std::erase(map.lost, shard);
-    if (map.protocol < protocol_of_true_answers || shard >= map.shard_count()) return;
+    if (shard >= map.shard_count()) return;
     const auto set_back = [&](ShardId id) {
         std::erase_if(map.later.set_back, [&](const SetBack& earlier) { return earlier.shard == id; });
         map.later.set_back.push_back({id, map.version});

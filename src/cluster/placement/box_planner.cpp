@@ -69,8 +69,7 @@ private:
     }
 
     void take_down(BoxId id, BoxFault fault, std::string_view evidence = {}) {
-        if (box(id).state == BoxState::draining && draft_.map().protocol >= protocol_of_true_answers)
-            draft_.edit().later.interrupted_drains.push_back(id);
+        if (box(id).state == BoxState::draining) draft_.edit().later.interrupted_drains.push_back(id);
         Box& edited = set_state(id, BoxState::down);
         edited.fault = fault;
         edited.strikes = static_cast<std::uint8_t>(std::min<int>(edited.strikes + 1, most_strikes));

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "gateway/binary/binary_consumers.hpp"
-#include "gateway/binary/old_clients.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/dispatch/weak_caller.hpp"
 #include "gateway/http/text.hpp"
@@ -148,12 +147,7 @@ private:
         void on_missed(RecordNumber first, RecordNumber last) override {
             session_.send(to_client::Missed{id_, first, last});
         }
-        void on_reset(RecordNumber after) override {
-            if (!session_.is_of_0_4_) return session_.send(to_client::Reset{id_, after});
-            // It would take that frame for damage, and change boxes for ever.
-            session_.refuse(id_,
-                            Refusal(fmt::format("the cluster has gone back in time: follow from record {}", after)));
-        }
+        void on_reset(RecordNumber after) override { session_.send(to_client::Reset{id_, after}); }
         void on_era(Era era) override {
             if (knows_eras_) session_.send(to_client::NewEra{id_, era});
         }
@@ -251,7 +245,6 @@ private:
     }
 
     void on_frame(const from_client::History& history) {
-        is_of_0_4_ = false;
         services_.require_history(history.seen);
         send(to_client::History{services_.history()});
     }
@@ -280,7 +273,6 @@ private:
         } catch (const OutdatedInput& refusal) {
             pass_on(input, {}, {.outdated = refusal.what()});
         } catch (const UnfitInput& refusal) {
-            if (!services_.catalog.shards_check_module()) throw;
             pass_on(input, {}, {.outdated = refusal.what()});
         }
     }
@@ -436,7 +428,7 @@ private:
 
     void send_schema(const Schema& schema) {
         sent_schemas_.push_back(&schema);
-        send(to_client::Describe{is_of_0_4_ ? description_for_0_4(schema) : schema.encoded()});
+        send(to_client::Describe{schema.encoded()});
     }
 
     bool note_if_full() override {
@@ -468,7 +460,6 @@ private:
     std::deque<Schema> clients_schemas_;
     boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
     std::size_t described_bytes_ = 0;
-    bool is_of_0_4_ = true;  // Every later client sends History right after Hello.
     std::vector<const Schema*> sent_schemas_;
     std::map<CallId, Subscription> subscriptions_;
     BinaryConsumers consumers_{services_, *this};

@@ -124,9 +124,7 @@ void BacklogReader::ask(bool all) {
         // Until it is open, its position may be one of another history.
         const request::ReadBacklog read{consumer_, reach_,    after, is_open_ ? delivered_ : StreamPosition{},
                                         latest_,   page_bytes};
-        const bool follows = calls_.speaks(protocol_of_true_answers);
-        calls_.call(shard, follows ? request::Any(request::FollowBacklog{read, stream_}) : read, shared_from_this(),
-                    round_ << 32U | shard);
+        calls_.call(shard, request::FollowBacklog{read, stream_}, shared_from_this(), round_ << 32U | shard);
     }
 }
 

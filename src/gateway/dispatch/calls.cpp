@@ -92,8 +92,6 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     payload_.clear();
     wire::put_frame<request::Any>(payload_, input);
     notes.follows = input.seq != 0;
-    if (notes.former_digest != 0 && !speaks(protocol_of_true_answers))
-        notes.digest = std::exchange(notes.former_digest, 0);
     notes.put(payload_);
     const bool has_room_in_window = shards_[shard].room_in_window() > 0;
     const Slot slot = enqueue(shard, std::move(caller), tag);

@@ -13,7 +13,7 @@ bool is_any_of(const answer::Any& answer) {
 
 // The result lasts until the next request is made.
 ByteView Calls::with_place_in_batch(const Call& call, ByteView payload) {
-    if (!call.caller->batch_ || !speaks(protocol_of_true_answers)) return payload;
+    if (!call.caller->batch_) return payload;
     payload_.clear();
     payload_.append(payload);
     const bool is_resent = call.attempts.are_several();

@@ -11,7 +11,6 @@ struct Commander final : Caller, std::enable_shared_from_this<Commander> {
 
     Calls& calls;
     Instant gives_up_at = calls.now() + CallLimits().patience;
-    bool has_fences = false;
     Buffer encoded;
     wire::Fixed64 subject{};
     IsWanted is_wanted;
@@ -26,21 +25,18 @@ struct Commander final : Caller, std::enable_shared_from_this<Commander> {
     }
 
     void ask_for_fences(const std::vector<ShardId>& shards) {
-        for (const ShardId shard : shards)
-            call(shard, has_fences ? request::Any(request::Fenced{}) : request::WhichModules{});
+        for (const ShardId shard : shards) call(shard, request::Fenced{});
     }
 
     void on_answer(std::uint64_t tag, const answer::Any& answer) override {
         const auto shard = static_cast<ShardId>(tag);
         const auto* const fence = std::get_if<Fence>(&answer);
-        if (fence == nullptr && !std::holds_alternative<answer::Modules>(answer)) {
+        if (fence == nullptr) {
             take(shard, answer);
         } else if (calls.now() >= gives_up_at || !is_wanted()) {
             silent.push_back(shard);
-        } else if (fence != nullptr) {
-            call(shard, request::Fenced{*fence, subject, encoded.view()});
         } else {
-            wire::for_each_frame<request::Any>(encoded.view(), [&](const auto& frame) { call(shard, frame); });
+            call(shard, request::Fenced{*fence, subject, encoded.view()});
         }
         count_one();
     }
@@ -62,11 +58,9 @@ struct Commander final : Caller, std::enable_shared_from_this<Commander> {
 
 }  // namespace
 
-void command_shards(Calls& calls, Protocol protocol, Command command,
-                    std::function<void(ShardId, const answer::Any&)> on_answer,
+void command_shards(Calls& calls, Command command, std::function<void(ShardId, const answer::Any&)> on_answer,
                     std::function<void(std::vector<ShardId>)> on_done) {
     const auto commander = std::make_shared<Commander>(calls);
-    commander->has_fences = protocol >= protocol_of_true_answers;
     std::visit([&](const auto& frame) { wire::put_frame<request::Any>(commander->encoded, frame); }, command.request);
     commander->subject = command.subject;
     commander->is_wanted = std::move(command.is_wanted);

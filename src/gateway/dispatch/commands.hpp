@@ -14,9 +14,7 @@ struct Command {
 };
 
 // As `ask_shards`. A shard also counts as silent if the command stopped being wanted before that shard was given it.
-// Before `protocol_of_true_answers` shards have no fences, and the first question only shows that they can be reached.
-void command_shards(Calls& calls, Protocol protocol, Command command,
-                    std::function<void(ShardId, const answer::Any&)> on_answer,
+void command_shards(Calls& calls, Command command, std::function<void(ShardId, const answer::Any&)> on_answer,
                     std::function<void(std::vector<ShardId> silent)> on_done);
 
 }  // namespace tandem::gateway

@@ -37,7 +37,6 @@ struct JsonInput {
         } catch (const OutdatedInput& refusal) {
             notes.outdated = outdated = refusal.what();
         } catch (const UnfitInput& refusal) {
-            if (!catalog.shards_check_module()) throw;
             // The shard gives this refusal back if it runs that module. With no number or key, nothing else can happen.
             outdated = refusal.what();
             input = {input.process};

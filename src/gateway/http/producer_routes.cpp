@@ -155,7 +155,7 @@ void forget_each(Services& services, const Reply& reply, std::vector<ProducerId>
     const ProducerId producer = producers.back();
     producers.pop_back();
     command_shards(
-        services.calls(), services.map().protocol, {request::ForgetProducer{producer}, producer, reply.while_awaited()},
+        services.calls(), {request::ForgetProducer{producer}, producer, reply.while_awaited()},
         [](ShardId /*shard*/, const answer::Any& /*done*/) {},
         [&services, reply, producers](const std::vector<ShardId>& silent) {
             if (!silent.empty()) return reply.failure(Failure::unknown);

@@ -155,7 +155,7 @@ void Primary::follow_splits() {
     const bool is_orphan = !ownership.is_whole() && lane_.plan_of(replica_.shard()).birth == Birth::orphaned;
     if (!is_orphan && (!ownership.is_whole() || ownership.splits >= map.splits.size())) return;
     seal();
-    if (protocol_ >= protocol_of_new_splits && !is_orphan) {
+    if (!is_orphan) {
         log(event::NewSplits{ownership.splits, {map.splits.begin() + ownership.splits, map.splits.end()}});
     } else {
         log(event::Split{map.splits, is_orphan});
@@ -173,7 +173,7 @@ void Primary::follow_splits() {
 // The child may have lost parts of its seed that it had confirmed. Beginning the service anew sends all of it again.
 void Primary::reseed_child() {
     const Service* serving = service();
-    if (serving == nullptr || protocol_ < protocol_of_true_answers) return;
+    if (serving == nullptr) return;
     const ShardId child = serving->ownership.edition;
     if (child <= replica_.shard() || child >= lane_.map->shard_count()) return;
     const ShardPlan& plan = lane_.plan_of(child);
@@ -358,7 +358,7 @@ void Primary::log_outages() {
     const auto gone = static_cast<std::size_t>(std::ranges::count_if(replicator_->followers(), is_gone));
     const bool lacks_members = gone > 0 && 1 + replicator_->followers().size() - gone < copies_per_shard;
     const bool lasts = lacks_members || lane_.now - awaited_since_ > longest_pause;
-    if (lasts != in_outage_ && protocol_ >= protocol_of_true_answers) log(event::Outage{in_outage_ = lasts});
+    if (lasts != in_outage_) log(event::Outage{in_outage_ = lasts});
 }
 
 void Primary::sweep() {

@@ -14,7 +14,6 @@ void OwnDisk::follow(const std::set<BoxId>& witnesses) {
     patient_until_ = patient_until_.value_or(lane_.now + patience);
     awaited_.clear();
     for (const BoxId box : witnesses) {
-        if (lane_.map->protocol < protocol_of_true_answers) answers_.try_emplace(box, 0);
         if (box != lane_.self.box && !answers_.contains(box) && lane_.map->boxes[box].state != BoxState::removed)
             awaited_.insert(box);
     }
