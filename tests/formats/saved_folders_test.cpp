@@ -1,4 +1,4 @@
-// Every later version must open the data folders that `save-folders` kept, and find in them all that it put there.
+// Every later version must open the folders and backups that `save-folders` kept, and find all that it put there.
 // If this fails, teach the new version to read the old format: do not save the folders again.
 #include "base/os/child.hpp"
 #include "base/os/file.hpp"
@@ -25,26 +25,25 @@ constexpr std::uint32_t shards = 4;
 constexpr std::int64_t inputs = 50;  // To each ledger: the amounts 1, 2, 3 and so on.
 constexpr std::int64_t total = inputs * (inputs + 1) / 2;
 
-// Only the keys and the ports are new.
-class SavedFolders : public testing::TestWithParam<int> {
+// The parameter names an archive.
+class SavedData : public testing::TestWithParam<std::string> {
 protected:
-    void SetUp() override {
-        const std::string archive = fmt::format("{}/format-{}.tar.gz", SAVED_FOLDERS, GetParam());
+    void unpack() {
+        const std::string archive = fmt::format("{}/{}.tar.gz", SAVED_FOLDERS, GetParam());
         ASSERT_EQ(
-            os::Child({"tar", {"--extract", "--no-same-owner", "--file", archive, "--directory", scratch_.path()}})
-                .wait(),
-            0);
-        const std::uint64_t cluster_id = storage::cluster_of(scratch_.path() / "b0.data/lane-0").value();
-        const std::uint32_t unsplit = GetParam() == 2 ? shards : shards - 1;
+            os::Child({"tar", {"--extract", "--no-same-owner", "--file", archive, "--directory", folder()}}).wait(), 0);
+    }
+
+    void make_cluster(std::uint32_t first_shards, std::function<void(BoxConfig&)> adjust) {
         cluster_ = std::make_unique<LocalCluster>(LocalCluster::Options{
-            .folder = scratch_.path(),
-            .spec = {.boxes = loopback_boxes(boxes, ports_.first()), .nodes = 1, .shards = unsplit, .lanes = 1},
+            .folder = folder(),
+            .spec = {.boxes = loopback_boxes(boxes, ports_.first()), .nodes = 1, .shards = first_shards, .lanes = 1},
             .program = tandem_program(),
-            .adjust = [cluster_id](BoxConfig& config) { config.cluster_id = cluster_id; }});
-        for (const BoxId box : cluster().boxes()) move_to_new_ports(box);
+            .adjust = std::move(adjust)});
         client_ = std::make_unique<rest::Client>(cluster().cluster_file(), patience);
     }
 
+    [[nodiscard]] std::filesystem::path folder() const { return scratch_.path(); }
     LocalCluster& cluster() { return *cluster_; }
     rest::Client& client() { return *client_; }
     json::value inspect(const std::string& name) { return client().get(rest::process_path(name)); }
@@ -80,12 +79,42 @@ protected:
     }
 
     void expect_what_format_3_added() {
-        EXPECT_EQ(client().get("/v1/shards").at("splits").as_array().size(), 1U);
         EXPECT_EQ(client().get("/v1/tables/rates").at("value").at("percent"), 5);
         EXPECT_EQ(client().get("/v1/consumers/auditor").at("records"), inputs);
         EXPECT_EQ(client().call({.target = rest::process_path("desk/erased")}).status, 404);
         for (const char* name : {"desk/early", "desk/late"}) expect_open_desk(name);
     }
+
+    void expect_ledgers() {
+        for (const char* name : {"ledger/a", "ledger/b", "ledger/c", "ledger/d"}) expect_whole(name);
+        const json::value parked = inspect("ledger/parked").at("parked");
+        EXPECT_THAT(serialize(parked.at("reason")), HasSubstr("a negative amount"));
+        EXPECT_EQ(parked.at("waiting"), 2);
+        client().ask({"POST", "/v1/processes/ledger/parked/resume", R"({"skip":true})"});
+        constexpr std::int64_t kept_mail = 7;
+        EXPECT_TRUE(
+            eventually([&] { return inspect("ledger/sum").at("state").at("total") == 4 * (total + 1) + kept_mail; }));
+    }
+
+private:
+    TempFolder scratch_;
+    FreePorts ports_{boxes * ports_per_box};
+    std::unique_ptr<LocalCluster> cluster_;
+    std::unique_ptr<rest::Client> client_;
+};
+
+// Only the keys and the ports are new.
+class SavedFolders : public SavedData {
+protected:
+    void SetUp() override {
+        unpack();
+        const std::uint64_t cluster_id = storage::cluster_of(folder() / "b0.data/lane-0").value();
+        make_cluster(is_of_0_4() ? shards : shards - 1,
+                     [cluster_id](BoxConfig& config) { config.cluster_id = cluster_id; });
+        for (const BoxId box : cluster().boxes()) move_to_new_ports(box);
+    }
+
+    static bool is_of_0_4() { return GetParam() == "format-2"; }
 
     // Until then primaries move, and a repeat that meets a move is answered `saved`.
     bool is_every_primary_at_home() {
@@ -113,10 +142,6 @@ private:
     }
 
     Placement placement_{ClusterTuning{}.scatter_width};
-    TempFolder scratch_;
-    FreePorts ports_{boxes * ports_per_box};
-    std::unique_ptr<LocalCluster> cluster_;
-    std::unique_ptr<rest::Client> client_;
 };
 
 TEST_P(SavedFolders, HoldSnapshotsAndEntriesAfterThem) {
@@ -133,17 +158,10 @@ TEST_P(SavedFolders, HoldSnapshotsAndEntriesAfterThem) {
 TEST_P(SavedFolders, OpenWhole) {
     cluster().start_all();
     ASSERT_TRUE(eventually([&] { return cluster().is_healthy() && is_every_primary_at_home(); }));
-    if (GetParam() >= 3) expect_what_format_3_added();
-    for (const char* name : {"ledger/a", "ledger/b", "ledger/c", "ledger/d"}) expect_whole(name);
+    EXPECT_EQ(client().get("/v1/shards").at("splits").as_array().size(), is_of_0_4() ? 0U : 1U);
+    if (!is_of_0_4()) expect_what_format_3_added();
+    expect_ledgers();
     EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
-
-    const json::value parked = inspect("ledger/parked").at("parked");
-    EXPECT_THAT(serialize(parked.at("reason")), HasSubstr("a negative amount"));
-    EXPECT_EQ(parked.at("waiting"), 2);
-    client().ask({"POST", "/v1/processes/ledger/parked/resume", R"({"skip":true})"});
-    constexpr std::int64_t kept_mail = 7;
-    EXPECT_TRUE(
-        eventually([&] { return inspect("ledger/sum").at("state").at("total") == 4 * (total + 1) + kept_mail; }));
     for (const BoxId box : cluster().boxes()) {
         const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");
         EXPECT_EQ(storage::parse_any_block(identity).value().header.format, storage::disk_format);
@@ -151,7 +169,32 @@ TEST_P(SavedFolders, OpenWhole) {
     for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values(2, 3), testing::PrintToStringParamName());
+using SavedBackups = SavedData;
+
+TEST_P(SavedBackups, AreRestoredWhole) {
+    make_cluster(shards, [](BoxConfig& /*config*/) {});
+    unpack();
+    cluster().start_all();
+    ASSERT_TRUE(eventually([&] { return cluster().is_healthy(); }));
+    const std::string file = cluster().folder().cluster_file();
+    ASSERT_THAT(Program({tandem_program(), "restore", "--from", folder() / "backup", "--cluster", file}).finish(),
+                prints("Restored"));
+    ASSERT_THAT(Program({tandem_program(), "release", "--cluster", file}).finish(), prints("Released"));
+    expect_what_format_3_added();
+    expect_ledgers();
+}
+
+std::string name_of_archive(const testing::TestParamInfo<std::string>& info) {
+    std::string name = info.param;
+    std::ranges::replace_if(
+        name, [](char letter) { return letter == '-' || letter == '.'; }, '_');
+    return name;
+}
+
+// 0.4.0 and 0.5.0 wrote the first two.
+INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values("format-2", "format-3", "folders-0.5.1"),
+                         name_of_archive);
+INSTANTIATE_TEST_SUITE_P(Format, SavedBackups, testing::Values("backup-0.5.0", "backup-0.5.1"), name_of_archive);
 
 }  // namespace
 }  // namespace tandem::support
