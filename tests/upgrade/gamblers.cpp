@@ -37,6 +37,30 @@ TANDEM_FIELDS(Toil)
 struct Trip {};
 TANDEM_FIELDS(Trip)
 
+struct Quit {};
+TANDEM_FIELDS(Quit)
+
+struct Echo {
+    std::uint32_t bytes = 0;
+};
+TANDEM_FIELDS(Echo, bytes)
+
+struct Noise {
+    std::string text;
+};
+TANDEM_FIELDS(Noise, text)
+
+struct Flood {
+    std::string to;
+    std::uint32_t letters = 0;
+};
+TANDEM_FIELDS(Flood, to, letters)
+
+struct Drum {
+    std::uint32_t period_ms = 0;
+};
+TANDEM_FIELDS(Drum, period_ms)
+
 struct Purpose {
     tandem::Asker asker;
 };
@@ -62,6 +86,10 @@ struct Dealer {
         for (int toil = 0; toil < 40 && dealt % 50 == 1; ++toil) ctx.send("player/29", Toil{});
     }
     void on(Context& /*ctx*/, const Word& /*word*/) {}
+    static void on(Context& ctx, const Drum& drum) { ctx.every(std::chrono::milliseconds(drum.period_ms), Word{}); }
+    static void on(Context& ctx, const Flood& flood) {
+        for (std::uint32_t sent = 0; sent < flood.letters; ++sent) ctx.send(flood.to, Noise{std::string(500'000, 'x')});
+    }
 };
 TANDEM_FIELDS(Dealer, dealt, suit)
 
@@ -132,6 +160,9 @@ struct Player {
         if (ctx.random() % 10 == 0) ctx.refuse("not now");
     }
     static void on(Context& /*ctx*/, const Trip& /*trip*/) { throw std::runtime_error("as asked"); }
+    static void on(Context& ctx, const Quit& /*quit*/) { ctx.exit(); }
+    static void on(Context& ctx, const Echo& echo) { ctx.reply(Noise{std::string(echo.bytes, 'x')}); }
+    void on(Context& ctx, const Noise& noise) { fold(ctx, noise.text.size()); }
     void on(Context& ctx, const Word& word, const Purpose& purpose) {
         fold(ctx, word.hash);
         ctx.reply(purpose.asker, Word{hash});
@@ -148,6 +179,7 @@ TANDEM_FIELDS(Player, hash, timer)
 TANDEM_MODULE(types) {
     using namespace gamblers;  // NOLINT(google-build-using-namespace)
     types.table<Odds>("odds");
-    types.process<Dealer, Open, Word>("dealer");
-    types.process<Player, Play, Word, Toil, Trip, Purpose>("player").starts_on<Play, Toil, Trip>();
+    types.process<Dealer, Open, Word, Drum, Flood>("dealer");
+    types.process<Player, Play, Word, Toil, Trip, Purpose, Quit, Echo, Noise>("player")
+        .starts_on<Play, Toil, Trip, Echo>();
 }

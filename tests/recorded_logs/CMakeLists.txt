@@ -1,0 +1,20 @@
+add_library(tandem_test_transcript STATIC transcript.cpp)
+target_include_directories(tandem_test_transcript PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(tandem_test_transcript PUBLIC tandem_runtime)
+
+add_executable(extract_logs extract_logs.cpp)
+target_link_libraries(extract_logs PRIVATE tandem_test_transcript tandem_control tandem_replication tandem_storage)
+set_target_properties(extract_logs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+# The recordings hold modules built for x86-64.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+    tandem_test(recorded_logs tandem_test_transcript)
+    set(recordings ${CMAKE_CURRENT_BINARY_DIR}/recordings)
+    file(GLOB archives CONFIGURE_DEPENDS *.tar.xz)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${archives})
+    file(REMOVE_RECURSE ${recordings})
+    foreach(archive IN LISTS archives)
+        file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${recordings})
+    endforeach()
+    target_compile_definitions(recorded_logs_test PRIVATE RECORDINGS="${recordings}")
+endif()

@@ -1,0 +1,205 @@
+#!/usr/bin/env python3
+"""Runs two clusters of this commit through all that a shard can log, and keeps their logs as VERSION.tar.xz.
+
+Run it once for each release, at that release's commit, after building tandem, gamblers1, gamblers2 and extract_logs.
+Then name the recording in recorded_logs_test.cpp. The archive holds no key or token.
+"""
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager, suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from pathlib import Path
+from typing import Iterator
+
+BOXES = range(3)
+
+
+class Cluster:
+    def __init__(self, program: Path, folder: Path, module: Path, shards: int, port: int) -> None:
+        self._program, self._folder, self._port = program, folder, port
+        self._hosts: dict[int, subprocess.Popen[bytes]] = {}
+        self._numbers: Counter[str] = Counter()
+        self.data = folder / "b0.data"
+        self.tandem("init", "--dir", folder, "--nodes", 1, "--lanes", 1, "--shards", shards, "--module", module,
+                    *(f"--box=b{box}=127.0.0.1:{port + 4 * box}" for box in BOXES))
+        self._token = json.loads((folder / "cluster.json").read_text())["token"]
+
+    def tandem(self, *words: object) -> None:
+        subprocess.run([self._program, *map(str, words)], check=True, stdout=subprocess.DEVNULL,
+                       env={**os.environ, "TANDEM_CLUSTER": str(self._folder / "cluster.json")})
+
+    def start(self, *boxes: int) -> None:
+        for box in boxes:
+            stem = self._folder / f"b{box}"
+            self._hosts[box] = subprocess.Popen(
+                [self._program, "host", "--allow-volatile-data", "--config", f"{stem}.toml", "--data", f"{stem}.data"],
+                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
+        self.tandem("status", "--wait")
+
+    def kill(self, *boxes: int) -> None:
+        for host in [self._hosts.pop(box) for box in boxes if box in self._hosts]:
+            os.killpg(host.pid, signal.SIGKILL)
+            host.wait()
+
+    def pause(self, seconds: float, *boxes: int) -> None:
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            for box in boxes:
+                os.killpg(self._hosts[box].pid, number)
+            time.sleep(seconds)
+        self.tandem("status", "--wait")
+
+    def open(self, method: str, path: str, body: str | None, headers: dict[str, str]) -> HTTPResponse:
+        connection = HTTPConnection("127.0.0.1", self._port, timeout=40)
+        connection.request(method, f"/v1/{path}", body, {"Authorization": f"Bearer {self._token}", **headers})
+        return connection.getresponse()
+
+    def call(self, method: str, path: str, body: object = None, key: str = "", may_refuse: bool = False) -> None:
+        text = body if body is None or isinstance(body, str) else json.dumps(body)
+        with self.open(method, path, text, {"Idempotency-Key": key} if key else {}) as response:
+            answer = response.read()
+            if response.status != 200 and not may_refuse:
+                raise RuntimeError(f"{method} {path}: {answer!r}")
+
+    def send(self, *inputs: tuple[str, str, dict[str, object]]) -> None:
+        """In one batch. An input with no type is a blank."""
+        lines = []
+        for process, kind, body in inputs:
+            self._numbers[process] += 1
+            content: dict[str, object] = {"type": kind, "body": body} if kind else {"blank": True}
+            lines.append(json.dumps({"to": process, "producer": "croupier", "seq": self._numbers[process], **content}))
+        self.open("POST", "inputs", "\n".join(lines), {"Accept": "application/x-ndjson;replies=immediate"}).read()
+
+    def follow(self, path: str, count: int) -> list[str]:
+        """The ids of a stream's first records, or of fewer if it ends."""
+        ids: list[str] = []
+        with suppress(OSError, HTTPException), self.open("GET", path, None, {}) as response:
+            while len(ids) < count and (line := response.readline().decode()):
+                ids += line.split()[1:] if line.startswith("id:") else []
+        return ids
+
+
+@contextmanager
+def running(cluster: Cluster) -> Iterator[Cluster]:
+    try:
+        cluster.start(*BOXES)
+        yield cluster
+    finally:
+        cluster.kill(*BOXES)
+
+
+def deal(cluster: Cluster) -> None:
+    """Sets the players going, so that the next step finds messages, timers and asks under way."""
+    cluster.send(("dealer/1", "Open", {"rounds": 4}), *((f"player/{n}", "Play", {"moves": 3}) for n in range(24, 29)))
+
+
+def send_inputs(cluster: Cluster) -> None:
+    for number in range(12):
+        for moves in (number % 3, number % 3, 9):  # The input, its repeat, and another under the same key.
+            cluster.call("POST", f"processes/player/{10 + number}/inputs/Echo", {"bytes": moves}, f"key{number}", True)
+    cluster.send(("player/7", "", {}), *[("player/7", "Echo", {"bytes": 5000})] * 3)
+    cluster.send(("player/quiet", "Echo", {}), *[("player/quiet", "Word", {})] * 30, ("player/quiet", "Quit", {}),
+                 ("player/quiet", "Echo", {}), ("player/gone", "Echo", {}), ("player/gone", "Quit", {}))
+    for process, kind, seq in [("player/7", "Play", 1), ("player/7", "Play", 99), ("player/nobody", "Word", 1),
+                               ("player/7", "Nonsense", 5)]:
+        cluster.call("POST", "inputs", {"to": process, "type": kind, "body": {}, "producer": "croupier", "seq": seq})
+    cluster.call("POST", "inputs", {"to": "player/8", "type": "Echo", "body": {}, "producer": "guest", "seq": 1})
+    cluster.call("DELETE", "producers/guest")
+
+
+def look_around(cluster: Cluster) -> None:
+    for path in ("processes", "processes?sort=mail", "processes?parked=true", "processes/dealer/1", "producers",
+                 "processes/dealer/1?state=false", "processes/dealer/1/log", "producers/croupier?prefix=player/",
+                 "producers/croupier?process=dealer/1", "consumers", "tables/odds", "states?prefix=player/&mail=true"):
+        cluster.call("GET", path)
+    cluster.call("POST", "consumers/auditor/ack", {"id": cluster.follow("consumers/auditor/output", 20)[-1]})
+
+
+def park_and_press(cluster: Cluster) -> None:
+    """Three players throw. One gets so much mail that its sender is held back, and stays so."""
+    for player in ("player/20", "player/doomed", "player/buried"):
+        cluster.send((player, "Echo", {}), (player, "Trip", {}), (player, "Quit", {}), (player, "Echo", {}))
+    cluster.send(("dealer/2", "Flood", {"to": "player/buried", "letters": 9}))
+    deal(cluster)
+    time.sleep(1)
+    look_around(cluster)
+    cluster.tandem("resume", "--skip", "player/20")
+    cluster.tandem("kill", "player/doomed")
+
+
+def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
+    cluster.call("PUT", "consumers/auditor", {"prefix": "player/2"})
+    cluster.call("PUT", "consumers/passing", {"prefix": "player/", "types": ["Word"]})
+    for path in ("processes/player/25/output?eras=true", "outputs?prefix=player/1"):
+        threading.Thread(target=cluster.follow, args=(path, 20), daemon=True).start()
+    cluster.send(("dealer/1", "Drum", {"period_ms": 7 * 3600 * 1000}), ("dealer/3", "Drum", {"period_ms": 30}))
+    deal(cluster)
+    send_inputs(cluster)
+    cluster.tandem("kill", "dealer/3")
+    deal(cluster)
+    cluster.call("PUT", "tables/odds", {"value": 7})
+    deal(cluster)
+    cluster.tandem("split", "--to", 4)
+    deal(cluster)
+    cluster.kill(1)
+    cluster.start(1)
+    deal(cluster)
+    cluster.tandem("deploy", next_module, "--drop", "gamblers::Suit.trumps")
+    cluster.call("DELETE", "consumers/passing")
+    cluster.send(("player/saved", "Echo", {}), ("player/saved", "Trip", {}), ("player/saved", "Play", {"moves": 2}))
+    deal(cluster)
+    cluster.tandem("backup", "--to", backup)
+    deal(cluster)
+    cluster.pause(7, 1, 2)  # Long enough to be logged as an outage.
+    park_and_press(cluster)
+    deal(cluster)
+
+
+def restored_life(cluster: Cluster, backup: Path) -> None:
+    cluster.tandem("restore", "--from", backup)
+    cluster.call("GET", "states?prefix=player/&mail=true")
+    cluster.tandem("release")
+    cluster.tandem("resume", "--skip", "player/saved")
+    send_inputs(cluster)
+    cluster.call("POST", "processes/dealer/1/inputs/Open", {"rounds": 4}, "again")
+    cluster.tandem("split", "--to", 3)
+    cluster.follow("processes/player/25/output?after=0", 2)
+    look_around(cluster)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("version")
+    parser.add_argument("--build", type=Path, default=Path("build"))
+    parser.add_argument("--port", type=int, default=7400, help="the first of twelve")
+    options = parser.parse_args()
+    program = options.build / "bin/tandem"
+    with tempfile.TemporaryDirectory() as name:
+        scratch = Path(name)
+        one, two = modules = [scratch / f"gamblers{version}.so" for version in (1, 2)]
+        for module in modules:
+            subprocess.run(["strip", "--strip-debug", "-o", module, options.build / "tests/upgrade" / module.name],
+                           check=True)
+        with running(Cluster(program, scratch / "first", one, 2, options.port)) as first:
+            first_life(first, two, scratch / "backup")
+        with running(Cluster(program, scratch / "restored", two, 2, options.port)) as restored:
+            restored_life(restored, scratch / "backup")
+        recording = scratch / options.version
+        for data in (first.data, restored.data):
+            shutil.copytree(data / "modules", recording / "modules", dirs_exist_ok=True)
+            subprocess.run([options.build / "tests/recorded_logs/extract_logs", data, recording / data.parent.name],
+                           check=True)
+        archive = Path(__file__).with_name(f"{options.version}.tar.xz")
+        subprocess.run(["tar", "--create", "--xz", "--file", archive, "--directory", scratch, "--owner=0", "--group=0",
+                        "--numeric-owner", "--sort=name", options.version], check=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,94 @@
+#include "recorded_logs/transcript.hpp"
+
+#include <fmt/format.h>
+
+#include "base/os/file.hpp"
+#include "runtime/deploy/module_folder.hpp"
+
+namespace tandem::recorded {
+namespace {
+
+constexpr std::uint64_t entries_between_snapshots = 20;
+
+NodeOptions options_for(const std::filesystem::path& cluster, NodeShelf& shelf) {
+    const Start start = wire::decode<Start>(os::read_file(cluster / "start")).value();
+    return {.shard_count = start.shard_count,
+            .first_module = start.module,
+            .modules = modules_for_debugging_in(cluster.parent_path() / "modules"),
+            .shelf = &shelf};
+}
+
+std::uint64_t index_of(const Entry& entry) {
+    return static_cast<std::uint64_t>(entry.position.index);
+}
+
+}  // namespace
+
+Transcriber::Transcriber(const std::filesystem::path& cluster, ShardId shard, ByteView log)
+    : primary_(options_for(cluster, shelf_)), backup_(options_for(cluster, shelf_)), last_{.shard = shard} {
+    to_node::Load load{.shard = shard};
+    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) {
+        if (auto park = park_in(entry)) load.parks.push_back(std::move(*park));
+    });
+    order(backup_, load);
+    order(primary_, load);
+    order(primary_, to_node::Lead{shard});
+    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) { run(entry); });
+}
+
+void Transcriber::run(const Entry& entry) {
+    const std::string bytes = wire::encode(entry);
+    last_ = entry;
+    last_.events = {};
+    order(primary_, to_node::Execute{bytes});
+    order(backup_, to_node::Execute{bytes});
+    if (index_of(entry) % entries_between_snapshots != 0) return;
+    const BinPtr bin = shelf_.take_bin();
+    order(backup_, to_node::TakeSnapshot{entry.shard, bin->number()});
+    write_line("snapshot", bin->view());
+}
+
+void Transcriber::order(NodeCore& node, const to_node::Any& order) {
+    Buffer frames;
+    Buffer reports;
+    std::visit([&](const auto& frame) { wire::put_frame<to_node::Any>(frames, frame); }, order);
+    node.receive(frames.view(), reports);
+    while (node.has_backlog()) node.work(reports);
+    hear(reports.view());
+}
+
+void Transcriber::hear(ByteView reports) {
+    const auto fail = [&](ByteView why) {
+        throw std::runtime_error(fmt::format("entry {} of shard {}: {}", index_of(last_), last_.shard, why));
+    };
+    wire::for_each_frame<from_node::Any>(
+        reports, wire::Overloaded{[&](const from_node::Executed& executed) { write_outputs(executed.outputs); },
+                                  [&](const from_node::Wake& wake) { agenda_ = wake.agenda; },
+                                  [&](const from_node::Faulted& faulted) { fail(faulted.reason); },
+                                  [&](const from_node::Damaged& damaged) { fail(damaged.detail); },
+                                  [&](const from_node::Differs& differs) { fail(differs.detail); },
+                                  [](const auto& /*no other box sees it*/) {}});
+}
+
+// An answer's kind is its place in answer::Any.
+void Transcriber::write_outputs(ByteView outputs) {
+    const auto on_send = [&](const output::Send& send) {
+        write_line(fmt::format("send {:x} to shard {}", send.number, send.to), send.payload);
+    };
+    const auto on_answer = [&](const output::Answer& answer) {
+        write_line(fmt::format("{} of kind {} to request {:x}", answer.acknowledges ? "acknowledgement" : "answer",
+                               wire::Reader(answer.payload).varint(), answer.id),
+                   answer.payload);
+    };
+    const auto on_recall = [&](const output::Recall& recall) { write_line(fmt::format("recall {}", recall.to), {}); };
+    wire::for_each_frame<output::Any>(
+        outputs, wire::Overloaded{on_send, on_answer, on_recall, [&](const auto&) { write_line("a new output", {}); }});
+}
+
+void Transcriber::write_line(std::string_view what, ByteView bytes) {
+    // Hashes do not compress, and a change shows in many lines.
+    const auto short_hash = static_cast<std::uint16_t>(hash64(bytes));
+    transcript_ += fmt::format("entry {}: {}, {} bytes, {:04x}\n", index_of(last_), what, bytes.size(), short_hash);
+}
+
+}  // namespace tandem::recorded
