@@ -3,7 +3,9 @@
 #include <boost/json/parse.hpp>
 
 #include "runtime/fixture.hpp"
+#include "runtime/snapshot/snapshot.hpp"
 #include "tools/replay/changes.hpp"
+#include "tools/replay/past.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -56,6 +58,17 @@ TEST_F(Replay, AFaultIsSkippedAsInTheClusterOrRunOnRequest) {
     rig.log(0, shard.parks.at(0));
     EXPECT_THAT(lines_of({a}), testing::Contains(EndsWith("parks: " + a + " on Script: threw: as asked")));
     EXPECT_THROW(lines_of({.process = a, .run_faults = true}), std::runtime_error);
+}
+
+TEST_F(Replay, ASnapshotWithNoEntryNextToItReachesBackOnlyToItsOwnTime) {
+    rig.run(a, {{add, 1}});
+    const WallTime wanted = rig.now;
+    rig.pass(1s);
+    rig.run(a, {{add, 1}});
+    const std::string snapshot = rig.snapshot_of(0, true);
+    const storage::Past past{.snapshots = {{rig.shards[0].position, 1}}};
+    const auto time_of = [&](Position /*only*/) { return runtime::time_of_snapshot(snapshot); };
+    EXPECT_EQ(find_stretch(past, {}, wanted, time_of).value().begins, rig.now);
 }
 
 TEST(ReplayFromDisk, SaysWhereToGoIfNoFolderHasTheProcess) {

@@ -304,6 +304,21 @@ std::uint32_t format_of(ByteView snapshot) {
     return format;
 }
 
+struct OpenedSnapshot {
+    std::uint32_t format = 0;
+    std::vector<Layer> layers;
+    wire::Reader tables;
+};
+
+OpenedSnapshot open_snapshot(ByteView snapshot) {
+    const std::uint32_t format = format_of(snapshot);
+    // Format 2 is one run of bytes, with the records in the midst of the tables.
+    if (format == 2) return {format, {}, wire::Reader(verified(snapshot).substr(1))};
+    std::vector<Layer> layers = read_layers(snapshot);
+    const wire::Reader tables(layers.back().head.tables);
+    return {format, std::move(layers), tables};
+}
+
 }  // namespace
 
 void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
@@ -373,16 +388,19 @@ void run_first_module(ShardState& shard, Workspace& workspace) {
     shard.ran = {workspace.first_module};
 }
 
+WallTime time_of_snapshot(ByteView snapshot) {
+    wire::Reader tables = open_snapshot(snapshot).tables;
+    std::ignore = tables.get<bool>();  // Whether the shard is in format 2.
+    return tables.get<Head>().now;
+}
+
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     if (snapshot.empty()) {
         // A later shard gets its modules with its seed.
         if (shard.id < workspace.first_layout.size()) run_first_module(shard, workspace);
         return;
     }
-    const std::uint32_t format = format_of(snapshot);
-    // Format 2 is one run of bytes, with the records in the midst of the tables.
-    const std::vector<Layer> layers = format == 2 ? std::vector<Layer>() : read_layers(snapshot);
-    wire::Reader in(format == 2 ? verified(snapshot).substr(1) : layers.back().head.tables);
+    auto [format, layers, in] = open_snapshot(snapshot);
     shard.in_format_2 = in.get<bool>() || format == 2;
     load_head(shard, in, workspace.programs);
     shard.digests.load(in);

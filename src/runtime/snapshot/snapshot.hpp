@@ -21,5 +21,7 @@ void run_first_module(ShardState& shard, Workspace& workspace);
 // Fills a new ShardState; an empty snapshot is a shard's beginning. Throws std::runtime_error, saying why, if the
 // snapshot is damaged, is of another format or needs a module that cannot be loaded.
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace);
+// The time of the last entry that it covers. It loads no module, and throws as `load_snapshot` does.
+WallTime time_of_snapshot(ByteView snapshot);
 
 }  // namespace tandem::runtime

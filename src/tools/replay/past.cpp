@@ -25,14 +25,14 @@ std::vector<Position> walk_back(const Links& links, Position end) {
 }
 
 std::optional<Stretch> stretch_along(const std::vector<Position>& way, const Links& links, const storage::Past& past,
-                                     WallTime since) {
+                                     WallTime since, const SnapshotTime& time_of) {
     std::optional<Stretch> stretch;
     for (auto at = way.rbegin(); at != way.rend(); ++at) {
         const auto link = links.find(*at);
         if (stretch) stretch->chain.entries.push_back(link->second.bytes);
         if (*at != Position{} && !past.snapshots.contains(*at)) continue;
         const auto timed = link != links.end() || std::next(at) == way.rend() ? link : links.find(*std::next(at));
-        const WallTime time = timed == links.end() ? WallTime{} : timed->second.time;
+        const WallTime time = timed == links.end() ? time_of(*at) : timed->second.time;
         if (!stretch || time < since) stretch = {{.start = *at, .end = way.front()}, time};
     }
     return stretch;
@@ -46,7 +46,8 @@ bool Stretch::is_better_than(const Stretch& other) const {
     return begins < other.begins;
 }
 
-std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until) {
+std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until,
+                                    const SnapshotTime& time_of) {
     Links links;
     for_each_entry(past.entries, [&](const Entry& entry, ByteView bytes) {
         links[entry.position] = {{entry.previous_term, entry.position.index - 1}, entry.time, bytes};
@@ -58,7 +59,7 @@ std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, W
     std::optional<Stretch> later;
     while (end != Position{}) {
         const std::vector<Position> way = walk_back(links, end);
-        if (std::optional<Stretch> stretch = stretch_along(way, links, past, since)) {
+        if (std::optional<Stretch> stretch = stretch_along(way, links, past, since, time_of)) {
             const bool ends_before = !links.contains(end) || links.at(end).time <= until;
             if (later && ends_before) break;  // The time lies in a hole.
             stretch->reaches_target = !ends_before && stretch->begins <= until;

@@ -15,7 +15,11 @@ struct Stretch {
     [[nodiscard]] bool is_better_than(const Stretch& other) const;
 };
 
+using SnapshotTime = std::function<WallTime(Position snapshot)>;
+
 // The one that has `until`, from its latest snapshot before `since` or else its earliest. Failing that, the nearest.
-std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until);
+// `time_of` is asked only about a snapshot that has no entry next to it.
+std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until,
+                                    const SnapshotTime& time_of);
 
 }  // namespace tandem

@@ -48,7 +48,8 @@ std::optional<PastSource> best_past_of(ShardId shard, const Map& map, const std:
     std::optional<PastSource> best;
     for (const std::filesystem::path& data : folders) {
         auto past = std::make_unique<storage::Past>(storage::read_past(data, shard));
-        auto stretch = find_stretch(*past, options.since.value_or(WallTime{}), until);
+        const auto time_of = [&](Position at) { return runtime::time_of_snapshot(past->read_snapshot(at).snapshot); };
+        auto stretch = find_stretch(*past, options.since.value_or(WallTime{}), until, time_of);
         if (stretch && (!best || stretch->is_better_than(best->stretch))) {
             best = {shard, node_for(data, map), std::move(past), std::move(*stretch)};
         }
