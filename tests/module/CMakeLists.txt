@@ -4,11 +4,18 @@ tandem_add_unchecked_module(capturing_module modules/capturing.cpp)
 find_package(Eigen3 REQUIRED NO_MODULE)
 tandem_add_module(algebra_module modules/algebra.cpp)
 target_link_libraries(algebra_module PRIVATE Eigen3::Eigen)
+add_library(model_library STATIC modules/model.cpp)
+tandem_make_deterministic(model_library)
+target_compile_options(model_library PRIVATE -fPIC -fno-sanitize=all)
+target_link_libraries(model_library PRIVATE Tandem::sdk)
+tandem_add_module(library_module modules/with_library.cpp)
+target_link_libraries(library_module PRIVATE model_library)
 
 tandem_test(module tandem_module)
-add_dependencies(module_test ordinary_module careless_module capturing_module algebra_module)
+add_dependencies(module_test ordinary_module careless_module capturing_module algebra_module library_module)
 target_compile_definitions(module_test PRIVATE ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
                                                ALGEBRA_MODULE="$<TARGET_FILE:algebra_module>"
+                                               LIBRARY_MODULE="$<TARGET_FILE:library_module>"
                                                CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
                                                CARELESS_MODULE="$<TARGET_FILE:careless_module>")
 

@@ -47,6 +47,12 @@ TEST(ModuleCheck, EigensDenseSolversRunWithFixedBlocks) {
     EXPECT_EQ(decode_message<Findings>(solver.records.at(0)).value().text, "solved, with caches of 32768 and 262144");
 }
 
+TEST(ModuleCheck, AStaticLibraryGetsTheFixedMathematicsAndTheZones) {
+    DrivenProcess battery(Module::load(LIBRARY_MODULE), "battery");
+    ASSERT_EQ(battery.handle(encode_message(Probe{1})), abi::Status::ok);
+    EXPECT_EQ(decode_message<Findings>(battery.records.at(0)).value().math_hash, 367);
+}
+
 TEST(ModuleCheck, RefusalNamesEachSymbolAndWhatToUse) {
     const std::string refusal = check_module(read_module_file(CARELESS_MODULE)).value_or("");
     for (const char* line : {"system_clock::now\\(\\) reads the clock. Use ctx.now",

@@ -128,7 +128,19 @@ TEST(Node, AnEarlierLargeEventDoesNotRaiseTheLimitOnMemory) {
     const event::Park park = node.await_fault();
     EXPECT_THAT(park.reason, AllOf(StartsWith("wrecker/2"), HasSubstr("GiB of memory")));
 }
+
+TEST(Node, WhatAHandlerAllocatesIsZero) {
+    RealNode node;
+    node.input("wrecker/1", Way::reads_unset_heap);
+    EXPECT_TRUE(node.has_executed_all());
+}
 #endif
+
+TEST(Node, AHandlersUnsetVariablesAreZero) {
+    RealNode node;
+    for (int round = 0; round < 2; ++round) node.input("wrecker/1", Way::reads_unset_stack);
+    EXPECT_TRUE(node.has_executed_all());
+}
 
 TEST(Node, ReportsAThrow) {
     EXPECT_THAT(reason_for(Way::throws), HasSubstr("threw: as asked"));

@@ -9,6 +9,32 @@ std::int64_t descend(const volatile std::int64_t& depth) {
     return deeper < 0 ? 0 : descend(deeper) + deeper;
 }
 
+// Leaves the bytes dirty, for whoever gets them next.
+[[gnu::noinline]] void* require_zeros(void* block, std::size_t from, std::size_t to) {
+    auto* const bytes = static_cast<volatile char*>(block);
+    for (std::size_t at = from; at < to; ++at) {
+        if (bytes[at] != 0) throw std::runtime_error("the memory is not zero");  // NOLINT(clang-analyzer-*)
+        bytes[at] = 'x';
+    }
+    return block;
+}
+
+[[gnu::noinline]] void read_unset_stack() {
+    std::array<char, 800> unset;
+    require_zeros(unset.data(), 0, unset.size());
+}
+
+void read_unset_heap() {
+    for (const std::size_t size : {64, 64, 6400, 6400, 640'000, 640'000}) {
+        void* block = require_zeros(std::malloc(size + 1), 0, size + 1);
+        block = require_zeros(std::realloc(block, 3 * size), size + 1, 3 * size);
+        block = require_zeros(std::realloc(block, 3), 0, 0);
+        std::free(require_zeros(std::realloc(block, size), 3, size));
+        std::free(require_zeros(std::aligned_alloc(64, size), 0, size));
+        ::operator delete(require_zeros(::operator new(size), 0, size));
+    }
+}
+
 }  // namespace
 
 struct Wrecker {
@@ -33,6 +59,8 @@ struct Wrecker {
         if (wreck.way == Way::reads_far) events = near[far];
         if (wreck.way == Way::writes_far) near[far] = 1;
         for (std::int64_t place = 0; wreck.way == Way::overruns; ++place) events ^= near[place];
+        if (wreck.way == Way::reads_unset_stack) read_unset_stack();
+        if (wreck.way == Way::reads_unset_heap) read_unset_heap();
         context.reply(Survived{events});
     }
 

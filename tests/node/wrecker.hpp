@@ -18,6 +18,8 @@ enum class Way : std::uint8_t {
     reads_far,
     writes_far,
     overruns,
+    reads_unset_stack,
+    reads_unset_heap,
 };
 
 struct Wreck {

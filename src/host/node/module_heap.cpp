@@ -2,6 +2,7 @@
 
 #include <gnu/libc-version.h>
 #include <link.h>
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -20,6 +21,7 @@ namespace {
 // Constant-initialised and never destroyed, because malloc is called before and after all else.
 struct Heaps {
     ModuleHeap* filling = nullptr;
+    const Activity* activity = nullptr;
     std::uintptr_t lowest = UINTPTR_MAX;  // Of every chunk there has been. The ordinary heap lies below.
     std::vector<ModuleHeap*>* all = nullptr;
     std::array<Pages, 2> system_code{};
@@ -33,6 +35,10 @@ Pages library_around(const void* address) {
 }
 
 }  // namespace
+
+void zero_allocations_of(const Activity& activity) {
+    heaps.activity = &activity;
+}
 
 // Lies just before each block, inside the block's slot.
 struct ModuleHeap::Header {
@@ -82,6 +88,7 @@ void* ModuleHeap::allocate(std::size_t size, std::size_t alignment) {
     char* slot = free_slots_[slot_bits];
     if (slot != nullptr) {
         std::memcpy(&free_slots_[slot_bits], slot, sizeof slot);
+        std::memset(slot, 0, slot_size);
     } else {
         if (unused_.size() < slot_size && !add_chunk(slot_size)) return nullptr;
         slot = unused_.data();
@@ -137,8 +144,33 @@ using tandem::heaps;
 using tandem::ModuleHeap;
 using tandem::next_definition;
 
+bool is_user_code_running() {
+    return heaps.activity != nullptr &&
+           heaps.activity->running.load(std::memory_order_relaxed) != tandem::Activity::Running::runtime;
+}
+
+// It goes on beyond the size that was asked for, since `realloc` can later make those bytes part of the block.
+void* zero_from(std::size_t offset, void* block) {
+    if (block != nullptr) std::memset(static_cast<char*>(block) + offset, 0, ::malloc_usable_size(block) - offset);
+    return block;
+}
+
+void* system_calloc(std::size_t count, std::size_t size) noexcept {
+    return next_definition<calloc>("calloc")(count, size);
+}
+
 void* system_malloc(std::size_t size) noexcept {
-    return next_definition<malloc>("malloc")(size);
+    if (!is_user_code_running()) return next_definition<malloc>("malloc")(size);
+    // `calloc` leaves fresh pages untouched, but passes by the cache of small blocks.
+    constexpr std::size_t large = std::size_t{64} << 10U;
+    if (size >= large) return system_calloc(1, size);
+    return zero_from(0, next_definition<malloc>("malloc")(size));
+}
+
+void* system_realloc(void* block, std::size_t size) noexcept {
+    const std::size_t kept = std::min(size, ::malloc_usable_size(block));
+    void* const moved = next_definition<realloc>("realloc")(block, size);
+    return is_user_code_running() ? zero_from(kept, moved) : moved;
 }
 
 // Looking `free` up frees the text of an earlier look-up's error, if a preloaded library has left one. That is leaked.
@@ -203,21 +235,21 @@ void free(void* block) noexcept {
 
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
     if (is_for_module(__builtin_return_address(0))) return heaps.filling->allocate(size, alignment);
-    return next_definition<aligned_alloc>("aligned_alloc")(alignment, size);
+    void* const block = next_definition<aligned_alloc>("aligned_alloc")(alignment, size);
+    return is_user_code_running() ? zero_from(0, block) : block;
 }
 
 void* calloc(std::size_t count, std::size_t size) noexcept {
     std::size_t total = 0;
     if (!is_for_module(__builtin_return_address(0)) || __builtin_mul_overflow(count, size, &total)) {
-        return next_definition<calloc>("calloc")(count, size);
+        return system_calloc(count, size);
     }
-    void* const block = heaps.filling->allocate(total, 1);
-    return block == nullptr ? nullptr : std::memset(block, 0, total);
+    return heaps.filling->allocate(total, 1);
 }
 
 void* realloc(void* block, std::size_t size) noexcept {
     ModuleHeap* const heap = heap_of(block);
-    if (block != nullptr && heap == nullptr) return next_definition<realloc>("realloc")(block, size);
+    if (block != nullptr && heap == nullptr) return system_realloc(block, size);
     void* const moved = allocate_for(__builtin_return_address(0), size);
     if (heap != nullptr && moved != nullptr) {
         std::memcpy(moved, block, std::min(size, ModuleHeap::size_of(block)));

@@ -1,6 +1,6 @@
 // Holds what a module's constants allocate, such as the nodes of a `const std::map`, on pages that hold nothing else,
 // so that they can be made read-only. To that end this program defines malloc and its relatives, which otherwise pass
-// every call on. Only a node makes a ModuleHeap, and it has one thread.
+// every call on, and zero what user code gets. Only a node makes a ModuleHeap, and it has one thread.
 #pragma once
 
 #include <algorithm>
@@ -8,6 +8,8 @@
 #include <cstddef>
 #include <span>
 #include <vector>
+
+#include "runtime/execute/activity.hpp"
 
 namespace tandem {
 
@@ -20,6 +22,10 @@ inline bool holds(Pages pages, const void* address) {
 inline bool holds(std::span<const Pages> ranges, const void* address) {
     return std::ranges::any_of(ranges, [&](Pages pages) { return holds(pages, address); });
 }
+
+// From now on, whatever is allocated while user code runs starts as zeros. A handler that reads memory which it has not
+// written then does the same on every copy.
+void zero_allocations_of(const Activity& activity);
 
 class ModuleHeap {
 public:
@@ -38,7 +44,7 @@ public:
     [[nodiscard]] bool is_empty() const { return blocks_ == 0; }
     [[nodiscard]] const std::vector<Pages>& chunks() const { return chunks_; }
 
-    // Null if the system has no memory.
+    // All zeros, or null if the system has no memory.
     void* allocate(std::size_t size, std::size_t alignment);
     // Writes to the block's header, so that freeing sealed memory counts as changing it.
     void release(void* block);

@@ -11,6 +11,7 @@
 #include "base/os/cpu_clock.hpp"
 #include "base/os/spill_file.hpp"
 #include "host/node/guard.hpp"
+#include "host/node/module_heap.hpp"
 #include "host/node/seal.hpp"
 #include "io/pipe/node_pipe.hpp"
 #include "io/pipe/shelf_memory.hpp"
@@ -74,6 +75,7 @@ int run_node(int argc, char** argv) {
     NodeCore core(options);
     NodePipe pipe;
     guard_user_code(core.activity(), pipe, guarding);
+    zero_allocations_of(core.activity());
     serve_host(core, pipe);
 }
 
