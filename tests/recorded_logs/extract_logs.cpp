@@ -1,5 +1,5 @@
 // Usage: extract_logs DATA CLUSTER
-// For record.py: takes each shard's whole log from a box's data folder, adds an epilogue, and saves it with its
+// For record_logs.py: takes each shard's whole log from a box's data folder, adds an epilogue, and saves it with its
 // transcript. It prints the kinds of event and request that no log has, by their places in the variants.
 #include <fmt/ranges.h>
 
