@@ -63,6 +63,25 @@ function(tandem_test name)
     endif()
 endfunction()
 
+# tandem_give_strings(TARGET NAME="TEXT"...): lets the target's sources use the constant `const char* const NAME`.
+# This is how a test learns a path. As a macro, the path would be part of every object, which no other checkout could
+# then take from the compiler's cache.
+function(tandem_give_strings target)
+    get_target_property(has_some ${target} TANDEM_DECLARATIONS)
+    if(NOT has_some)
+        set(file ${CMAKE_CURRENT_BINARY_DIR}/${target}_strings)
+        file(GENERATE OUTPUT ${file}.h CONTENT "$<TARGET_PROPERTY:${target},TANDEM_DECLARATIONS>")
+        file(GENERATE OUTPUT ${file}.cpp CONTENT "$<GENEX_EVAL:$<TARGET_PROPERTY:${target},TANDEM_DEFINITIONS>>")
+        target_sources(${target} PRIVATE ${file}.cpp)
+        target_compile_options(${target} PRIVATE -include ${file}.h)
+    endif()
+    foreach(assignment IN LISTS ARGN)
+        string(REGEX MATCH "^[^=]+" name ${assignment})
+        set_property(TARGET ${target} APPEND_STRING PROPERTY TANDEM_DECLARATIONS "extern const char* const ${name};\n")
+        set_property(TARGET ${target} APPEND_STRING PROPERTY TANDEM_DEFINITIONS "const char* const ${assignment};\n")
+    endforeach()
+endfunction()
+
 # The target `product`, which builds all that the folders added so far define.
 function(tandem_product)
     add_custom_target(product)

@@ -1,6 +1,6 @@
 tandem_test(backup tandem_test_cluster tandem_client)
 
 tandem_add_module(bank bank.cpp)
-target_compile_definitions(backup_test PRIVATE BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>"
-                                               PLODDER="$<TARGET_FILE:plodder>")
+tandem_give_strings(backup_test BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>"
+                                PLODDER="$<TARGET_FILE:plodder>")
 add_dependencies(backup_test bank plodder switchgear1)

@@ -1,3 +1,3 @@
 tandem_test(bench tandem_bench tandem_test_cluster
             UNITS Histogram.*:Popularity.*:Figures.*:Checker.*:Layout.*)
-target_compile_definitions(bench_test PRIVATE GRID_MODULE="$<TARGET_FILE:grid>")
+tandem_give_strings(bench_test GRID_MODULE="$<TARGET_FILE:grid>")

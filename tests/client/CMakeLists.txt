@@ -1,5 +1,5 @@
 tandem_test(client tandem_client tandem_test_cluster
             UNITS TwoBoxes.*:Patience.*:Connection.*:Catalogue.*:Inputs.*:Socket.*:ClientFailures.*)
 target_include_directories(client_test PRIVATE ${PROJECT_SOURCE_DIR})
-target_compile_definitions(client_test PRIVATE GRID_MODULE="$<TARGET_FILE:grid>")
+tandem_give_strings(client_test GRID_MODULE="$<TARGET_FILE:grid>")
 add_dependencies(client_test grid)

@@ -7,6 +7,6 @@ string(JOIN : heavy Load.* Consoles.* Upgrade.* Clients.AStateThatOutgrows* Clie
 tandem_test(containment tandem_client tandem_net tandem_test_cluster ALONE ${heavy})
 target_sources(containment_test PRIVATE bystanders.cpp fixture.cpp)
 add_dependencies(containment_test suspects suspects_mended careless_module)
-target_compile_definitions(containment_test PRIVATE SUSPECTS_MODULE="$<TARGET_FILE:suspects>"
-                                                    MENDED_MODULE="$<TARGET_FILE:suspects_mended>"
-                                                    CARELESS_MODULE="$<TARGET_FILE:careless_module>")
+tandem_give_strings(containment_test SUSPECTS_MODULE="$<TARGET_FILE:suspects>"
+                                     MENDED_MODULE="$<TARGET_FILE:suspects_mended>"
+                                     CARELESS_MODULE="$<TARGET_FILE:careless_module>")

@@ -3,5 +3,5 @@ tandem_shim(large_sectors)
 
 tandem_test(disks tandem_control tandem_test_cluster bad_sector)
 add_dependencies(disks_test hoarder large_sectors)
-target_compile_definitions(disks_test PRIVATE HOARDER_MODULE="$<TARGET_FILE:hoarder>"
-                                              LARGE_SECTORS="$<TARGET_FILE:large_sectors>")
+tandem_give_strings(disks_test HOARDER_MODULE="$<TARGET_FILE:hoarder>"
+                               LARGE_SECTORS="$<TARGET_FILE:large_sectors>")

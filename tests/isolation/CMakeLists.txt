@@ -6,6 +6,6 @@ target_link_options(failed_look_up PRIVATE -fno-sanitize=all)
 
 tandem_test(isolation tandem_test_cluster ALONE Memory.*)
 add_dependencies(isolation_test meddler capturing_module failed_look_up)
-target_compile_definitions(isolation_test PRIVATE MEDDLER_MODULE="$<TARGET_FILE:meddler>"
-                                                  CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
-                                                  FAILED_LOOK_UP="$<TARGET_FILE:failed_look_up>")
+tandem_give_strings(isolation_test MEDDLER_MODULE="$<TARGET_FILE:meddler>"
+                                   CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
+                                   FAILED_LOOK_UP="$<TARGET_FILE:failed_look_up>")

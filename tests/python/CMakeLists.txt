@@ -2,6 +2,6 @@
 find_program(DEBIAN_PYTHON python3 HINTS /usr/bin REQUIRED)
 tandem_test(python tandem_test_cluster UNITS PythonUnits.*)
 add_dependencies(python_test tally bank devices grid)
-target_compile_definitions(python_test PRIVATE PYTHON="${DEBIAN_PYTHON}" SOURCES="${PROJECT_SOURCE_DIR}"
+tandem_give_strings(python_test PYTHON="${DEBIAN_PYTHON}" SOURCES="${PROJECT_SOURCE_DIR}"
     TALLY="$<TARGET_FILE:tally>" BANK="$<TARGET_FILE:bank>" DEVICES="$<TARGET_FILE:devices>"
     GRID="$<TARGET_FILE:grid>")

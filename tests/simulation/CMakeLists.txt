@@ -8,7 +8,7 @@ target_link_libraries(tandem-simulate PRIVATE tandem_planted tandem_trials)
 
 tandem_test(simulation tandem_trials)
 target_sources(simulation_test PRIVATE story.cpp)
-target_compile_definitions(simulation_test PRIVATE DESKS="$<TARGET_FILE:desks1>")
+tandem_give_strings(simulation_test DESKS="$<TARGET_FILE:desks1>")
 add_dependencies(simulation_test desks1)
 
 # The sanitizers see every story once, which is enough for them.

@@ -30,6 +30,15 @@ bool has_sanitizer_report(const std::string& log) {
         is_in_log);
 }
 
+std::string describe_health(const LocalCluster& cluster) {
+    try {
+        const std::optional<std::string> ailment = cluster.find_ailment();
+        return ailment ? "the cluster is not healthy: " + *ailment : "the cluster is healthy";
+    } catch (const std::exception& error) {
+        return fmt::format("the cluster's status cannot be read: {}", error.what());
+    }
+}
+
 }  // namespace
 
 TestCluster::TestCluster(const ClusterShape& shape)
@@ -44,12 +53,13 @@ TestCluster::~TestCluster() {
     for (const BoxId box : boxes()) {
         if (const auto exit = unexpected_exit(box)) ADD_FAILURE() << name(box) << " ended by itself, with " << *exit;
     }
+    if (test_is_failing()) std::cerr << "--- " << describe_health(*this) << "\n";
     stop_all();
     for (const BoxId box : boxes()) {
         const std::string text = std::filesystem::exists(log(box)) ? os::read_file(log(box)) : "";
         EXPECT_FALSE(has_sanitizer_report(text)) << text;
     }
-    if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) return;
+    if (!test_is_failing()) return;
     for (const BoxId box : boxes()) std::cerr << "--- the end of " << name(box) << "'s log\n" << log_tail(box);
 }
 

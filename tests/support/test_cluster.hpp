@@ -1,5 +1,6 @@
 // A real cluster for one test: real hosts, nodes and etcd, on free loopback ports and in a temporary folder.
-// The test fails if a host ends by itself or a sanitizer reports anything, and a failed test prints the boxes' logs.
+// The test fails if a host ends by itself or a sanitizer reports anything. A failed test prints why the cluster is not
+// healthy and the ends of the boxes' logs, and TempFolder keeps the whole logs.
 //
 //     TestCluster cluster({.module = COUNTER_MODULE});
 //     cluster.send("counter/a", "Add", R"({"amount":2})");

@@ -43,8 +43,7 @@ protected:
         EXPECT_EQ(outcome.status, 0) << outcome.err;
     }
 
-    TestCluster cluster{
-        {.module = PREVIOUS_MODULES "/gamblers1.so", .boxes = 4, .shards = 4, .program = PREVIOUS_PROGRAM}};
+    TestCluster cluster{{.module = PREVIOUS_GAMBLERS1, .boxes = 4, .shards = 4, .program = PREVIOUS_PROGRAM}};
     int dealt = 0;
 };
 
@@ -64,7 +63,7 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
         run({"resume", "--skip", "player/20"});
     });
     play("a split", [&] { run({"split", "--to", "6"}); });
-    play("a deploy", [&] { run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "gamblers::Suit.trumps"}); });
+    play("a deploy", [&] { run({"deploy", PREVIOUS_GAMBLERS2, "--drop", "gamblers::Suit.trumps"}); });
     play("the upgrade", [&] {
         roll(1);
         roll(3);
@@ -77,13 +76,13 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
 TEST_F(MixedCluster, ABackupOfThePreviousReleaseIsRestoredThoughADeployWouldRefuseItsModules) {
     const TempFolder backup;
     cluster.send("dealer/1", "Open", "{}");
-    run({"deploy", PREVIOUS_MODULES "/gamblers2.so", "--drop", "gamblers::Suit.trumps"});
+    run({"deploy", PREVIOUS_GAMBLERS2, "--drop", "gamblers::Suit.trumps"});
     Program previous({PREVIOUS_PROGRAM, "backup", "--to", backup.path(), "--cluster", cluster.folder().cluster_file()});
     ASSERT_THAT(previous.finish(), prints("Backed up"));
     cluster.stop_all();
 
     TestCluster fresh({.boxes = 3, .shards = 3});
-    const rest::Request old_module{"POST", "/v1/restores/1/modules", os::read_file(PREVIOUS_MODULES "/gamblers1.so")};
+    const rest::Request old_module{"POST", "/v1/restores/1/modules", os::read_file(PREVIOUS_GAMBLERS1)};
     EXPECT_EQ(fresh.client().call(old_module).status, 409) << "no restore has begun";
     ASSERT_THAT(fresh.tandem({"restore", "--from", backup.path()}), prints("Restored"));
     ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));

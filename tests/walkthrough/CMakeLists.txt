@@ -2,5 +2,5 @@
 if(NOT TANDEM_SANITIZE)
     tandem_test(walkthrough tandem_test_cluster)
     add_dependencies(walkthrough_test product)
-    target_compile_definitions(walkthrough_test PRIVATE WALKTHROUGH="${PROJECT_SOURCE_DIR}/docs/walkthrough.md")
+    tandem_give_strings(walkthrough_test WALKTHROUGH="${PROJECT_SOURCE_DIR}/docs/walkthrough.md")
 endif()

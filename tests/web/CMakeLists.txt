@@ -10,5 +10,5 @@ add_custom_target(web_scripts DEPENDS ${scripts})
 
 tandem_test(web tandem_test_cluster)
 add_dependencies(web_test web_scripts tally bank)
-target_compile_definitions(web_test PRIVATE SCRIPTS="${CMAKE_CURRENT_BINARY_DIR}" TALLY_MODULE="$<TARGET_FILE:tally>"
-                                            BANK="$<TARGET_FILE:bank>")
+tandem_give_strings(web_test SCRIPTS="${CMAKE_CURRENT_BINARY_DIR}" TALLY_MODULE="$<TARGET_FILE:tally>"
+                             BANK="$<TARGET_FILE:bank>")

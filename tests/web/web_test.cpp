@@ -7,7 +7,7 @@ namespace tandem::support {
 namespace {
 
 void run_script(const std::string& name, const std::string& input = "") {
-    const std::string script = SCRIPTS "/" + name + ".mjs";
+    const std::string script = std::string(SCRIPTS) + "/" + name + ".mjs";
     const Outcome outcome =
         Program({"/usr/bin/env", "node", "--enable-source-maps", script}, input).finish(std::chrono::minutes(10));
     EXPECT_EQ(outcome.status, 0) << outcome;

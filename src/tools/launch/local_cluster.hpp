@@ -56,6 +56,7 @@ public:
     // frozen. A host that exits by itself meanwhile ends the wait with the last lines of its log.
     void wait_healthy(Duration timeout = std::chrono::seconds(60), const std::function<bool()>& give_up = {}) const;
     [[nodiscard]] bool is_healthy() const { return !find_ailment(); }  // One look of the same.
+    [[nodiscard]] std::optional<std::string> find_ailment() const;     // Why it is not healthy.
     // How the box ended, if it did without being told to.
     [[nodiscard]] std::optional<std::string> unexpected_exit(BoxId box) const;
 
@@ -78,7 +79,6 @@ public:
 private:
     struct LocalBox;
     [[nodiscard]] LocalBox& at(BoxId box) const;
-    [[nodiscard]] std::optional<std::string> find_ailment() const;
     [[nodiscard]] bool is_healthy(const boost::json::value& status) const;
 
     Options options_;
