@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/ids.hpp"
+#include "base/wire.hpp"
 
 namespace tandem {
 
@@ -14,6 +15,22 @@ struct Erasure {
     Position through;
     ErasureNumber number = 0;
     friend bool operator==(const Erasure&, const Erasure&) = default;
+};
+
+// Where a log has an erasure. A child's id is above its parent's, so these rise in the order in which they befell any
+// one process, through all splits.
+struct ErasureMark {
+    ShardId shard = 0;
+    Position at;
+    friend auto operator<=>(const ErasureMark&, const ErasureMark&) = default;
+};
+
+// Enough to erase a process again, without its name.
+struct ErasedProcess {
+    wire::Fixed64 hash{};  // Of the name.
+    Point point = 0;
+    ErasureMark mark;  // In the shard that owned it.
+    friend bool operator==(const ErasedProcess&, const ErasedProcess&) = default;
 };
 
 }  // namespace tandem

@@ -15,6 +15,7 @@
 #include "protocol/consumer_requests.hpp"
 #include "protocol/cut_requests.hpp"
 #include "protocol/eras.hpp"
+#include "protocol/revival_requests.hpp"
 #include "protocol/table_requests.hpp"
 
 namespace tandem {
@@ -186,7 +187,7 @@ using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProdu
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
                          OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
                          DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
-                         NextTable, AdoptTable, FollowBacklog>;
+                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures>;
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -353,7 +354,7 @@ struct Erased {
 
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed>;
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -144,36 +144,74 @@ TEST(Erasures, ReachAProcessThatASplitIsMoving) {
     }
 }
 
-TEST(KnownBugErasures, OutlastARecoveryFromABoxThatWasAway) {
-    Options options = with_boxes(9);
-    options.shards = 1;
-    Story story(options);
-    story.expect_loss();
+class ErasuresAndRecoveries : public testing::Test {
+protected:
+    ErasuresAndRecoveries() { story.expect_loss(); }
+
+    static Options one_shard() {
+        Options options = with_boxes(9);
+        options.shards = 1;
+        return options;
+    }
+
+    void start(std::size_t customer, const std::string& secret) {
+        client.send(name_of_customer(customer), encode_message(Start{"operator", 1, {}, secret}));
+        cluster.run_for(2s);
+    }
+
+    void erase(std::size_t customer) {
+        BoxId box = 0;
+        while (cluster.host(box) == nullptr) ++box;
+        GatewayThread& thread = cluster.host(box)->lane(0).gateway();
+        std::optional<gateway::ErasedFromState> erased;
+        thread.post_soon([&] {
+            gateway::erase_from_state(thread.dispatcher().calls(), {name_of_customer(customer), ProducerId{1}},
+                                      [&](const auto& result) { erased = result; });
+        });
+        ASSERT_TRUE(cluster.run_until([&] { return erased.has_value(); }));
+        ASSERT_EQ(cluster.change(erased.value().purge), std::nullopt);
+    }
+
+    BoxId switch_a_member_off() {
+        const BoxId away = story.member(1);
+        cluster.power_off(away);
+        cluster.run_for(1s);
+        return away;
+    }
+
+    void recover_from(BoxId away) {
+        change::Recover recover;
+        for (const Member& member : Members(cluster.map().shards[0].members())) {
+            cluster.power_off(member.box);
+            recover.gone.push_back(cluster.map().boxes[member.box].name);
+        }
+        cluster.start(away);
+        cluster.run_for(3s);
+        ASSERT_EQ(cluster.change(recover), std::nullopt);
+        cluster.run_for(10s);
+    }
+
+    Story story{one_shard()};
     Cluster& cluster = story.cluster;
     Client& client = cluster.add_client("operator");
-    const std::string name = name_of_customer(0);
-    client.send(name, encode_message(Start{"operator", 1, {}, secret_of(0)}));
-    cluster.run_for(2s);
-    const BoxId away = story.member(1);
-    cluster.power_off(away);
-    cluster.run_for(1s);
-    change::Purge purge;
-    client.call(0, request::Erase{name, ProducerId{1}}, [&](const answer::Any& answer) {
-        if (const auto* erased = std::get_if<answer::Erased>(&answer)) purge.erasures.push_back({0, erased->through});
-    });
-    ASSERT_TRUE(cluster.run_until([&] { return !purge.erasures.empty(); }));
-    ASSERT_EQ(cluster.change(purge), std::nullopt);
+};
 
-    change::Recover recover;
-    for (const Member& member : Members(cluster.map().shards[0].members())) {
-        cluster.power_off(member.box);
-        recover.gone.push_back(cluster.map().boxes[member.box].name);
-    }
-    cluster.start(away);
-    cluster.run_for(3s);
-    ASSERT_EQ(cluster.change(recover), std::nullopt);
-    cluster.run_for(10s);
+TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryFromABoxThatWasAway) {
+    start(0, secret_of(0));
+    const BoxId away = switch_a_member_off();
+    erase(0);
+    recover_from(away);
     EXPECT_FALSE(holds(cluster.machine(away).disk, secret_of(0)));
+}
+
+TEST_F(ErasuresAndRecoveries, ALifeThatBeganAfterAnErasureIsKept) {
+    start(0, secret_of(0));
+    erase(0);
+    start(0, secret_of(1));
+    const BoxId away = switch_a_member_off();
+    recover_from(away);
+    EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
 }
 
 }  // namespace

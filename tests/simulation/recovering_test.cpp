@@ -1,5 +1,6 @@
 // An operator who accepts the loss of some disks loses no more than those held, and every shard serves again.
 #include "cluster/health.hpp"
+#include "gateway/dispatch/deployer.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -20,6 +21,14 @@ void define_idler(Types& types) {
     types.process<Idler, Start>("cell");
 }
 
+void define_tableless_idler(Types& types) {
+    types.process<Idler, Start>("cell");
+}
+
+constexpr ModuleHash second_idler{0x22};
+constexpr ModuleHash third_idler{0x33};
+constexpr ModuleHash tableless_idler{0x44};
+
 struct Disaster {
     explicit Disaster(BoxId boxes, std::uint32_t shards = 1) : story(shaped(boxes, shards)) { story.expect_loss(); }
 
@@ -27,6 +36,8 @@ struct Disaster {
         Options options = with_boxes(boxes);
         options.shards = shards;
         options.module = Module::linked(&module_entry<&define_idler>);
+        for (const ModuleHash later : {second_idler, third_idler}) options.modules_to_deploy[later] = options.module;
+        options.modules_to_deploy[tableless_idler] = Module::linked(&module_entry<&define_tableless_idler>);
         return options;
     }
 
@@ -50,6 +61,53 @@ struct Disaster {
                     [version](const answer::Any& answer) { *version = std::get<answer::Table>(answer).version; });
         EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
         return *version;
+    }
+
+    answer::Modules modules_after(ShardId shard, const request::Any& request) {
+        const auto modules = std::make_shared<answer::Modules>();
+        client.call(shard, request, [modules](const answer::Any& answer) { *modules = std::get<answer::Modules>(answer); });
+        EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+        return *modules;
+    }
+
+    // Every shard is prepared, and so many of them switch.
+    void deploy(ModuleHash module, ShardId switching, const std::vector<std::string>& drops = {}) {
+        ASSERT_EQ(cluster.change(change::BeginDeploy{name_of_module(module), drops}), std::nullopt);
+        const std::uint64_t version = cluster.map().version;
+        for (ShardId shard = 0; shard < cluster.map().shard_count(); ++shard)
+            modules_after(shard, request::Prepare{module, version, drops});
+        for (ShardId shard = 0; shard < switching; ++shard) modules_after(shard, request::Switch{module, version});
+        if (switching < cluster.map().shard_count()) return;
+        ASSERT_EQ(cluster.change(change::EndDeploy{name_of_module(module)}), std::nullopt);
+    }
+
+    // After a blackout no disk has anything of the shard, but for one that has its earlier files, if those are given.
+    void lose(ShardId shard, const std::vector<Disk>& earlier = {}) {
+        for (BoxId box = 0; box < cluster.box_count(); ++box) {
+            cluster.power_off(box);
+            cluster.machine(box).disk.shards.erase(shard);
+        }
+        if (const BoxId box = cluster.map().shards[shard].members()[0].box; !earlier.empty())
+            cluster.machine(box).disk.shards[shard] = earlier[box].shards.at(shard);
+        cluster.end_faults();
+        cluster.run_for(5s);
+    }
+
+    std::vector<Disk> copy_disks() {
+        cluster.run_for(1s);
+        std::vector<Disk> disks(cluster.box_count());
+        for (BoxId box = 0; box < cluster.box_count(); ++box) disks[box] = cluster.machine(box).disk;
+        return disks;
+    }
+
+    void recover() {
+        ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+        cluster.run_for(30s);
+    }
+
+    void begin_to_set_prices() {
+        client.call(0, request::SetTable{"prices", 1, encode_message(Prices{1})}, [](const answer::Any& /*done*/) {});
+        cluster.run_for(1s);
     }
 
     void begin_split(std::uint32_t shards) {
@@ -102,27 +160,61 @@ TEST(Recovering, AShardThatStartsEmptyAsItSplitsStillSeedsItsChild) {
     EXPECT_EQ(disaster.version_of_prices(3), 1);
 }
 
-TEST(KnownBugRecovering, AShardThatIsLostWhileATableSpreadsGetsTheNewValue) {
+TEST(Recovering, AShardThatIsLostWhileATableSpreadsGetsTheNewValue) {
     Disaster disaster(5, 3);
-    Cluster& cluster = disaster.cluster;
-    const auto lose = [&](ShardId shard) {
-        for (BoxId box = 0; box < cluster.box_count(); ++box) {
-            cluster.power_off(box);
-            cluster.machine(box).disk.shards.erase(shard);
-        }
-        cluster.end_faults();
-        cluster.run_for(5s);
-    };
-    lose(2);  // It holds the change up.
-    disaster.client.call(0, request::SetTable{"prices", 1, encode_message(Prices{1})},
-                         [](const answer::Any& /*done*/) {});
-    cluster.run_for(1s);
-    lose(1);
-    ASSERT_THAT(cluster.map().lost, testing::ElementsAre(1, 2));
-    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
-    cluster.run_for(30s);
+    disaster.lose(2);  // It holds the change up.
+    disaster.begin_to_set_prices();
+    disaster.lose(1);
+    ASSERT_THAT(disaster.cluster.map().lost, testing::ElementsAre(1, 2));
+    disaster.recover();
     ASSERT_EQ(disaster.version_of_prices(0), 1);
     EXPECT_EQ(disaster.version_of_prices(1), 1);
+}
+
+TEST(Recovering, AChangeOfATableEndsThoughTheShardThatLedItIsLost) {
+    Disaster disaster(5, 3);
+    disaster.lose(2);
+    disaster.begin_to_set_prices();
+    disaster.lose(0);
+    disaster.recover();
+    for (const ShardId shard : {0, 1, 2}) EXPECT_EQ(disaster.version_of_prices(shard), 1) << shard;
+}
+
+TEST(Recovering, ARequestThatWaitedForAShardFindsItCaughtUp) {
+    Disaster disaster(5, 3);
+    for (const int cents : {1, 2, 3}) ASSERT_EQ(disaster.cluster.set_table("prices", encode_message(Prices{cents})), std::nullopt);
+    disaster.lose(0);
+    std::uint64_t version = 0;
+    disaster.client.call(0, request::ReadTable{"prices"},
+                         [&](const answer::Any& answer) { version = std::get<answer::Table>(answer).version; });
+    disaster.recover();
+    EXPECT_EQ(version, 3);
+}
+
+TEST(Recovering, ATableThatADeployDroppedStaysDropped) {
+    Disaster disaster(5, 2);
+    ASSERT_EQ(disaster.cluster.set_table("prices", encode_message(Prices{1})), std::nullopt);
+    const std::vector<Disk> earlier = disaster.copy_disks();
+    disaster.deploy(tableless_idler, 2, {"prices"});
+    disaster.lose(1, earlier);
+    disaster.recover();
+    EXPECT_EQ(disaster.modules_after(1, request::WhichModules{}).current, tableless_idler);
+    EXPECT_EQ(disaster.version_of_prices(1), 0);
+}
+
+TEST(Recovering, AShardThatIsEmptiedDuringADeploySkipsNoModule) {
+    for (const ShardId switched : {0, 1}) {
+        Disaster disaster(5, 3);
+        disaster.deploy(second_idler, 3);
+        disaster.deploy(third_idler, switched);
+        const change::EndDeploy late_end{name_of_module(third_idler), disaster.cluster.map().version};
+        disaster.lose(2);
+        disaster.recover();
+        const answer::Modules modules = disaster.modules_after(2, request::WhichModules{});
+        EXPECT_THAT(modules.known, testing::ElementsAre(Options::first_module, second_idler, third_idler));
+        EXPECT_EQ(modules.current, switched == 0 ? second_idler : third_idler);
+        EXPECT_NE(disaster.cluster.change(late_end), std::nullopt);
+    }
 }
 
 TEST(Recovering, KeepsTheHalfThatASoundParentStillHolds) {

@@ -15,6 +15,8 @@ using Refusal = std::optional<std::string>;
 
 constexpr std::size_t most_tokens = 1000;
 constexpr std::size_t longest_text = 256;  // Every box holds the map, and the store keeps thousands of its versions.
+constexpr std::size_t erasures_always_remembered = 256;
+constexpr std::size_t most_erasures_remembered = 4096;
 constexpr int ports_per_box = 4;
 constexpr unsigned founding_shift = 32;
 constexpr std::uint32_t epochs_skipped = 16;
@@ -162,6 +164,40 @@ Refusal make(Map& map, const change::Purge& purge) {
         if (known == map.erasures.end()) known = map.erasures.insert(known, erasure);
         *known = {erasure.shard, std::max(known->through, erasure.through), map.version};
     }
+    return std::nullopt;
+}
+
+// Whether a recovery might go on from a copy that is far behind.
+bool has_old_copy(const Map& map, const ShardPlan& plan) {
+    return plan.line_ups.size() > 1 || plan.complete_count() < plan.members().size() ||
+           std::ranges::any_of(plan.members(), [&](Member member) { return !map.boxes[member.box].serves(); }) ||
+           std::ranges::any_of(plan.former, [&](BoxId box) { return map.boxes[box].state != BoxState::removed; });
+}
+
+std::vector<ErasedProcess> erasures_still_needed(const Map& map) {
+    const std::vector<ErasedProcess>& all = map.later.since_9.erased;
+    const Layout layout = map.layout();
+    std::vector<ErasedProcess> needed;
+    for (std::size_t place = 0; place < all.size(); ++place) {
+        const ShardId owner = layout.shard_at(all[place].point);
+        if (all.size() - place < erasures_always_remembered || map.is_set_back(owner) ||
+            has_old_copy(map, map.shards[owner]))
+            needed.push_back(all[place]);
+    }
+    return needed;
+}
+
+Refusal make(Map& map, const change::PurgeProcess& erasure) {
+    const ErasureMark mark = erasure.process.mark;
+    if (mark.shard >= map.shard_count()) return "there is no such shard";
+    if (epoch_of(mark.at.term) < map.shards[mark.shard].forked) return "a recovery has set its shard back";
+    std::vector<ErasedProcess> erased = erasures_still_needed(map);
+    if (erased.size() >= most_erasures_remembered) {
+        return fmt::format("{} erasures wait for boxes that are away; start those boxes or remove them", erased.size());
+    }
+    if (Refusal refusal = make(map, erasure.purge)) return refusal;
+    erased.push_back(erasure.process);
+    map.later.since_9.erased = std::move(erased);
     return std::nullopt;
 }
 

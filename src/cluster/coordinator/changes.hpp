@@ -76,8 +76,14 @@ struct CaughtUp {
     SetBack shard;
 };
 
+// A Purge that also remembers the process, so that a recovery cannot bring it back. From `protocol_of_0_6` on.
+struct PurgeProcess {
+    Purge purge;
+    ErasedProcess process;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp>;
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess>;
 
 }  // namespace change
 

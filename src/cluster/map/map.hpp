@@ -73,8 +73,8 @@ struct Token {
     friend bool operator==(const Token&, const Token&) = default;
 };
 
-// A shard that a recovery has set back, perhaps to nothing. It takes no input and no message until a gateway has given
-// it the cluster's module, consumers and tables.
+// A shard that a recovery has set back, perhaps to nothing. It takes no request and no message, and fires no timer,
+// until a gateway has given it the cluster's module, consumers, tables and erasures.
 struct SetBack {
     ShardId shard = 0;
     std::uint64_t since = 0;  // A version of the map.
@@ -83,6 +83,7 @@ struct SetBack {
 
 // A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol9 {
+    std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 

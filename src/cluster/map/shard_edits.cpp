@@ -56,6 +56,8 @@ void fork_history(Map& map, ShardId shard) {
         map.later.set_back.push_back({id, map.version});
     };
     set_back(shard);
+    // The shard may have lost its switch, so a deploy ends only when a gateway has asked every shard again.
+    if (!map.modules.deploying.empty()) map.modules.began = map.version;
     // Its child may get its seed before this shard has caught up.
     const ShardId child = map.layout().edition_of(shard);
     if (child > shard && map.shards[child].birth == Birth::awaited) set_back(child);

@@ -7,15 +7,20 @@ namespace tandem::gateway {
 void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done) {
     using Outcome = ErasedFromState::Outcome;
     const auto result = std::make_shared<ErasedFromState>();
-    const auto on_answer = [result](ShardId shard, const answer::Any& answer) {
+    const auto change = std::make_shared<change::PurgeProcess>();
+    change->process = {wire::Fixed64{hash64(erase.name)}, point_of(erase.name)};
+    const auto on_answer = [result, change, &calls](ShardId shard, const answer::Any& answer) {
         if (const auto* erased = std::get_if<answer::Erased>(&answer)) {
-            result->purge.erasures.push_back({shard, erased->through});
+            change->purge.erasures.push_back({shard, erased->through});
+            if (shard == calls.layout().shard_at(change->process.point))
+                change->process.mark = {shard, erased->through};
             result->was_running |= erased->was_running;
         } else if (!std::holds_alternative<answer::Done>(answer)) {
             result->outcome = std::holds_alternative<answer::Held>(answer) ? Outcome::held : Outcome::unanswered;
         }
     };
-    const auto on_end = [result, report = std::move(done)](const std::vector<ShardId>& silent) {
+    const auto on_end = [result, change, &calls, report = std::move(done)](const std::vector<ShardId>& silent) {
+        result->purge = calls.speaks(protocol_of_0_6) ? change::Any(*change) : change->purge;
         if (!silent.empty()) result->outcome = Outcome::unanswered;
         report(*result);
     };

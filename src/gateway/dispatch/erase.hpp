@@ -15,7 +15,7 @@ struct ErasedFromState {
     enum class Outcome : std::uint8_t { done, held, unanswered };
     Outcome outcome = Outcome::done;
     bool was_running = false;
-    change::Purge purge;
+    change::Any purge;  // The second half.
 };
 
 void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done);

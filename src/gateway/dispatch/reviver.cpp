@@ -1,83 +1,158 @@
 #include "gateway/dispatch/reviver.hpp"
 
-#include "gateway/dispatch/fan_out.hpp"
+#include "gateway/dispatch/revival_survey.hpp"
 
 namespace tandem {
+namespace {
 
-// One try for every shard that is set back. Whatever fails is left to the next.
-struct Reviver::Round {
-    MapPtr map;
-    std::map<ShardId, answer::Modules> answered;
+using OnRevivalAnswer = std::function<void(const answer::Any*)>;  // Null if the call has failed.
 
-    // One that may yet be set back does not count, since it can have answered after that, under a later map.
-    [[nodiscard]] bool is_sound(ShardId shard) const {
-        return !map->is_set_back(shard) && !map->shards[shard].may_lose &&
-               !std::ranges::binary_search(map->lost, shard);
-    }
+struct RevivalCaller final : Caller {
+    explicit RevivalCaller(OnRevivalAnswer next) : next(std::move(next)) {}
+    void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override { next(&answer); }
+    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override { next(nullptr); }
 
-    // The shards to copy from: a sound one, or all if all are set back, since each may have kept something else.
-    [[nodiscard]] std::vector<ShardId> sources() const {
-        std::vector<ShardId> all;
-        for (const auto& [shard, modules] : answered) {
-            if (is_sound(shard)) return {shard};
-            if (map->is_set_back(shard)) all.push_back(shard);
-        }
-        return all.size() == map->shard_count() ? all : std::vector<ShardId>();
-    }
-
-    // The modules that have run, in the order in which they last did.
-    [[nodiscard]] std::vector<ModuleHash> deploys() const {
-        const ModuleHash current = hash_of_module(map->modules.current);
-        std::vector<ModuleHash> ran;
-        for (const std::string& name : map->modules.known) ran.push_back(hash_of_module(name));
-        for (const ModuleHash latest : {hash_of_module(map->modules.previous), current}) {
-            if (std::erase(ran, latest) != 0) ran.push_back(latest);
-        }
-        for (const auto& [shard, modules] : answered) {
-            if (is_sound(shard)) return modules.prepared ? ran : modules.known;
-        }
-        return ran;
-    }
-
-    // The deploys that a shard has missed, latest first. It must go through each, or its states would pass a hook by.
-    [[nodiscard]] std::vector<ModuleHash> modules_after(ModuleHash running) const {
-        const std::vector<ModuleHash> ran = deploys();
-        const auto own = std::find(ran.rbegin(), ran.rend(), running);
-        if (own == ran.rend() && running != ModuleHash{}) return {};  // It is ahead of all that is left.
-        return {ran.rbegin(), own};
-    }
+    OnRevivalAnswer next;
 };
 
-// Makes one call at a time, and ends at the first answer that it does not expect.
-class Reviver::Revival final : public Caller, public std::enable_shared_from_this<Revival> {
-public:
-    Revival(Reviver& reviver, std::shared_ptr<Round> round, SetBack set_back)
-        : reviver_(reviver),
-          round_(std::move(round)),
-          set_back_(set_back),
-          sources_(round_->sources()),
-          missed_(round_->modules_after(round_->answered.at(set_back.shard).current)) {}
+}  // namespace
 
-    void switch_modules(const answer::Modules& own) {
-        if (missed_.empty()) return copy_tables(0, {});
-        const ModuleHash module = missed_.back();
-        missed_.pop_back();
-        // The versions rise to that of the recovery, so a late step can undo neither a later one nor a later deploy.
-        const std::uint64_t version = set_back_.since - missed_.size();
-        const auto switch_over = [=, this](const answer::Modules& /*prepared*/) {
-            expect<answer::Modules>(set_back_.shard, request::Switch{module, version},
-                                    [this](const answer::Modules& now) { switch_modules(now); });
+// One try for every shard that is set back. Whatever fails is left to the next, and so is all that follows a change of
+// modules, since that converts the tables.
+class Reviver::Round : public std::enable_shared_from_this<Round> {
+public:
+    explicit Round(Reviver& reviver) : reviver_(reviver), survey_{reviver.dispatcher_.map()} {}
+
+    void begin() {
+        std::vector<ShardId> shards;
+        for (ShardId shard = 0; shard < map().shard_count(); ++shard) {
+            if (map().is_set_back(shard) || survey_.is_sound(shard)) shards.push_back(shard);
+        }
+        gather(shards, request::WhichModules{}, survey_.modules, &Round::on_modules);
+    }
+
+    [[nodiscard]] const Map& map() const { return *survey_.map; }
+    [[nodiscard]] const RevivalSurvey::TablePlan& tables() const { return tables_; }
+    // All sound shards agree on the consumers, so one of them is enough.
+    [[nodiscard]] std::vector<ShardId> fewest_sources() const {
+        std::vector<ShardId> sources = survey_.sources();
+        if (survey_.is_sound(sources.front())) sources.resize(1);
+        return sources;
+    }
+
+    void ask(ShardId shard, const request::Any& request, OnRevivalAnswer next) {
+        Calls& calls = reviver_.dispatcher_.calls();
+        const auto caller = std::make_shared<RevivalCaller>(
+            [self = shared_from_this(), next = std::move(next)](const answer::Any* answer) { next(answer); });
+        const auto set_back = std::ranges::find(map().later.set_back, shard, &SetBack::shard);
+        if (set_back == map().later.set_back.end() || map().protocol < protocol_of_0_6) {
+            calls.call(shard, request, caller);
+            return;
+        }
+        Buffer command;
+        std::visit([&](const auto& frame) { wire::put_frame<request::Any>(command, frame); }, request);
+        calls.call(shard, request::Revive{set_back->since, command.view()}, caller);
+    }
+
+    void change_map(const change::Any& change, std::function<void()> once_made) {
+        const auto on_result = [self = shared_from_this(), go_on = std::move(once_made)](const ChangeResult& result) {
+            if (result.kind == ChangeResult::Kind::made) go_on();
         };
-        if (own.prepared == module) return switch_over(own);  // It then still knows what that deploy may drop.
-        expect<answer::Modules>(set_back_.shard, request::Prepare{module, version}, switch_over);
+        reviver_.change_map_(change, on_result, always_wanted);
     }
 
 private:
+    template <class Answer>
+    void gather(const std::vector<ShardId>& shards, const request::Any& request, std::map<ShardId, Answer>& answers,
+                void (Round::*next)()) {
+        const auto waiting = std::make_shared<std::size_t>(shards.size());
+        for (const ShardId shard : shards) {
+            ask(shard, request, [=, this, &answers](const answer::Any* answer) {
+                if (const auto* const expected = std::get_if<Answer>(answer)) answers[shard] = *expected;
+                if (--*waiting == 0) (this->*next)();
+            });
+        }
+    }
+
+    void on_modules() {
+        const Map& latest = *reviver_.dispatcher_.map();
+        const std::vector<ShardId> sources = survey_.sources();
+        if (sources.empty() || latest.later.set_back != map().later.set_back || latest.modules != map().modules) return;
+        std::vector<ShardId> level;
+        for (const auto& [shard, modules] : survey_.modules) {
+            std::vector<request::Any> steps = survey_.missed_steps(shard);
+            if (steps.empty()) level.push_back(shard);
+            take_steps(shard, std::move(steps));
+        }
+        if (!std::ranges::includes(level, sources)) return;
+        for (const SetBack& set_back : map().later.set_back) {
+            if (std::ranges::binary_search(level, set_back.shard)) ready_.push_back(set_back);
+        }
+        if (ready_.empty()) return;
+        if (map().protocol < protocol_of_0_6) return revive_each();
+        gather(level, request::ListTables{}, survey_.tables, &Round::on_tables);
+    }
+
+    void take_steps(ShardId shard, std::vector<request::Any> steps) {
+        if (steps.empty()) return;
+        const request::Any step = steps.front();
+        steps.erase(steps.begin());
+        ask(shard, step, [this, shard, rest = std::move(steps)](const answer::Any* answer) {
+            if (std::get_if<answer::Modules>(answer) != nullptr) take_steps(shard, rest);
+        });
+    }
+
+    void on_tables() {
+        std::optional<RevivalSurvey::TablePlan> plan = survey_.plan_tables();
+        if (!plan) return;
+        tables_ = std::move(*plan);
+        if (!tables_.keep.coming) return revive_each();
+        ask(tables_.holder_of_coming, request::ListTables{.with_coming_value = true}, [this](const answer::Any* answer) {
+            const auto* const listed = std::get_if<answer::TableList>(answer);
+            if (listed == nullptr || !listed->coming || listed->coming->change != tables_.keep.coming->change) return;
+            tables_.keep.coming = listed->coming;
+            revive_each();
+        });
+    }
+
+    void revive_each();
+
+    Reviver& reviver_;
+    RevivalSurvey survey_;
+    std::vector<SetBack> ready_;  // These have the right modules.
+    RevivalSurvey::TablePlan tables_;
+};
+
+// Gives one shard its tables, consumers and erasures. It makes one call at a time, and ends at the first answer that it
+// does not expect.
+class Reviver::Revival : public std::enable_shared_from_this<Revival> {
+public:
+    Revival(std::shared_ptr<Round> round, SetBack set_back)
+        : round_(std::move(round)), set_back_(set_back), sources_(round_->fewest_sources()) {}
+
+    void begin() {
+        if (round_->map().protocol < protocol_of_0_6) return copy_tables(0, {});
+        expect<answer::Done>(set_back_.shard, round_->tables().keep, [this](const auto&) { adopt_table(0); });
+    }
+
+private:
+    void adopt_table(std::size_t place) {
+        const RevivalSurvey::TablePlan& plan = round_->tables();
+        if (place == plan.holders.size()) return compare_consumers();
+        const TableSummary& table = plan.keep.tables[place];
+        expect<answer::Table>(plan.holders[place], request::ReadTable{table.name}, [=, this](const answer::Table& read) {
+            if (read.version != table.version) return;
+            expect<answer::Done>(set_back_.shard, request::AdoptTable{table.name, read.version, read.message},
+                                 [=, this](const auto&) { adopt_table(place + 1); });
+        });
+    }
+
+    // All that protocol 8 allows: it deletes no table, and misses a change that is under way.
     void copy_tables(std::size_t source, const std::string& after) {
         if (source == sources_.size()) return compare_consumers();
-        ask(sources_[source], request::NextTable{after}, [=, this](const answer::Any& answer) {
-            if (std::holds_alternative<answer::NotFound>(answer)) return copy_tables(source + 1, {});
-            const auto* const found = std::get_if<answer::NamedTable>(&answer);
+        round_->ask(sources_[source], request::NextTable{after}, [=, this, self = shared_from_this()](const answer::Any* answer) {
+            if (std::get_if<answer::NotFound>(answer) != nullptr) return copy_tables(source + 1, {});
+            const auto* const found = std::get_if<answer::NamedTable>(answer);
             if (found == nullptr) return;
             expect<answer::Done>(
                 set_back_.shard, found->table,
@@ -125,61 +200,57 @@ private:
             name = wanted_.begin()->first;
             wire::put_frame<request::Any>(command, request::PutConsumer{wanted_.extract(name).mapped()});
         } else {
-            return reviver_.change_map_(
-                change::CaughtUp{set_back_}, [round = round_](const ChangeResult&) {}, always_wanted);
+            return repeat_erasures();
         }
         expect<answer::Done>(set_back_.shard, request::Fenced{fence_, wire::Fixed64{hash64(name)}, command.view()},
                              [this](const auto&) { mend_consumers(); });
     }
 
-    template <class Answer>
-    void expect(ShardId shard, const request::Any& request, std::function<void(const Answer&)> go_on) {
-        ask(shard, request, [go_on = std::move(go_on)](const answer::Any& answer) {
-            if (const auto* const expected = std::get_if<Answer>(&answer)) go_on(*expected);
+    void repeat_erasures() {
+        const request::RepeatErasures repeat{round_->map().later.since_9.erased};
+        if (repeat.processes.empty()) return finish();
+        // What a process has emitted may be logged after its erasure, so only a second answer says how far to purge.
+        expect<answer::Erased>(set_back_.shard, repeat, [this, repeat](const auto&) {
+            expect<answer::Erased>(set_back_.shard, repeat, [this](const answer::Erased& done) { purge(done.through); });
         });
     }
 
-    void ask(ShardId shard, const request::Any& request, std::function<void(const answer::Any&)> next) {
-        next_ = std::move(next);
-        reviver_.dispatcher_.calls().call(shard, request, shared_from_this());
+    void purge(Position through) {
+        round_->change_map(change::Purge{{{set_back_.shard, through}}}, [self = shared_from_this()] { self->finish(); });
     }
 
-    void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override { std::exchange(next_, {})(answer); }
-    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override {}
+    void finish() {
+        round_->change_map(change::CaughtUp{set_back_}, [] {});
+    }
 
-    Reviver& reviver_;
+    template <class Answer>
+    void expect(ShardId shard, const request::Any& request, std::function<void(const Answer&)> go_on) {
+        round_->ask(shard, request, [self = shared_from_this(), go_on = std::move(go_on)](const answer::Any* answer) {
+            if (const auto* const expected = std::get_if<Answer>(answer)) go_on(*expected);
+        });
+    }
+
     std::shared_ptr<Round> round_;
     SetBack set_back_;
     std::vector<ShardId> sources_;
-    std::vector<ModuleHash> missed_;
     Fence fence_;
     std::map<std::string, ConsumerSpec> wanted_;
     std::vector<std::string> deleted_;
-    std::function<void(const answer::Any&)> next_;
 };
+
+void Reviver::Round::revive_each() {
+    for (const SetBack& set_back : ready_) std::make_shared<Revival>(shared_from_this(), set_back)->begin();
+}
 
 void Reviver::tend(BoxId self) {
     if (!has_work() || !round_.expired()) return;
-    const MapPtr& map = dispatcher_.map();
-    // A deploy switches these shards too, and must end first.
-    if (!map->modules.deploying.empty() || std::ranges::find_if(map->boxes, &Box::serves) - map->boxes.begin() != self)
-        return;
-    const auto round = std::make_shared<Round>(Round{map});
+    const Map& map = *dispatcher_.map();
+    if (std::ranges::find_if(map.boxes, &Box::serves) - map.boxes.begin() != self) return;
+    // Under protocol 8 a deploy switches these shards too, and must end first.
+    if (!map.modules.deploying.empty() && map.protocol < protocol_of_0_6) return;
+    const auto round = std::make_shared<Round>(*this);
     round_ = round;
-    Calls& calls = dispatcher_.calls();
-    gateway::ask_shards(
-        calls, gateway::every_shard(calls), request::WhichModules{},
-        [round](ShardId shard, const answer::Any& answer) {
-            if (const auto* const modules = std::get_if<answer::Modules>(&answer)) round->answered[shard] = *modules;
-        },
-        [this, round](const std::vector<ShardId>& /*silent*/) {
-            if (round->sources().empty() || dispatcher_.map()->later.set_back != round->map->later.set_back) return;
-            for (const SetBack& set_back : round->map->later.set_back) {
-                if (round->answered.contains(set_back.shard))
-                    std::make_shared<Revival>(*this, round, set_back)
-                        ->switch_modules(round->answered.at(set_back.shard));
-            }
-        });
+    round->begin();
 }
 
 }  // namespace tandem

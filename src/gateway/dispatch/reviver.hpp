@@ -1,6 +1,6 @@
 // Brings forward the shards that a recovery has set back. Each shard keeps its own copy of the cluster's module,
-// consumers and tables, so one that has lost entries may have lost those too. Every step may be repeated, by any
-// gateway and by several at once. Does no I/O.
+// consumers and tables, so one that has lost entries may have lost those too, and erasures as well. Every step may be
+// repeated, by any gateway and by several at once. Does no I/O.
 #pragma once
 
 #include "gateway/dispatch/deployer.hpp"
@@ -18,7 +18,7 @@ public:
     void tend(BoxId self);
 
 private:
-    struct Round;
+    class Round;
     class Revival;
 
     Dispatcher& dispatcher_;

@@ -42,7 +42,8 @@ private:
     enum class Step : std::uint8_t { await_turn, begin, await_end };
 
     void on_settled(const answer::Table& table) {
-        if (step_ == Step::await_end) return done_({.version = version_});
+        // If the version is still lower, a recovery has taken the change back.
+        if (step_ == Step::await_end && table.version >= version_) return done_({.version = version_});
         if (!is_wanted_()) return done_({Kind::unknown, no_longer_wanted});
         version_ = table.version + 1;
         go_on(Step::begin);

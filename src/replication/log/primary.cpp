@@ -5,12 +5,26 @@
 #include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
+#include "protocol/requests.hpp"
 #include "replication/log/verdict.hpp"
 
 namespace tandem {
 namespace {
 
 using Deferred = std::variant<peer::Message, peer::ChannelProbe, peer::Request>;
+
+// What the shard is to log of a request, if it may take it. One that is set back would answer from a state that others
+// have left behind, so it takes only what revives it. Once it has caught up, a late copy of that could set it back.
+std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer::Request& request) {
+    wire::Reader reader(request.payload);
+    if (request.is_input || reader.varint() != wire::tag_of<request::Any, request::Revive>) {
+        const bool waits = map.is_set_back(shard) && (request.is_input || map.protocol >= protocol_of_0_6);
+        return waits ? std::nullopt : std::optional(request.payload);
+    }
+    const auto revive = reader.get<request::Revive>();
+    const bool is_due = std::ranges::count(map.later.set_back, SetBack{shard, revive.since}) != 0;
+    return is_due ? std::optional(revive.command) : std::nullopt;
+}
 
 }  // namespace
 
@@ -254,13 +268,14 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     const Service* serving = service();
     if (serving == nullptr) return defer(from, request);
     if (request.edition != serving->ownership.edition) return TANDEM_RARE("request for another edition dropped");
+    const std::optional<ByteView> payload = admitted_part(*lane_.map, replica_.shard(), request);
     // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
-    if (request.is_input ? lane_.map->is_set_back(replica_.shard()) || overloaded(*serving) : full()) {
+    if (!payload || (request.is_input ? overloaded(*serving) : full())) {
         TANDEM_RARE("request refused as busy");
         ++lane_.figures.requests_refused;
         return lane_.send(from, peer::Busy{request.id});
     }
-    log(event::Request{from, request.id, request.payload});
+    log(event::Request{from, request.id, *payload});
 }
 
 void Primary::on(const from_node::Executed& executed) {
@@ -308,7 +323,7 @@ void Primary::on_alarm() {
     const Service* serving = service();
     if (serving == nullptr) return;
     if (wake_at_ > replica_.time()) return aim_alarm();
-    if (overloaded(*serving)) return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
+    if (overloaded(*serving) || lane_.map->is_set_back(replica_.shard())) return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
     wake_at_ = WallTime::max();
     log(event::Tick{agenda_});
 }

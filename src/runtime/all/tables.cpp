@@ -24,6 +24,10 @@ item::SharedTable item_of(ByteView name, const Tables::Table& table) {
     return {name, table.version, table.value->message};
 }
 
+TableSummary summary_of_table(const std::string& name, const Tables::Table& table) {
+    return {name, table.version, wire::Fixed64{hash64(table.value->message)}};
+}
+
 // Null unless the module has this table, with exactly the message's type.
 const ProcessType* type_reading(const Program* program, ByteView name, ByteView message) {
     const ProcessType* const type = program == nullptr ? nullptr : program->table_named(name);
@@ -182,6 +186,40 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
     turn.answer(client, answer::Done{});
 }
 
+void serve_table(Turn& turn, Subscriber client, const request::KeepTables& keep) {
+    ShardState& shard = turn.shard;
+    shard.later.since_9.was_set_back = true;
+    auto& [current, coming, change] = ensure(shard.tables);
+    std::erase_if(current, [&](const auto& named) {
+        return std::ranges::count(keep.tables, summary_of_table(named.first, named.second)) == 0;
+    });
+    coming.reset();
+    change.reset();
+    if (const std::optional<ComingTable>& next = keep.coming) {
+        coming = {next->change, next->name, upgraded(turn, {next->name, next->version, next->message})};
+        if (keep.has_switched) switch_to_coming(turn);
+        if (shard.id == 0) {  // It cannot tell how far the change had come, so it leads it again from the start.
+            change = {next->change, next->name, next->version, next->message};
+            ensure(shard.roll_call);
+        }
+    }
+    turn.answer(client, answer::Done{});
+}
+
+answer::TableList list_tables(const ShardState& shard, const request::ListTables& list) {
+    answer::TableList listed{.module = shard.program == nullptr ? ModuleHash{} : shard.program->hash()};
+    if (!shard.tables) return listed;
+    const auto& [current, coming, change] = *shard.tables;
+    for (const auto& [name, table] : current) listed.tables.push_back(summary_of_table(name, table));
+    if (change) {
+        listed.coming = {change->id, change->name, change->version, change->message};
+    } else if (coming) {
+        listed.coming = {coming->change, coming->name, coming->table.version, coming->table.value->message};
+    }
+    if (listed.coming && !list.with_coming_value) listed.coming->message.clear();
+    return listed;
+}
+
 bool is_changing_a_table(const ShardState& shard) {
     return shard.tables && shard.tables->change;
 }
@@ -230,6 +268,9 @@ void on_table(Turn& turn, const letter::Table& letter) {
         type_reading(shard.prepared, letter.name, letter.message) != nullptr) {
         switch_to_prepared(turn);
     }
+    // If shard 0 was set back as well, it sends again what it sent long ago.
+    const Tables::Table* const own = find_current(shard, letter.name);
+    if (shard.later.since_9.was_set_back && own != nullptr && own->version >= letter.version) return;
     ensure(shard.tables).coming = {letter.change, std::string(letter.name),
                                    upgraded(turn, {letter.name, letter.version, letter.message})};
 }

@@ -38,6 +38,22 @@ bool erase_record(Turn& turn, std::string_view name) {
     return was_running;
 }
 
+// The hashes of the names are in order. Returns whether any of them was running.
+bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
+    ShardState& shard = turn.shard;
+    const auto is_erased = [&](std::uint64_t hash) { return std::ranges::binary_search(hashes, hash); };
+    if (shard.cuts) shard.cuts->end_all();
+    turn.workspace.held_state = {};
+    bool was_running = false;
+    for (const std::uint64_t hash : hashes) {
+        shard.keys.drop_replies(wire::Fixed64{hash});
+        const std::string name(shard.processes.name_with_hash(hash));
+        was_running |= !name.empty() && erase_record(turn, name);
+    }
+    keep_only_records_of(turn, [&](ByteView process) { return !is_erased(hash64(process)); });
+    return was_running;
+}
+
 }  // namespace
 
 void kill_process(Turn& turn, Process& process) {
@@ -61,14 +77,29 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     }
     const KeyId once{wire::Fixed64{hash64("erase", static_cast<std::uint64_t>(erase.once))}};
     if (shard.keys.find(erase.name, once) == nullptr) {
-        if (shard.cuts) shard.cuts->end_all();
-        turn.workspace.held_state = {};
-        shard.keys.drop_replies(erase.name);
-        const bool was_running = erase_record(turn, erase.name);
-        keep_only_records_of(turn, [&](ByteView process) { return process != erase.name; });
+        const bool was_running = erase_traces(turn, {hash64(erase.name)});
         shard.keys.add(erase.name, once, 0, was_running ? "was running" : "", shard.served());
     }
+    if (shard.protocol >= protocol_of_0_6) shard.later.since_9.latest_erasure = {shard.id, shard.position};
     turn.answer(client, answer::Erased{shard.position, !shard.keys.find(erase.name, once)->reply.empty()});
+}
+
+void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat) {
+    ShardState& shard = turn.shard;
+    if (shard.splitting && shard.splitting->bequest && !shard.splitting->bequest->seed.empty())
+        return turn.answer(client, answer::Busy{});
+    ErasureMark& latest = shard.later.since_9.latest_erasure;
+    const Range own = turn.layout().range_of(shard.id);
+    std::vector<std::uint64_t> hashes;
+    for (const ErasedProcess& process : repeat.processes) {
+        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only keys.
+        if (process.mark > latest || !own.contains(process.point))
+            hashes.push_back(static_cast<std::uint64_t>(process.hash));
+    }
+    std::ranges::sort(hashes);
+    const bool was_running = erase_traces(turn, hashes);
+    latest = {shard.id, shard.position};
+    turn.answer(client, answer::Erased{shard.position, was_running});
 }
 
 }  // namespace tandem::runtime

@@ -142,6 +142,13 @@ public:
         answer(answer::Done{});
     }
 
+    void operator()(const request::Revive& /*revive*/) { refuse("the request is malformed"); }
+    void operator()(const request::ListTables& list) {
+        if (has_room_to_answer()) answer(list_tables(shard_, list));
+    }
+    void operator()(const request::KeepTables& keep) { serve_table(turn_, client_, keep); }
+    void operator()(const request::RepeatErasures& repeat) { serve_erase(turn_, client_, repeat); }
+
     void operator()(const request::PutConsumer& put) { serve_consumer(turn_, client_, put); }
     void operator()(const request::ReadBacklog& read) { serve_consumer(turn_, client_, read); }
     void operator()(const request::FollowBacklog& follow) { serve_consumer(turn_, client_, follow); }

@@ -134,6 +134,9 @@ void hand_over(Turn& turn, const event::Confirmed& confirmed) {
     std::vector<ShardId> held;
     for (const auto& [to, first_unconfirmed] : confirmed.lagging) {
         if (first_unconfirmed <= bequest->through) held.push_back(to);
+        // A child that is set back takes its seed and nothing more, until erasures that wait for this are done.
+        if (to == bequest->child && first_unconfirmed > last_seed_number && turn.shard.protocol >= protocol_of_0_6)
+            bequest->seed = std::string();
     }
     if (std::ranges::count(held, bequest->child) == 0) bequest->seed = std::string();
     if (std::exchange(bequest->held, held) == held) return;

@@ -48,11 +48,10 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
     if (found != uses_.end()) replace_reply(found->second, reply);
 }
 
-void Keys::drop_replies(std::string_view process) {
-    if (!has_any_of(process)) return;
-    const wire::Fixed64 hash{hash64(process)};
+void Keys::drop_replies(wire::Fixed64 hash_of_process) {
+    if (!bytes_by_process_.contains(hash_of_process)) return;
     for (auto& [id, use] : uses_) {
-        if (use.process == hash && !use.reply.empty()) replace_reply(use, {});
+        if (use.process == hash_of_process && !use.reply.empty()) replace_reply(use, {});
     }
 }
 

@@ -1,0 +1,64 @@
+// What brings forward a shard that a recovery has set back, from `protocol_of_0_6` on. These belong to the families in
+// requests.hpp.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/erasure.hpp"
+
+namespace tandem {
+
+struct TableSummary {
+    std::string name;
+    std::uint64_t version = 0;
+    wire::Fixed64 checksum{};  // Of the value. A table that is dropped and set again repeats its versions.
+    friend bool operator==(const TableSummary&, const TableSummary&) = default;
+};
+
+// The value of a change that is under way.
+struct ComingTable {
+    std::uint64_t change = 0;
+    std::string name;
+    std::uint64_t version = 0;
+    std::string message;
+};
+
+namespace request {
+
+// A shard that is set back takes no other request, and no other shard takes this one. The primary logs the command.
+struct Revive {
+    std::uint64_t since = 0;  // As the map has it for that shard.
+    ByteView command;         // A frame of this family.
+};
+
+// Answered by TableList.
+struct ListTables {
+    bool with_coming_value = false;
+};
+
+// Deletes every other table, and replaces the change that is under way. Answered by Done.
+struct KeepTables {
+    std::vector<TableSummary> tables;
+    std::optional<ComingTable> coming;
+    bool has_switched = false;  // Some shard has the coming value as its current one.
+};
+
+// Carries out those that the shard's log has lost. Answered by Erased; by Busy while it holds a child's seed.
+struct RepeatErasures {
+    std::vector<ErasedProcess> processes;
+};
+
+}  // namespace request
+
+namespace answer {
+
+struct TableList {
+    wire::Fixed64 module{};  // Whose types the values have.
+    std::vector<TableSummary> tables;
+    std::optional<ComingTable> coming;
+};
+
+}  // namespace answer
+}  // namespace tandem
