@@ -117,7 +117,7 @@ public:
     Report(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures, const CensusBook& census)
         : view_(view), map_(*view.map), figures_(figures), census_(census), mapped_(health_of(map_)) {
         for (const BoxId box : box_ids(map_.boxes.size())) {
-            if (map_.boxes[box].counts() && !is_heard(box)) unheard_.push_back(box);
+            if (map_.boxes[box].counts_in_foundings() && !is_heard(box)) unheard_.push_back(box);
             if (map_.boxes[box].serves() && !is_as_mapped(box)) doubted_.push_back(box);
             // A seat on a box that needs none must not hide that another box lacks its own.
             const auto is_its_seat = [&](const etcd::Seat& seat) { return seat.box == box && is_filled(seat); };

@@ -59,6 +59,11 @@ public:
     virtual void drop(ShardId shard) = 0;
 
     [[nodiscard]] virtual DiskAge age() const { return {}; }
+    // The greatest age that this disk may have told that box in its earlier runs. Starts in which it never heard from
+    // the box do not raise that.
+    [[nodiscard]] virtual std::uint64_t age_told_before(BoxId /*witness*/) const { return age().at_start; }
+    // Names all the boxes that are to be told ages in this run. Returns the age from which the disk has recorded that.
+    virtual std::uint64_t confide_in(const std::vector<BoxId>& /*witnesses*/) { return 0; }
     // Remembers the age of that box's disk, through restarts. True, once, if it has fallen but the disk is not new.
     virtual bool witness(BoxId /*box*/, DiskAge /*age*/) { return false; }
     [[nodiscard]] virtual std::uint64_t witnessed(BoxId /*box*/) const { return 0; }

@@ -223,10 +223,11 @@ void Lane::place_shards(const Map* before) {
 
 void Lane::on_age_seen(BoxId by, const peer::AgeSeen& seen) {
     lane_.has_election = true;
-    if (!lane_.own_disk.on(by, seen)) return;
-    TANDEM_RARE("a disk learns that it has gone back");
-    for (Membership* membership : memberships_) membership->doubt_disk();
-    lane_.store.skip_age_to(seen.age);
+    if (lane_.own_disk.has_lost_what_was_seen(by, seen)) {
+        TANDEM_RARE("a disk learns that it has gone back");
+        for (Membership* membership : memberships_) membership->doubt_disk();
+    }
+    lane_.own_disk.on(by, seen);
 }
 
 NodeId Lane::node_for(ShardId shard) {

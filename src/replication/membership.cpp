@@ -55,9 +55,9 @@ bool Membership::awaits_witnesses() const {
     const auto may_be_bad = [&](const Member& member) {
         return (member.has_held && !member.complete) || lane_.map->boxes[member.box].state == BoxState::removed;
     };
-    return !lane_.own_disk.is_checked() && std::ranges::any_of(plan().line_ups, [&](const LineUp& line_up) {
+    return std::ranges::any_of(plan().line_ups, [&](const LineUp& line_up) {
         return line_up.since < voter_.first_epoch() &&
-               std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard);
+               std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard) && !lane_.own_disk.may_vote_in(line_up);
     });
 }
 

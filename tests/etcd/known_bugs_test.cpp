@@ -35,17 +35,5 @@ TEST_F(KnownBugSeats, ARestartBesideTwoSilentBoxesKeepsTheQuorum) {
     EXPECT_THAT(world.voters(), testing::Contains(2));
 }
 
-TEST_F(KnownBugSeats, OldDisksFoundNoEtcdWithoutABoxThatWasDrainedThen) {
-    Map old = *world.disk(0);
-    old.boxes[4].state = BoxState::drained;
-    old.boxes[4].enlisted = false;
-    world.run_for(3s);
-    world.kill(4);
-    for (const BoxId box : box_ids(4)) world.replace_disk(box, std::make_shared<const Map>(old));
-    for (const BoxId box : box_ids(4)) world.start(box);
-    world.run_for(10s);
-    EXPECT_EQ(world.latest_founding(), 1) << "only the absent box has the latest map";
-}
-
 }  // namespace
 }  // namespace tandem::etcd

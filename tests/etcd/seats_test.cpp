@@ -281,5 +281,19 @@ TEST(Seats, RubbishFramesAreIgnored) {
     EXPECT_THAT(world.voters(), SizeIs(5));
 }
 
+TEST(OldDisks, FoundNoEtcdWithoutABoxThatWasDrainedThen) {
+    SeatWorld world{5};
+    world.run_for(3s);
+    Map old = *world.disk(0);
+    old.boxes[4].state = BoxState::drained;
+    old.boxes[4].enlisted = false;
+    world.run_for(3s);
+    world.kill(4);
+    for (const BoxId box : box_ids(4)) world.replace_disk(box, std::make_shared<const Map>(old));
+    for (const BoxId box : box_ids(4)) world.start(box);
+    world.run_for(10s);
+    EXPECT_EQ(world.latest_founding(), 1) << "only the absent box has the latest map";
+}
+
 }  // namespace
 }  // namespace tandem::etcd

@@ -43,7 +43,7 @@ TEST_P(EitherWay, AnOldDiskBesideTwoEmptyOnesStopsTheShard) {
     expect_a_stop_until_recovery(story);
 }
 
-TEST(KnownBugOldDisks, OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard) {
+TEST(OldDisks, OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard) {
     Story story(with_spares(0, with_boxes(5)));
     Cluster& cluster = story.cluster;
     story.expect_loss();
@@ -61,6 +61,29 @@ TEST(KnownBugOldDisks, OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard) {
         ++cluster.machine(old).disk.ages[0].own;  // A real store writes a mark as it opens.
     }
     black_out(cluster, emptied);
+    EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
+}
+
+TEST(OldDisks, OneBesideTwoEmptyOnesWaitsForAWitnessThatItCannotReach) {
+    Story story(with_spares(0, with_boxes(5)));
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    save_one_input(story);
+    const BoxId old = std::ranges::max(cluster.plan_of(story.cell).members(), {}, &Member::box).box;
+    std::map<BoxId, Disk> put_back{{old, cluster.machine(old).disk}};
+    for (const Member& member : cluster.plan_of(story.cell).members()) put_back.try_emplace(member.box);
+    save_one_input(story);
+    const Term led = cluster.plan_of(story.cell).led;
+    for (const BoxId box : box_ids(5)) cluster.power_off(box);
+    for (const auto& [box, disk] : put_back) cluster.machine(box).disk = disk;
+    for (const BoxId box : box_ids(5)) {
+        cluster.start(box);
+        if (!put_back.contains(box)) cluster.network().cut(box, old);
+    }
+    cluster.run_for(10s);
+    cluster.end_faults();
+    cluster.run_for(40s);
+    EXPECT_EQ(cluster.plan_of(story.cell).led, led);
     EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
 }
 

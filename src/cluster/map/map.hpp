@@ -46,8 +46,12 @@ struct Box {
     [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
     // It runs, but was not keeping up, so it leads nothing for now.
     [[nodiscard]] bool is_set_aside() const { return state == BoxState::down && fault > BoxFault::restarted; }
-    // Towards majorities and foundings. A box that holds nothing does not.
+    // Towards majorities. A box that holds nothing does not.
     [[nodiscard]] bool counts() const { return enlisted && state != BoxState::removed; }
+    // One that was drained may have returned since, and hold the only later map.
+    [[nodiscard]] bool counts_in_foundings() const {
+        return state != BoxState::removed && (enlisted || state == BoxState::drained || incarnation != 0);
+    }
     friend bool operator==(const Box&, const Box&) = default;
 };
 

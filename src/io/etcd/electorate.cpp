@@ -15,15 +15,15 @@ Electorate::Electorate(const std::vector<Box>& boxes, const std::set<BoxId>& gon
                              [&](BoxId box) { return std::pair(!boxes[box].serves(), !boxes[box].counts()); });
 }
 
-// A box that is down may since have returned, in a later map. But that map reached a majority, so it is found unless
-// that whole majority is absent or has forgotten it.
+// A box that is down or drained may since have returned, in a later map. But that map reached a majority, so it is
+// found unless that whole majority is absent or has forgotten it.
 bool Electorate::can_do_without(const std::set<BoxId>& absent) const {
     std::size_t counted = 0;
     std::size_t missed = 0;
     for (const BoxId id : order_) {
         const Box& box = (*all_)[id];
         if (box.serves() && absent.contains(id)) return false;
-        if (!box.counts()) continue;
+        if (!box.counts() && !(box.counts_in_foundings() && absent.contains(id))) continue;
         ++counted;
         missed += absent.count(id);
     }

@@ -487,6 +487,14 @@ DiskAge DiskStore::age() const {
     return parts_->high_water().age();
 }
 
+std::uint64_t DiskStore::age_told_before(BoxId witness) const {
+    return parts_->high_water().age_told_before(witness);
+}
+
+std::uint64_t DiskStore::confide_in(const std::vector<BoxId>& witnesses) {
+    return parts_->high_water().confide_in(witnesses);
+}
+
 bool DiskStore::witness(BoxId box, DiskAge age) {
     return parts_->high_water().witness(box, age);
 }

@@ -53,6 +53,8 @@ public:
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
     [[nodiscard]] DiskAge age() const override;
+    [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const override;
+    std::uint64_t confide_in(const std::vector<BoxId>& witnesses) override;
     bool witness(BoxId box, DiskAge age) override;
     [[nodiscard]] std::uint64_t witnessed(BoxId box) const override;
     void doubt(ShardId shard, Position until) override;

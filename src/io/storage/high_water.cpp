@@ -31,6 +31,7 @@ struct HighWater::Stored {
     Position others;
     std::vector<Tail> tails;
     std::vector<Witnessed> witnessed;
+    wire::Tail<AgesTold> told;
 };
 
 Position HighWater::Positions::of(ShardId shard) const {
@@ -76,6 +77,9 @@ bool HighWater::load() {
     inherited_.others = newest->others;
     inherited_tails_ = std::move(newest->tails);
     age_ = age_at_start_ = writes_;
+    told_ = newest->told.added();
+    told_.begin_run(age_at_start_);
+    told_before_ = told_;
     return true;
 }
 
@@ -135,6 +139,13 @@ void HighWater::drop(ShardId shard) {
     if (inherited_.of(shard) != Position{}) inherited_.by_shard[shard] = {};
     own_.by_shard.erase(shard);
     note_change();
+}
+
+std::uint64_t HighWater::confide_in(const std::vector<BoxId>& witnesses) {
+    const std::lock_guard lock(mutex_);
+    told_.confide_in(witnesses, age_at_start_);
+    note_change();
+    return writes_ + 1;
 }
 
 bool HighWater::witness(BoxId box, DiskAge age) {
@@ -203,6 +214,7 @@ HighWater::Stored HighWater::contents() const {
     }
     stored.tails.insert(stored.tails.end(), own_tails_.begin(), own_tails_.end());
     for (const auto& [box, age] : witnessed_) stored.witnessed.push_back({box, age});
+    stored.told.added() = told_;
     return stored;
 }
 

@@ -19,6 +19,7 @@
 #include "io/storage/completions.hpp"
 #include "io/storage/pages.hpp"
 #include "io/storage/scan.hpp"
+#include "protocol/ages_told.hpp"
 
 namespace tandem::storage {
 
@@ -52,6 +53,10 @@ public:
 
     // As in Store.
     [[nodiscard]] DiskAge age() const { return {age_at_start_, age_}; }
+    [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const {
+        return told_before_.greatest_to(witness, age_at_start_);
+    }
+    std::uint64_t confide_in(const std::vector<BoxId>& witnesses);
     bool witness(BoxId box, DiskAge age);
     [[nodiscard]] std::uint64_t witnessed(BoxId box) const;
     void doubt(ShardId shard, Position until);
@@ -91,6 +96,7 @@ private:
     std::atomic<WriteNumber> marked_ = 0;
     std::atomic<Instant> write_began_ = Instant::max();
     WriteNumber age_at_start_ = 0;
+    AgesTold told_before_;
     std::atomic<WriteNumber> age_ = 0;  // Of the latest mark that is on disk.
 
     mutable std::mutex mutex_;
@@ -101,6 +107,7 @@ private:
     std::vector<Tail> own_tails_;
     std::set<ShardId> dropped_;  // In this run.
     std::map<BoxId, DiskAge> witnessed_;
+    AgesTold told_;
     WriteNumber synced_ = 0;
     WriteNumber least_age_ = 0;
     bool is_written_ = true;

@@ -5,17 +5,20 @@
 namespace tandem {
 namespace {
 
-// A witness may be dead, and only three bad disks at once make its word matter.
-constexpr std::chrono::seconds patience{2};
+constexpr std::chrono::seconds time_for_witnesses_to_start{2};
 
 }  // namespace
 
 void OwnDisk::follow(const std::set<BoxId>& witnesses) {
-    patient_until_ = patient_until_.value_or(lane_.now + patience);
+    patient_until_ = patient_until_.value_or(lane_.now + time_for_witnesses_to_start);
     awaited_.clear();
     for (const BoxId box : witnesses) {
-        if (box != lane_.self.box && !answers_.contains(box) && lane_.map->boxes[box].state != BoxState::removed)
+        if (box != lane_.self.box && !tell_from_.contains(box) && lane_.map->boxes[box].state != BoxState::removed)
             awaited_.insert(box);
+    }
+    if (!records_witnesses_ && lane_.map->protocol >= protocol_of_0_6) {
+        records_witnesses_ = true;
+        record_witnesses();
     }
     ask_if_due();
 }
@@ -23,28 +26,48 @@ void OwnDisk::follow(const std::set<BoxId>& witnesses) {
 void OwnDisk::ask_if_due() {
     if (awaited_.empty() || lane_.now < ask_at_) return;
     ask_at_ = lane_.now + lane_.tuning.idle_heartbeat;
+    const bool asks_all = std::exchange(holds_up_a_vote_, false) || lane_.now < patient_until_;
     for (const BoxId box : awaited_) {
-        if (!is_checked() || lane_.map->boxes[box].serves()) lane_.send(box, peer::AskAgeSeen{});
+        if (asks_all || lane_.map->boxes[box].serves()) lane_.send(box, peer::AskAgeSeen{});
     }
 }
 
-bool OwnDisk::on(BoxId from, const peer::AgeSeen& seen) {
-    if (awaited_.erase(from) == 0) return false;
-    answers_[from] = seen.age;
-    if (seen.age <= std::max(greatest_seen_, lane_.store.age().at_start)) return false;
-    greatest_seen_ = seen.age;
-    return true;
+bool OwnDisk::has_lost_what_was_seen(BoxId by, const peer::AgeSeen& seen) const {
+    return awaited_.contains(by) && seen.age > std::max(greatest_lost_, lane_.store.age_told_before(by));
+}
+
+void OwnDisk::on(BoxId from, const peer::AgeSeen& seen) {
+    if (has_lost_what_was_seen(from, seen)) {
+        greatest_lost_ = seen.age;
+        lane_.store.skip_age_to(seen.age);
+    }
+    if (awaited_.erase(from) == 0) return;
+    is_known_to_a_witness_ = is_known_to_a_witness_ || seen.age != 0;
+    // A lower age would make the witness forget, before this disk has recorded its loss.
+    std::uint64_t& tell_from = tell_from_[from] = seen.age;
+    if (records_witnesses_) tell_from = std::max(seen.age, record_witnesses());
+}
+
+std::uint64_t OwnDisk::record_witnesses() {
+    std::vector<BoxId> witnesses;
+    witnesses.reserve(tell_from_.size());
+    for (const auto& [box, age] : tell_from_) witnesses.push_back(box);
+    return lane_.store.confide_in(witnesses);
 }
 
 DiskAge OwnDisk::age_to_tell(BoxId box) const {
-    const auto answer = answers_.find(box);
-    const DiskAge age = lane_.store.age();
-    // A lower age would make the witness forget, before this disk has recorded its loss.
-    return answer != answers_.end() && age.now >= answer->second ? age : DiskAge{};
+    const auto from = tell_from_.find(box);
+    const std::uint64_t age = lane_.store.age().now;
+    return from != tell_from_.end() && age >= from->second ? DiskAge{lane_.store.age_told_before(box), age} : DiskAge{};
 }
 
-bool OwnDisk::is_checked() const {
-    return awaited_.empty() || lane_.now >= patient_until_;
+bool OwnDisk::may_vote_in(const LineUp& line_up) {
+    const auto must_answer = [&](BoxId box) { return line_up.find(box) != nullptr || lane_.map->boxes[box].serves(); };
+    // The word of empty disks is worth nothing, so beside those alone it waits even for a witness that is down.
+    const bool may_vote = awaited_.empty() || (lane_.now >= patient_until_ && is_known_to_a_witness_ &&
+                                               std::ranges::none_of(awaited_, must_answer));
+    holds_up_a_vote_ = holds_up_a_vote_ || !may_vote;
+    return may_vote;
 }
 
 }  // namespace tandem

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/map/shard_plan.hpp"
 #include "replication/frames.hpp"
 
 namespace tandem {
@@ -19,19 +20,27 @@ public:
     // At each map, with the boxes that are listed for this lane's shards.
     void follow(const std::set<BoxId>& witnesses);
     void ask_if_due();
-    // True if the disk has lost something that it had in an earlier run, and that is news.
-    bool on(BoxId from, const peer::AgeSeen& seen);
+    // Whether the disk has lost something that it had in an earlier run, and that is news. The store must be told to
+    // doubt it before `on` is called.
+    [[nodiscard]] bool has_lost_what_was_seen(BoxId by, const peer::AgeSeen& seen) const;
+    void on(BoxId from, const peer::AgeSeen& seen);
 
     // Nothing until that box has answered, or its answer could be an age of this run.
     [[nodiscard]] DiskAge age_to_tell(BoxId box) const;
-    // Every witness has answered, or has had its time since the start.
-    [[nodiscard]] bool is_checked() const;
+    // For a line-up in which this disk may be the third bad one: whether enough witnesses have answered.
+    [[nodiscard]] bool may_vote_in(const LineUp& line_up);
 
 private:
+    // Returns the age from which the disk has that record.
+    std::uint64_t record_witnesses();
+
     LaneContext& lane_;
-    std::map<BoxId, std::uint64_t> answers_;
+    std::map<BoxId, std::uint64_t> tell_from_;  // For each witness that has answered, the least age that it is told.
     std::set<BoxId> awaited_;
-    std::uint64_t greatest_seen_ = 0;
+    std::uint64_t greatest_lost_ = 0;
+    bool records_witnesses_ = false;
+    bool is_known_to_a_witness_ = false;
+    bool holds_up_a_vote_ = false;  // Since it last asked.
     std::optional<Instant> patient_until_;
     Instant ask_at_;
 };

@@ -74,6 +74,15 @@ void SimStore::drop(ShardId shard) {
     });
 }
 
+std::uint64_t SimStore::age_told_before(BoxId witness) const {
+    return told_before_.greatest_to(witness, age_at_start_);
+}
+
+std::uint64_t SimStore::confide_in(const std::vector<BoxId>& witnesses) {
+    disk_.ages[lane_].told.confide_in(witnesses, age_at_start_);
+    return 0;
+}
+
 // It raises no alert, since a scrambled link brings old heartbeats.
 bool SimStore::witness(BoxId box, DiskAge age) {
     std::uint64_t& seen = disk_.ages[lane_].witnessed[box];

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/ages_told.hpp"
 #include "protocol/store.hpp"
 #include "tools/sim/options.hpp"
 
@@ -25,6 +26,7 @@ struct Disk {
     struct Ages {
         std::uint64_t own = 0;
         std::map<BoxId, std::uint64_t> witnessed;
+        AgesTold told;
     };
     Blob map;
     std::map<LaneId, Ages> ages;
@@ -46,7 +48,9 @@ public:
           disk_(disk),
           lane_(lane),
           shelf_(shelf),
-          listener_(listener) {}
+          listener_(listener) {
+        disk_.ages[lane_].told.begin_run(age_at_start_);
+    }
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
@@ -55,6 +59,8 @@ public:
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
     [[nodiscard]] DiskAge age() const override { return {age_at_start_, disk_.ages[lane_].own}; }
+    [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const override;
+    std::uint64_t confide_in(const std::vector<BoxId>& witnesses) override;
     bool witness(BoxId box, DiskAge age) override;
     [[nodiscard]] std::uint64_t witnessed(BoxId box) const override;
     void doubt(ShardId shard, Position until) override;
@@ -94,6 +100,7 @@ private:
     Shelf& shelf_;
     StoreListener& listener_;
     std::uint64_t age_at_start_ = disk_.ages[lane_].own;
+    AgesTold told_before_ = disk_.ages[lane_].told;
     Write open_;
     Write writing_;
     WriteNumber open_number_ = 1;
