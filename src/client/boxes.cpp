@@ -40,7 +40,10 @@ Boxes::Boxes(const Access& access, const ClientOptions& options, std::string pro
 
 Boxes::Change Boxes::tend(Instant now, bool is_awaited) {
     Change change;
-    if (current() != nullptr) history_ = current()->keep_to_history(history_);
+    if (current() != nullptr) {
+        history_ = current()->keep_to_history(history_);
+        mark_ = std::max(mark_, current()->mark());
+    }
     if (current() != nullptr && !current()->failure().empty()) leave(now, change);
     if (former_) hear_former(now);
     const Duration silence = awaited_silence(is_awaited);
@@ -121,6 +124,7 @@ void Boxes::search(Instant now, Change& change) {
     if (current() != nullptr) leave(now, change);
     current_ = std::move(*answered);
     attempts_.erase(answered);
+    current()->show_mark(mark_);
     current()->take_broken_silence();  // It was idle.
     idle_silence_ = current()->silence();
     is_searching_ = has_pinged_ = false;
@@ -139,6 +143,7 @@ void Boxes::start_attempt(Instant now, Change& change) {
         Attempt attempt{box, std::make_unique<Connection>(boxes_[box].target, from_client::Hello{token_, producer_},
                                                           silence_, now)};
         attempt.connection->keep_to_history(history_);
+        attempt.connection->show_mark(mark_);
         attempt.connection->send();
         if (attempt.connection->failure().empty()) return attempts_.push_back(std::move(attempt));
         give_up(attempt, now, change);

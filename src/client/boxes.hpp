@@ -35,7 +35,7 @@ public:
     [[nodiscard]] int descriptor() const;
     [[nodiscard]] std::size_t endpoint() const { return current_.box; }
     [[nodiscard]] std::uint64_t moves() const { return moves_; }
-    [[nodiscard]] std::uint64_t history() const { return history_; }
+    [[nodiscard]] std::uint64_t history() const { return std::max(history_, mark_); }
     // For an error message.
     [[nodiscard]] std::string describe() const;
 
@@ -80,6 +80,7 @@ private:
     bool is_searching_ = true;
     std::uint64_t moves_ = 0;
     std::uint64_t history_ = 0;  // The latest that any box has told of.
+    std::uint64_t mark_ = 0;     // The highest that has come with an answer.
     std::string trouble_;
 };
 

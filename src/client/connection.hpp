@@ -54,13 +54,17 @@ public:
     // Boxes that `tandem recover` has removed may run on, with an earlier history. The first call asks the gateway for
     // its own, and a later one fails the connection if that is before `latest`. Returns the later of the two.
     std::uint64_t keep_to_history(std::uint64_t latest);
+    // The gateway says Goodbye if its cluster lacks what the client had seen at that mark. Only after the above.
+    void show_mark(std::uint64_t mark) { outbox_.put(from_client::History{mark}); }
+    [[nodiscard]] std::uint64_t mark() const { return mark_; }
 
-    // Calls `handle` with each frame but Welcome, History and Goodbye, and returns whether any bytes had arrived.
+    // Calls `handle` with each frame but Welcome, History, Mark and Goodbye, and returns whether any bytes had arrived.
     template <class Handler>
     bool receive(Instant now, Handler&& handle) {
         const bool heard = listen(now);
         const wire::Overloaded take{[this](const to_client::Welcome&) { is_welcomed_ = true; },
                                     [this](const to_client::History& told) { history_ = told.history; },
+                                    [this](const to_client::Mark& told) { mark_ = told.mark; },
                                     [this](const to_client::Goodbye& goodbye) { on(goodbye); },
                                     [&](const auto& frame) { handle(frame); }};
         while (const auto frames = next_frames()) {
@@ -99,6 +103,7 @@ private:
     std::optional<std::uint64_t> arrivals_;  // The socket's count, if it has been looked at in this silence.
     Instant listened_;
     std::optional<std::uint64_t> history_;  // The gateway has this one or a later.
+    std::uint64_t mark_ = 0;
     bool is_welcomed_ = false;
     bool is_turned_away_ = false;
     std::string failure_;

@@ -88,6 +88,11 @@ void advise(const Map& map, std::size_t serving, Health& health) {
     std::vector<std::string>& advice = health.advice;
     if (serving < copies_per_shard)
         advice.emplace_back("Fewer than three boxes are up, so nothing commits. Start more.");
+    if (map.is_held()) {
+        advice.emplace_back(
+            "A recovery has made this a new cluster. Nothing runs, and inputs get 503, until `tandem release`. First "
+            "make sure that the boxes which it named are off.");
+    }
     if (health.lost > 0) {
         advice.push_back(fmt::format(
             "The disks of {} shards leave a hole in their logs. Bring back a newer disk, or run `tandem recover` to go "

@@ -61,6 +61,10 @@ StoredModulePtr Control::module(const std::string& name) const {
     return plane_->modules().find(name);
 }
 
+void Control::raise_alert(std::string text) {
+    plane_->errands().raise_alert(std::move(text));
+}
+
 void Control::upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
     plane_->errands().upload_module(std::move(bytes), origin, std::move(done));
 }

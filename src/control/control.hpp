@@ -69,6 +69,8 @@ public:
     void note_shards_time(WallTime time);
     // From that lane's gateway.
     void report(LaneId lane, const ClientWaits& waits);
+    // The status shows it, once, until this host restarts.
+    void raise_alert(std::string text);
 
     // DATA/modules, in which a module is NAME.so.
     [[nodiscard]] const std::filesystem::path& module_folder() const;

@@ -94,6 +94,11 @@ void Errands::history(WallTime since, std::function<void(std::string)> done) {
         [this, since, done = std::move(done)] { done(history_json(history_.historian().history(), since, clock_())); });
 }
 
+void Errands::raise_alert(std::string text) {
+    const std::lock_guard lock(own_mutex_);
+    alerts_.insert(std::move(text));
+}
+
 void Errands::tick() {
     HistoryKeeper::Readings readings{now()};
     {
@@ -134,6 +139,7 @@ BoxFigures Errands::own_figures() {
     const std::lock_guard lock(own_mutex_);
     const Instant now = steady_now();
     BoxFigures figures = own_;
+    std::ranges::copy(alerts_, std::back_inserter(figures.lanes.front().alerts));
     for (const ClientWaits& waits : waits_) {
         figures.oldest_request = std::max(figures.oldest_request, now - waits.oldest_request.value_or(now));
         figures.refusing_for = std::max(figures.refusing_for, now - waits.refusing_since.value_or(now));

@@ -28,6 +28,7 @@ public:
                          Surroundings surroundings);
     void report(LaneId lane, LaneFigures figures);
     void report(LaneId lane, const ClientWaits& waits);
+    void raise_alert(std::string text);
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
     void record(OperatorAction action, std::function<void()> done);
@@ -58,6 +59,7 @@ private:
     Instant started_ = steady_now();
     std::mutex own_mutex_;
     BoxFigures own_;
+    std::set<std::string> alerts_;
     std::optional<BoxId> coordinator_;
     std::vector<ClientWaits> waits_;  // By lane.
 

@@ -224,6 +224,13 @@ void Control::Plane::on_packet(Endpoint from, ByteView packet) {
 }
 
 void Control::Plane::on_removed_box(BoxId box, ByteView packet, Instant now) {
+    if (const Map& map = *agent_.newest(); map.has_parted_from(box)) {
+        if (!expulsions_.is_due(box, now)) return;
+        return errands_.raise_alert(fmt::format(
+            "{} was named as gone, but has run since, in the cluster that this one was recovered from. What that "
+            "cluster has acknowledged since is not in this one. Stop one of the two",
+            map.boxes[box].name));
+    }
     const auto on_ran_apart = [&](const control_frame::RanApart& apart) { expulsions_.on_ran_apart(box, apart.since); };
     wire::for_each_frame<control_frame::Any>(packet, wire::Overloaded{on_ran_apart, [](const auto& /*ignored*/) {}});
     if (expulsions_.is_due(box, now)) links_.send(box, control_frame::Expelled{encode_map(*agent_.newest())});

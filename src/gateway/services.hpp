@@ -48,6 +48,7 @@ struct Services {
 
     Calls& calls() { return dispatcher.calls(); }
     Feeds& feeds() { return dispatcher.feeds(); }
+    ClientHistory& history() { return dispatcher.history(); }
     [[nodiscard]] Instant now() { return calls().now(); }
     // Only while there is one, as there is when the gateway is serving.
     [[nodiscard]] const Map& map() const { return *dispatcher.map(); }
@@ -55,14 +56,6 @@ struct Services {
 
     [[nodiscard]] bool has_room_for_answer(std::size_t bytes) const {
         return bytes <= limits::unsent_bytes || large_answer_bytes < limits::large_answer_bytes;
-    }
-
-    [[nodiscard]] std::uint64_t history() const { return dispatcher.map() ? map().history : 0; }
-    // Throws a Refusal if the client has seen a later one.
-    void require_history(std::uint64_t seen) const {
-        if (seen <= history()) return;
-        throw Refusal("the cluster has been recovered, and this box has not heard of that: try another",
-                      Status::service_unavailable);
     }
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
@@ -75,6 +68,7 @@ struct Services {
 };
 
 constexpr std::string_view not_serving = "this box is out of touch with the cluster: try another";
-constexpr std::string_view is_held = "the cluster has been restored, and applies nothing until tandem release";
+constexpr std::string_view is_held =
+    "the cluster has been restored or recovered, and applies nothing until tandem release";
 
 }  // namespace tandem::gateway

@@ -119,6 +119,7 @@ struct Received {
 struct Ping {};
 
 // The latest `Map::history` that the client has seen. Answered by History, or by Goodbye if the box's is earlier.
+// Each further one has the highest Mark that the client has seen, or zero, and asks for Marks from then on.
 struct History {
     std::uint64_t seen = 0;
 };
@@ -263,8 +264,13 @@ struct Consumed {
     ByteView record_id;
 };
 
+// As the HTTP header Tandem-History. It covers the other frames of its batch.
+struct Mark {
+    std::uint64_t mark = 0;
+};
+
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
-                         Reset, History, NewEra, Done, Consuming, Consumed>;
+                         Reset, History, NewEra, Done, Consuming, Consumed, Mark>;
 
 }  // namespace to_client
 }  // namespace tandem

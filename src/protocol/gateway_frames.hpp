@@ -46,7 +46,13 @@ struct Led {
     BoxId by = 0;
 };
 
-using Any = std::variant<Answer, Busy, LinkBroke, Led>;
+// Comes before answers: some log has committed a request at that time, and none of them is from a later entry. From
+// `protocol_of_0_6` on.
+struct Committed {
+    WallTime time;
+};
+
+using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed>;
 
 }  // namespace to_gateway
 }  // namespace tandem

@@ -15,6 +15,7 @@
 #include "protocol/consumer_requests.hpp"
 #include "protocol/cut_requests.hpp"
 #include "protocol/eras.hpp"
+#include "protocol/log_pauses.hpp"
 #include "protocol/revival_requests.hpp"
 #include "protocol/table_requests.hpp"
 
@@ -183,11 +184,23 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
-                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
-                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
-                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures>;
+using Any =
+    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
+                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
+                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses>;
+
+template <class... Requests>
+bool is_any_of(ByteView request) {
+    const std::uint64_t tag = wire::Reader(request).varint();
+    return ((tag == wire::tag_of<Any, Requests>) || ...);
+}
+
+// Whether a cluster that is held answers it by Held.
+inline bool awaits_release(ByteView request) {
+    return is_any_of<Input, Erase, Kill, Resume, SetTable>(request);
+}
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
 template <class Request>
@@ -352,9 +365,10 @@ struct Erased {
     bool was_running = false;
 };
 
-using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
-                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList>;
+using Any =
+    std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder, Renewed,
+                 Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut, CutPage, Restoring,
+                 Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList, Pauses>;
 
 }  // namespace answer
 }  // namespace tandem

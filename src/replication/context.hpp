@@ -12,6 +12,7 @@
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
 #include "replication/channels/relays.hpp"
+#include "replication/committed_time.hpp"
 #include "replication/frames.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
@@ -96,7 +97,10 @@ struct LaneContext {
     // A subscription can name a box that this map has yet to hear of.
     void answer(const output::Answer& answer) {
         const bool known = answer.to.box < map->boxes.size() && answer.to.lane < map->lanes;
-        if (known) send(answer.to, peer::Answer{answer.id, answer.payload});
+        if (!known) return;
+        if (map->protocol >= protocol_of_0_6 && committed_time.is_news_to(answer.to.box * map->lanes + answer.to.lane))
+            send(answer.to, peer::Committed{committed_time.latest()});
+        send(answer.to, peer::Answer{answer.id, answer.payload});
     }
     template <class Frame>
     void order(NodeId node, const Frame& frame) {
@@ -128,6 +132,7 @@ struct LaneContext {
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
     OwnDisk own_disk{*this};
+    CommittedTime committed_time;
     std::map<BinNumber, LentBin> lent_bins;
     std::size_t downloads = 0;  // Under way.
     Fifo<Unsynced> unsynced;

@@ -164,6 +164,7 @@ struct Resend {
 using from_gateway::Request;
 using to_gateway::Answer;
 using to_gateway::Busy;
+using to_gateway::Committed;
 
 struct SnapshotFrom {
     LogIndex index{};  // It must stand at or after this entry.
@@ -211,12 +212,11 @@ struct Relayed {
 };
 
 template <class Frame>
-constexpr bool may_be_relayed =
-    boost::mp11::mp_contains<std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads>,
-                             Frame>::value;
+constexpr bool may_be_relayed = boost::mp11::mp_contains<
+    std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed>, Frame>::value;
 
-using Any =
-    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
-                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen>;
+using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
+                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
+                         AskAgeSeen, AgeSeen, Committed>;
 
 }  // namespace tandem::peer

@@ -57,7 +57,8 @@ bool Membership::awaits_witnesses() const {
     };
     return std::ranges::any_of(plan().line_ups, [&](const LineUp& line_up) {
         return line_up.since < voter_.first_epoch() &&
-               std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard) && !lane_.own_disk.may_vote_in(line_up);
+               std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard) &&
+               !lane_.own_disk.may_vote_in(line_up);
     });
 }
 

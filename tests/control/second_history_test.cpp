@@ -1,4 +1,8 @@
-// The ways in which one cluster could become two: founders that begin again, and boxes wrongly named as gone.
+// The ways in which one cluster could become two: founders that begin again, boxes wrongly named as gone, and disks
+// that all go back.
+#include <fmt/chrono.h>
+
+#include <tandem/client.hpp>
 #include <thread>
 
 #include "base/os/file.hpp"
@@ -27,6 +31,20 @@ bool comes_to_say(const TestCluster& cluster, BoxId box, std::string_view words)
 
 unsigned read_at(const TestCluster& cluster, BoxId box) {
     return cluster.call(box, {.target = "/v1/processes/tally/a"}).status;
+}
+
+rest::Response read_having_seen(const TestCluster& cluster, BoxId box, std::uint64_t seen) {
+    return cluster.call(box,
+                        {.target = "/v1/processes/tally/a", .headers = {{"Tandem-History", std::to_string(seen)}}});
+}
+
+std::uint64_t history_in(const rest::Response& response) {
+    return std::stoull(response.headers.at("tandem-history"));
+}
+
+rest::Response add_at(const TestCluster& cluster, BoxId box, const std::string& key) {
+    return cluster.call(box,
+                        {"POST", "/v1/processes/tally/a/inputs/Add", R"({"amount":1})", {{"Idempotency-Key", key}}});
 }
 
 std::filesystem::path mark_of(const TestCluster& cluster) {
@@ -178,33 +196,82 @@ TEST(NamedAsGone, BoxesThatReturnWithAQuorumOfTheOldEtcdAreFenced) {
     EXPECT_EQ(status_at(cluster, survivor).at("etcd").at("founding"), 2);
 }
 
-TEST(NamedAsGone, AMajorityThatRanOnIsLeftByClientsAndIsNamedWhenTheTwoMeet) {
+struct SeenTally {
+    std::int64_t total = 0;
+};
+TANDEM_FIELDS(SeenTally, total)
+
+TEST(EveryDiskGoesBack, ClientsThatSawMoreAreToldSoAndAfterABlackoutAreNot) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3});
+    const auto black_out = [&] {
+        for (const BoxId box : cluster.boxes()) cluster.freeze(box);
+        for (const BoxId box : cluster.boxes()) cluster.kill(box);
+    };
+    const std::uint64_t before_copy = history_in(add_at(cluster, 0, "first"));
+    const ClusterFile& file = cluster.client().cluster();
+    Client client(Access{file.endpoints, file.token, file.ca});
+    EXPECT_EQ(client.read<SeenTally>("tally/a").value_or(SeenTally{}).total, 1);
+    black_out();
+    const TempFolder copies;
+    for (const BoxId box : cluster.boxes())
+        std::filesystem::copy(cluster.data(box), copies / cluster.name(box), std::filesystem::copy_options::recursive);
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_EQ(read_having_seen(cluster, 1, before_copy).status, 200);
+    const std::uint64_t after_copy = history_in(add_at(cluster, 0, "second"));
+    EXPECT_EQ(client.read<SeenTally>("tally/a").value_or(SeenTally{}).total, 2);
+    EXPECT_THAT(cluster.status().at("alerts").as_array(), testing::IsEmpty());
+
+    black_out();
+    for (const BoxId box : cluster.boxes()) {
+        std::filesystem::remove_all(cluster.data(box));
+        std::filesystem::rename(copies / cluster.name(box), cluster.data(box));
+    }
+    cluster.start_all();
+    cluster.wait_healthy();
+    for (const BoxId box : cluster.boxes()) {
+        const rest::Response refused = read_having_seen(cluster, box, after_copy);
+        EXPECT_EQ(refused.status, 410);
+        EXPECT_THAT(refused.body, HasSubstr("the cluster went back"));
+        EXPECT_FALSE(refused.headers.contains("tandem-history"));
+        EXPECT_EQ(read_having_seen(cluster, box, before_copy).status, 200);
+    }
+    EXPECT_THAT([&] { client.read<SeenTally>("tally/a"); },
+                testing::ThrowsMessage<ClientError>(HasSubstr("the cluster went back")));
+    EXPECT_THAT(serialize(cluster.status().at("alerts")), HasSubstr("the cluster has gone back in time"));
+}
+
+TEST(NamedAsGone, AMajorityThatRanOnKeepsItsClusterAndTheRestAreANewOneThatIsHeld) {
     TestCluster cluster({.module = TALLY_MODULE, .boxes = 7});
     for (const BoxId box : {4, 5, 6}) {
         cluster.kill(box);
         cluster.wait_healthy();
     }
-    cluster.send("tally/a", "Add", R"({"amount":1})");
+    const std::string cut_off_at = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)));
+    const std::uint64_t of_majority = history_in(add_at(cluster, 0, "first"));
     for (BoxId box = 0; box < 4; ++box) cluster.freeze(box);
     for (const BoxId box : {4, 5, 6}) cluster.start(box);
     ASSERT_TRUE(comes_to_say(cluster, 4, "reconnect b0"));
-    ASSERT_THAT(cluster.tandem({"recover", "b0", "b1", "b2", "b3", "--yes"}), prints());
-    ASSERT_TRUE(eventually([&] { return status_at(cluster, 4).at("history") != 0; }));
-    const std::uint64_t history = std::stoull(cluster.call(4, {.target = "/v1/status"}).headers.at("tandem-history"));
-    const auto read_having_seen = [&](std::uint64_t seen) {
-        return cluster.call(4,
-                            {.target = "/v1/processes/tally/a", .headers = {{"Tandem-History", std::to_string(seen)}}});
-    };
-    EXPECT_TRUE(eventually([&] { return read_having_seen(history).status != 503; }));
-    EXPECT_THAT(read_having_seen(history + 1).body, HasSubstr("has been recovered"));
+    ASSERT_THAT(cluster.tandem({"recover", "b0", "b1", "b2", "b3", "--yes"}), prints("tandem release"));
+    EXPECT_EQ(load_cluster_file(cluster.folder().cluster_file()).endpoints.size(), 3);
+    EXPECT_EQ(load_cluster_file(cluster.folder().cluster_file().string() + ".former").endpoints.size(), 7);
+    ASSERT_TRUE(comes_to_say(cluster, 4, R"("healthy":true)"));
+    const std::uint64_t history = history_in(cluster.call(4, {.target = "/v1/status"}));
+    EXPECT_TRUE(eventually([&] { return read_having_seen(cluster, 4, history).status == 404; }));
+    EXPECT_THAT(read_having_seen(cluster, 4, history + 1).body, HasSubstr("has been recovered"));
+    EXPECT_EQ(read_having_seen(cluster, 4, of_majority).status, 410);
+
+    EXPECT_THAT(add_at(cluster, 4, "held").body, HasSubstr("until tandem release"));
+    EXPECT_THAT(serialize(status_at(cluster, 4).at("advice")), HasSubstr("until `tandem release`"));
+    ASSERT_THAT(cluster.tandem({"release"}), prints("Released"));
+    EXPECT_TRUE(eventually([&] { return add_at(cluster, 4, "released").ok(); }));
 
     for (BoxId box = 0; box < 4; ++box) cluster.thaw(box);
-    EXPECT_TRUE(comes_to_say(cluster, 4, "only cut off: b0, b1, b2, b3. They ran as a second cluster from 20"));
-    EXPECT_TRUE(comes_to_say(cluster, 0, "only cut off: b0"));
-    EXPECT_EQ(read_at(cluster, 0), 503);
+    EXPECT_TRUE(comes_to_say(cluster, 4, "was named as gone, but has run since"));
+    EXPECT_TRUE(eventually([&] { return read_having_seen(cluster, 0, of_majority).status == 200; }));
+    EXPECT_EQ(read_having_seen(cluster, 0, history).status, 503);
 
-    const std::string advice = serialize(status_at(cluster, 4).at("advice"));
-    std::vector<std::string> command{"inputs", "--since", advice.substr(advice.find("--since ") + 8, 20)};
+    std::vector<std::string> command{"inputs", "--since", cut_off_at};
     for (BoxId box = 0; box < 4; ++box) command.insert(command.end(), {"--data", cluster.data(box)});
     const boost::json::value lost = run_tandem(command).json();  // One line, though four boxes have it.
     EXPECT_EQ(lost.at("to"), "tally/a");

@@ -161,13 +161,23 @@ protected:
     TestCluster cluster{{.module = TALLY_MODULE, .boxes = 8}};
 };
 
-TEST_F(EightBoxes, HalfCanBeDrainedAndStoppedAndAreNotAwaitedAfterABlackout) {
+TEST_F(EightBoxes, HalfCanBeDrainedAndStoppedAndOnceRemovedAreNotAwaitedAfterABlackout) {
     for (BoxId box = 0; box < 4; ++box) {
         ASSERT_THAT(cluster.tandem({"box", "drain", cluster.name(box)}), prints("may be stopped"));
         cluster.kill(box);
     }
     cluster.wait_healthy();
+    for (BoxId box = 0; box < 4; ++box) ASSERT_THAT(cluster.tandem({"box", "remove", cluster.name(box)}), prints());
     restart_together({4, 5, 6, 7});
+}
+
+TEST_F(EightBoxes, TwoThatAreDrainedAndStoppedAreNotAwaitedAfterABlackout) {
+    for (BoxId box = 0; box < 2; ++box) {
+        ASSERT_THAT(cluster.tandem({"box", "drain", cluster.name(box)}), prints("may be stopped"));
+        cluster.kill(box);
+    }
+    cluster.wait_healthy();
+    restart_together({2, 3, 4, 5, 6, 7});
 }
 
 TEST_F(EightBoxes, OneThatDiedEarlierIsNotAwaitedWhenThreeSeatsRestart) {

@@ -13,18 +13,6 @@ protected:
     SeatWorld world{5};
 };
 
-TEST_F(KnownBugSeats, AMajorityThatIsWronglyNamedAsGoneStops) {
-    world.cut_off = {0, 1, 2};
-    world.run_for(4s);
-    world.recover(3, {0, 1, 2});
-    world.run_for(4s);
-    const std::uint64_t named = world.disk(0)->version;
-    const std::uint64_t recovered = world.disk(3)->version;
-    world.run_for(4s);
-    EXPECT_TRUE(world.disk(0)->version == named || world.disk(3)->version == recovered)
-        << "both sides change their maps";
-}
-
 TEST_F(KnownBugSeats, ARestartBesideTwoSilentBoxesKeepsTheQuorum) {
     world.kill(3);
     world.kill(4);

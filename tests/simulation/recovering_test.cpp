@@ -65,7 +65,8 @@ struct Disaster {
 
     answer::Modules modules_after(ShardId shard, const request::Any& request) {
         const auto modules = std::make_shared<answer::Modules>();
-        client.call(shard, request, [modules](const answer::Any& answer) { *modules = std::get<answer::Modules>(answer); });
+        client.call(shard, request,
+                    [modules](const answer::Any& answer) { *modules = std::get<answer::Modules>(answer); });
         EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
         return *modules;
     }
@@ -182,7 +183,8 @@ TEST(Recovering, AChangeOfATableEndsThoughTheShardThatLedItIsLost) {
 
 TEST(Recovering, ARequestThatWaitedForAShardFindsItCaughtUp) {
     Disaster disaster(5, 3);
-    for (const int cents : {1, 2, 3}) ASSERT_EQ(disaster.cluster.set_table("prices", encode_message(Prices{cents})), std::nullopt);
+    for (const int cents : {1, 2, 3})
+        ASSERT_EQ(disaster.cluster.set_table("prices", encode_message(Prices{cents})), std::nullopt);
     disaster.lose(0);
     std::uint64_t version = 0;
     disaster.client.call(0, request::ReadTable{"prices"},

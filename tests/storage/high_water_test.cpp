@@ -86,6 +86,23 @@ TEST_F(HighWaterTest, AnIdleDiskRemembersOthersWithoutGrowingOlder) {
     }
 }
 
+TEST_F(HighWaterTest, OnlyARunThatConfidesInAWitnessRaisesWhatThatMayHaveSeen) {
+    const auto run_with = [&](const std::vector<BoxId>& witnesses) {
+        store->confide_in(witnesses);
+        append(1);
+        settle();
+        reopen();
+        return store->age().at_start;
+    };
+    const std::uint64_t first = run_with({1, 2});
+    run_with({});
+    const std::uint64_t last = run_with({2});
+    EXPECT_GT(last, first);
+    EXPECT_EQ(store->age_told_before(1), first);
+    EXPECT_EQ(store->age_told_before(2), last);
+    EXPECT_EQ(store->age_told_before(3), 0);
+}
+
 TEST_F(HighWaterTest, ADiskThatWasToldOfItsLossOwnsUpThroughRestarts) {
     append(1);
     settle();

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "cluster/health.hpp"
 #include "cluster/map/shard_edits.hpp"
 
@@ -73,14 +74,42 @@ Refusal make(Map& map, const change::RemoveBox& remove) {
     return std::nullopt;
 }
 
+bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {
+    return 2 * std::ranges::count_if(boxes, [&](BoxId box) { return map.boxes[box].counts(); }) >
+           std::ranges::count_if(map.boxes, &Box::counts);
+}
+
+void part_from(Map& map, const std::vector<BoxId>& gone) {
+    Parting& parting = map.later.since_9.parting;
+    parting.origin = hash64(wire::encode(gone), map.latest_origin());
+    parting.recovery = map.later.since_9.recoveries;
+    // An operator's etcd holds only one map, so no second cluster can live on beside this one.
+    if (!map.site_etcd) parting.left.insert(parting.left.end(), gone.begin(), gone.end());
+    // Fewer boxes can commit nothing until the operator adds some.
+    const auto is_left = [](const Box& box) { return box.state != BoxState::removed; };
+    parting.is_held = std::cmp_greater_equal(std::ranges::count_if(map.boxes, is_left), copies_per_shard);
+    // The majority may go on with any shard, however whole that is here.
+    for (ShardId shard = 0; shard < map.shard_count(); ++shard) {
+        const ShardPlan& plan = map.shards[shard];
+        if (plan.is_placed() && last_holders(map, plan).empty()) fork_history(map, shard);
+    }
+}
+
+Refusal make(Map& map, const change::Release& release) {
+    if (release.recovery != map.parting().recovery) return "another recovery came in between";
+    map.later.since_9.parting.is_held = false;
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::Recover& recover) {
     std::vector<BoxId> gone;
     for (const std::string& name : recover.gone) {
         const auto id = find_box(map, name);
         if (!id) return no_such_box(name);
-        gone.push_back(*id);
+        if (std::ranges::count(gone, *id) == 0) gone.push_back(*id);
     }
     if (gone.empty() && map.lost.empty()) return "no shard is lost, and no box was named as gone";
+    const bool names_a_majority = is_a_majority(map, gone);
     for (const BoxId box : gone) map.boxes[box].state = BoxState::removed;
     if (!gone.empty()) map.history = map.version;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
@@ -90,6 +119,9 @@ Refusal make(Map& map, const change::Recover& recover) {
         plan.may_lose =
             !is_lost && (plan.may_lose || std::ranges::any_of(gone, [&](BoxId box) { return plan.lists(box); }));
     }
+    if (gone.empty() || map.protocol < protocol_of_0_6) return std::nullopt;
+    ++map.later.since_9.recoveries;
+    if (names_a_majority) part_from(map, gone);
     return std::nullopt;
 }
 

@@ -82,8 +82,13 @@ struct PurgeProcess {
     ErasedProcess process;
 };
 
+// Lets a new cluster run that a recovery has made. From `protocol_of_0_6` on.
+struct Release {
+    std::uint32_t recovery = 0;  // As in Parting, so that a late request cannot release a later cluster.
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess>;
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release>;
 
 }  // namespace change
 

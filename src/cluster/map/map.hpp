@@ -85,9 +85,21 @@ struct SetBack {
     friend bool operator==(const SetBack&, const SetBack&) = default;
 };
 
+// Boxes that are named as gone may be only cut off, and if they are a majority they serve on. So such a recovery makes
+// a new cluster of the rest, and leaves them theirs.
+struct Parting {
+    std::uint32_t recovery = 0;  // The latest that did so, counted from 1.
+    std::uint64_t origin = 0;    // What backups and readers know the new cluster by.
+    std::vector<BoxId> left;     // These are never told that they were removed.
+    bool is_held = false;        // Nothing runs until `tandem release`.
+    friend bool operator==(const Parting&, const Parting&) = default;
+};
+
 // A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol9 {
     std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
+    std::uint32_t recoveries = 0;       // That have named boxes.
+    Parting parting;
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 
@@ -137,6 +149,16 @@ struct Map {
     [[nodiscard]] std::size_t members_per_shard() const { return copies_per_shard + spares; }
     [[nodiscard]] bool is_set_back(ShardId shard) const {
         return std::ranges::count(later.set_back, shard, &SetBack::shard) != 0;
+    }
+    [[nodiscard]] const Parting& parting() const { return later.since_9.parting; }
+    [[nodiscard]] bool is_held() const { return parting().is_held; }
+    // It takes no message and fires no timer.
+    [[nodiscard]] bool stands_still(ShardId shard) const { return is_held() || is_set_back(shard); }
+    [[nodiscard]] std::uint64_t latest_origin() const { return parting().recovery == 0 ? origin : parting().origin; }
+    [[nodiscard]] bool has_parted_from(BoxId box) const { return std::ranges::count(parting().left, box) != 0; }
+    // Whether that box, whose newest map is `own` or null, is of the other cluster of a parting.
+    [[nodiscard]] bool is_foreign_to(BoxId box, const Map* own) const {
+        return has_parted_from(box) || (own != nullptr && own->parting().recovery > parting().recovery);
     }
     [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
     friend bool operator==(const Map&, const Map&) = default;

@@ -14,6 +14,7 @@ constexpr std::chrono::seconds longest_sync{3};
 
 bool MapHolder::offer(MapPtr map, ByteView bytes, Instant now) {
     if (map->version <= version() || map->founding < founding_) return false;
+    if (map->is_foreign_to(config_.self, newest_.get())) return false;
     note_awaited_boxes(*map);
     newest_ = std::move(map);
     bytes_ = std::make_shared<const std::string>(bytes);

@@ -34,7 +34,7 @@ bool is_ready_for_a_round(const Map& map) {
         return plan.primary() && map.boxes[*plan.primary()].serves() && plan.complete_count() >= copies_per_shard;
     };
     const auto is_whole = [](const ShardPlan& plan) { return plan.birth == Birth::whole; };
-    return map.later.set_back.empty() && std::ranges::all_of(map.shards, is_sound) &&
+    return map.later.set_back.empty() && !map.is_held() && std::ranges::all_of(map.shards, is_sound) &&
            std::ranges::all_of(map.owning_shards(), is_whole);
 }
 

@@ -8,6 +8,7 @@
 #include "gateway/binary/binary_consumers.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/dispatch/weak_caller.hpp"
+#include "gateway/history_check.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
@@ -68,6 +69,7 @@ public:
         if (frames_.empty()) return;
         schedule_heartbeat();
         leave_if_unread();
+        tell_mark();
         put_batch(connection().output(), frames_.view());
         if (frames_.size() > limits::message_bytes) frames_ = Buffer();
         frames_.clear();
@@ -170,6 +172,12 @@ private:
         return true;
     }
 
+    void tell_mark() {
+        if (!told_mark_ || leaving_ || !services_.calls().speaks(protocol_of_0_6)) return;
+        const HistoryMark mark = services_.history().mark();
+        if (std::exchange(told_mark_, mark) != mark) wire::put_frame<to_client::Any>(frames_, to_client::Mark{mark});
+    }
+
     bool take_batch(Buffer& input) {
         const NextBatch batch = next_batch(input.view(), max_client_batch_bytes);
         if (batch.state == NextBatch::State::incomplete) return false;
@@ -245,8 +253,17 @@ private:
     }
 
     void on_frame(const from_client::History& history) {
-        services_.require_history(history.seen);
-        send(to_client::History{services_.history()});
+        if (!std::exchange(knows_history_, true)) {
+            require_history(services_, history.seen);
+            return send(to_client::History{services_.map().history});
+        }
+        ClientHistory& marks = services_.history();
+        marks.prepare();
+        // The client is sent away for now, and the shards have answered when it returns.
+        if (marks.judge(history.seen) == ClientHistory::Verdict::undecided && services_.calls().speaks(protocol_of_0_6))
+            marks.inquire(history.seen, [] {});
+        require_history(services_, history.seen);
+        told_mark_ = history.seen;
     }
 
     void on_frame(const from_client::Ping& /*ping*/) { send(to_client::Heartbeat{}); }
@@ -460,6 +477,8 @@ private:
     std::deque<Schema> clients_schemas_;
     boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
     std::size_t described_bytes_ = 0;
+    bool knows_history_ = false;
+    std::optional<HistoryMark> told_mark_;  // Empty unless the client keeps marks.
     std::vector<const Schema*> sent_schemas_;
     std::map<CallId, Subscription> subscriptions_;
     BinaryConsumers consumers_{services_, *this};

@@ -5,7 +5,7 @@ namespace tandem {
 Issuer issuer_of(const Map& map, Stamp birth) {
     std::uint64_t forks = 0;
     for (const ShardPlan& plan : map.shards) forks += static_cast<std::uint64_t>(plan.forked);
-    return {static_cast<std::uint32_t>(map.origin), static_cast<std::uint32_t>(birth),
+    return {static_cast<std::uint32_t>(map.latest_origin()), static_cast<std::uint32_t>(birth),
             static_cast<std::uint16_t>(forks)};
 }
 

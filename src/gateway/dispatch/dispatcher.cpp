@@ -31,13 +31,16 @@ void Dispatcher::deliver(ByteView frames) {
         calls_.set_primary(frame.shard, frame.by);
         recover(frame.shard);
     };
-    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_led});
+    const auto on_committed = [&](const to_gateway::Committed& frame) { history_.on_committed(frame.time); };
+    wire::for_each_frame<to_gateway::Any>(frames,
+                                          wire::Overloaded{on_answer, on_busy, on_link_broke, on_led, on_committed});
 }
 
 void Dispatcher::set_map(MapPtr map) {
     map_ = std::move(map);
     const std::uint32_t shards = calls_.shard_count();
     calls_.set_map(map_);
+    history_.on_map(*map_);
     if (calls_.shard_count() != shards) feeds_.follow_splits();
 }
 

@@ -4,6 +4,7 @@
 
 #include "gateway/dispatch/backlog_reader.hpp"
 #include "gateway/dispatch/calls.hpp"
+#include "gateway/dispatch/client_history.hpp"
 #include "gateway/dispatch/feeds.hpp"
 
 namespace tandem {
@@ -17,6 +18,7 @@ public:
     Calls& calls() { return calls_; }
     [[nodiscard]] const Calls& calls() const { return calls_; }
     Feeds& feeds() { return feeds_; }
+    ClientHistory& history() { return history_; }
     // Starts it, and keeps it going until it is stopped.
     void add(std::shared_ptr<BacklogReader> reader);
     [[nodiscard]] std::size_t backlog_readers() const { return backlog_readers_.size(); }
@@ -43,6 +45,7 @@ private:
     MapPtr map_;
     Calls calls_;
     Feeds feeds_;
+    ClientHistory history_{calls_};
     std::vector<std::shared_ptr<BacklogReader>> backlog_readers_;
 };
 

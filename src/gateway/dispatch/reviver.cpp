@@ -107,12 +107,14 @@ private:
         if (!plan) return;
         tables_ = std::move(*plan);
         if (!tables_.keep.coming) return revive_each();
-        ask(tables_.holder_of_coming, request::ListTables{.with_coming_value = true}, [this](const answer::Any* answer) {
-            const auto* const listed = std::get_if<answer::TableList>(answer);
-            if (listed == nullptr || !listed->coming || listed->coming->change != tables_.keep.coming->change) return;
-            tables_.keep.coming = listed->coming;
-            revive_each();
-        });
+        ask(tables_.holder_of_coming, request::ListTables{.with_coming_value = true},
+            [this](const answer::Any* answer) {
+                const auto* const listed = std::get_if<answer::TableList>(answer);
+                if (listed == nullptr || !listed->coming || listed->coming->change != tables_.keep.coming->change)
+                    return;
+                tables_.keep.coming = listed->coming;
+                revive_each();
+            });
     }
 
     void revive_each();
@@ -140,24 +142,27 @@ private:
         const RevivalSurvey::TablePlan& plan = round_->tables();
         if (place == plan.holders.size()) return compare_consumers();
         const TableSummary& table = plan.keep.tables[place];
-        expect<answer::Table>(plan.holders[place], request::ReadTable{table.name}, [=, this](const answer::Table& read) {
-            if (read.version != table.version) return;
-            expect<answer::Done>(set_back_.shard, request::AdoptTable{table.name, read.version, read.message},
-                                 [=, this](const auto&) { adopt_table(place + 1); });
-        });
+        expect<answer::Table>(
+            plan.holders[place], request::ReadTable{table.name}, [=, this](const answer::Table& read) {
+                if (read.version != table.version) return;
+                expect<answer::Done>(set_back_.shard, request::AdoptTable{table.name, read.version, read.message},
+                                     [=, this](const auto&) { adopt_table(place + 1); });
+            });
     }
 
     // All that protocol 8 allows: it deletes no table, and misses a change that is under way.
     void copy_tables(std::size_t source, const std::string& after) {
         if (source == sources_.size()) return compare_consumers();
-        round_->ask(sources_[source], request::NextTable{after}, [=, this, self = shared_from_this()](const answer::Any* answer) {
-            if (std::get_if<answer::NotFound>(answer) != nullptr) return copy_tables(source + 1, {});
-            const auto* const found = std::get_if<answer::NamedTable>(answer);
-            if (found == nullptr) return;
-            expect<answer::Done>(
-                set_back_.shard, found->table,
-                [this, source, name = std::string(found->table.name)](const auto&) { copy_tables(source, name); });
-        });
+        round_->ask(sources_[source], request::NextTable{after},
+                    [=, this, self = shared_from_this()](const answer::Any* answer) {
+                        if (std::get_if<answer::NotFound>(answer) != nullptr) return copy_tables(source + 1, {});
+                        const auto* const found = std::get_if<answer::NamedTable>(answer);
+                        if (found == nullptr) return;
+                        expect<answer::Done>(set_back_.shard, found->table,
+                                             [this, source, name = std::string(found->table.name)](const auto&) {
+                                                 copy_tables(source, name);
+                                             });
+                    });
     }
 
     // The fence comes first, so that a client's change to a consumer meanwhile is not undone.
@@ -211,12 +216,14 @@ private:
         if (repeat.processes.empty()) return finish();
         // What a process has emitted may be logged after its erasure, so only a second answer says how far to purge.
         expect<answer::Erased>(set_back_.shard, repeat, [this, repeat](const auto&) {
-            expect<answer::Erased>(set_back_.shard, repeat, [this](const answer::Erased& done) { purge(done.through); });
+            expect<answer::Erased>(set_back_.shard, repeat,
+                                   [this](const answer::Erased& done) { purge(done.through); });
         });
     }
 
     void purge(Position through) {
-        round_->change_map(change::Purge{{{set_back_.shard, through}}}, [self = shared_from_this()] { self->finish(); });
+        round_->change_map(change::Purge{{{set_back_.shard, through}}},
+                           [self = shared_from_this()] { self->finish(); });
     }
 
     void finish() {

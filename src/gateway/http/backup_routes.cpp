@@ -66,7 +66,7 @@ CutId new_cut_id() {
 }
 
 void post_cut(Exchange& exchange) {
-    const std::uint64_t origin = exchange.services.map().origin;
+    const std::uint64_t origin = exchange.services.map().latest_origin();
     take_cut(exchange.services.calls(), new_cut_id(), {},
              [&services = exchange.services, reply = exchange.reply, origin](const TakenCut& cut) {
                  if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
@@ -159,9 +159,13 @@ void finish_restore(Exchange& exchange) {
 }
 
 void post_release(Exchange& exchange) {
+    if (exchange.services.map().is_held()) return release_recovered_cluster(exchange);
     Calls& calls = exchange.services.calls();
     take_step(calls, exchange.reply, {RestoreStep::check_release},
               [&calls, reply = exchange.reply](answer::Restoring any) {
+                  if (calls.map()->is_held())
+                      return reply.problem(Status::service_unavailable,
+                                           "this box has only now heard of a recovery: try again");
                   if (!any.was_held) return reply.done("running");
                   take_step(calls, reply, {RestoreStep::release},
                             [reply](answer::Restoring /*any*/) { reply.done("released"); });

@@ -5,8 +5,8 @@
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
-#include <charconv>
 
+#include "gateway/history_check.hpp"
 #include "gateway/http/actions.hpp"
 #include "gateway/http/browsers.hpp"
 #include "gateway/http/routes.hpp"
@@ -37,9 +37,7 @@ public:
                 if (stage_ == Stage::body && parser_->is_done()) handle();
             }
         } catch (const CannotJudge& refusal) {
-            const bool is_resumable =
-                route_ != nullptr && (route_->handle == get_output || route_->handle == get_consumer_output);
-            if (!is_resumable) return refuse(refusal);
+            if (!is_resumable_stream()) return refuse(refusal);
             // A browser gives up on a stream for good at any status but 200. With no blank line, it keeps its position.
             respond({.body = fmt::format(": {}\nretry: 500\n", refusal.what()), .content_type = "text/event-stream"});
         } catch (const Refusal& refusal) {
@@ -202,11 +200,26 @@ private:
 
     void handle() {
         stage_ = Stage::answering;
+        const HistoryMark seen = history_seen().value_or(0);
+        if (!reveals_state() || !services_.calls().speaks(protocol_of_0_6) ||
+            services_.history().judge(seen) != ClientHistory::Verdict::undecided)
+            return carry_out();
+        services_.history().inquire(seen, [weak = weak_from_this()] {
+            const auto session = weak.lock();
+            try {
+                if (session && session->attached()) session->carry_out();
+            } catch (const Refusal& refusal) {
+                session->refuse(refusal);
+            }
+        });
+    }
+
+    void carry_out() {
         if (!route_->works_out_of_touch && !services_.is_serving()) {
             throw Refusal(std::string(not_serving), Status::service_unavailable);
         }
         if (route_->role) services_.access.require_still_valid(token_);  // The body may have taken a minute.
-        if (!route_->works_out_of_touch) check_history();
+        if (reveals_state()) check_history();
         auto& request = parser_->get();
         if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);
         std::string body = std::move(request.body());
@@ -216,19 +229,30 @@ private:
         route_->handle(exchange);
     }
 
-    void check_history() const {
-        const std::string_view text = parser_->get()["Tandem-History"];
-        if (text.empty()) return;
-        std::uint64_t seen = 0;
-        const auto [end, error] = std::from_chars(text.begin(), text.end(), seen);
-        if (error != std::errc() || end != text.end()) throw Refusal("Tandem-History: expected a whole number");
-        services_.require_history(seen);
+    [[nodiscard]] bool is_resumable_stream() const {
+        return route_ != nullptr && (route_->handle == get_output || route_->handle == get_consumer_output);
     }
 
+    [[nodiscard]] bool reveals_state() const {
+        return route_->role && services_.is_serving() && (!route_->works_out_of_touch || is_resumable_stream());
+    }
+
+    [[nodiscard]] std::optional<HistoryMark> history_seen() const {
+        return parse_history_mark(parser_->get()["Tandem-History"]);
+    }
+
+    void check_history() const {
+        const std::optional<HistoryMark> seen = history_seen();
+        if (!seen) throw Refusal("Tandem-History: expected a whole number");
+        require_history(services_, *seen);
+    }
+
+    // A higher mark would make the client forget one that may yet prove a loss.
     [[nodiscard]] std::string history_headers() const {
-        if (services_.history() == 0) return {};
-        return fmt::format("Tandem-History: {}\r\nAccess-Control-Expose-Headers: Tandem-History\r\n",
-                           services_.history());
+        const ClientHistory& history = services_.history();
+        if (history.mark() == 0 || history.judge(history_seen().value_or(0)) != ClientHistory::Verdict::stands)
+            return {};
+        return fmt::format("Tandem-History: {}\r\nAccess-Control-Expose-Headers: Tandem-History\r\n", history.mark());
     }
 
     void count_body(std::size_t bytes) {

@@ -164,7 +164,9 @@ void Seats::on_deputize(const frame::Deputize& deputize, Instant now) {
 }
 
 void Seats::on_map_copy(ByteView bytes) {
-    if (MapPtr map = decode_map(bytes); age_of(map) > age_of(newest())) copy_ = std::move(map);
+    MapPtr map = decode_map(bytes);
+    if (map && map->is_foreign_to(config_.self, newest().get())) return;
+    if (age_of(map) > age_of(newest())) copy_ = std::move(map);
     shell_.on_map(bytes);
 }
 

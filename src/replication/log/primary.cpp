@@ -86,6 +86,7 @@ void Primary::seal() {
                       .previous_term = log.term_at(log.last()),
                       .time = replica_.time(),
                       .events = pack_events(events_.view(), lane_.packed_events)};
+    if (std::exchange(has_open_request_, false)) uncommitted_requests_.push_back({entry.position.index, entry.time});
     lane_.scratch.clear();
     wire::put(lane_.scratch, entry);
     replica_.append(entry, lane_.scratch.view());
@@ -221,7 +222,7 @@ void Primary::take(Service& service, const peer::Message& message) {
     // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    if (gap || full() || (lane_.map->is_set_back(replica_.shard()) && !service.ownership.awaits_seed) ||
+    if (gap || full() || (lane_.map->stands_still(replica_.shard()) && !service.ownership.awaits_seed) ||
         (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
@@ -275,7 +276,13 @@ void Primary::on(Endpoint from, const peer::Request& request) {
         ++lane_.figures.requests_refused;
         return lane_.send(from, peer::Busy{request.id});
     }
+    if (lane_.map->is_held() && request::awaits_release(*payload)) {
+        Buffer held;
+        wire::put_frame<answer::Any>(held, answer::Held{});
+        return lane_.send(from, peer::Answer{request.id, held.view()});
+    }
     log(event::Request{from, request.id, *payload});
+    has_open_request_ = true;
 }
 
 void Primary::on(const from_node::Executed& executed) {
@@ -323,12 +330,17 @@ void Primary::on_alarm() {
     const Service* serving = service();
     if (serving == nullptr) return;
     if (wake_at_ > replica_.time()) return aim_alarm();
-    if (overloaded(*serving) || lane_.map->is_set_back(replica_.shard())) return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
+    if (overloaded(*serving) || lane_.map->stands_still(replica_.shard()))
+        return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
     wake_at_ = WallTime::max();
     log(event::Tick{agenda_});
 }
 
 void Primary::release() {
+    while (!uncommitted_requests_.empty() && uncommitted_requests_.front().first <= replica_.log().committed()) {
+        lane_.committed_time.advance_to(uncommitted_requests_.front().second);
+        uncommitted_requests_.pop_front();
+    }
     Service* serving = service();
     if (serving == nullptr) return;
     // Confirming only what has also run is how a slow receiver comes to slow its senders.

@@ -97,6 +97,8 @@ private:
     LaneContext& lane_;
     Replica& replica_;
     Buffer events_;  // Of the entry that is still open.
+    bool has_open_request_ = false;
+    Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
     Generation lead_generation_ = 0;
     LogIndex led_from_{};
     Instant lead_ordered_at_;

@@ -194,12 +194,6 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
     return "the request is malformed";
 }
 
-template <class... Requests>
-bool is_any_of(ByteView request) {
-    const std::uint64_t tag = wire::Reader(request).varint();
-    return ((tag == wire::tag_of<request::Any, Requests>) || ...);
-}
-
 }  // namespace
 
 void serve_restore(Turn& turn, Subscriber client, const request::Restore& restore) {
@@ -236,7 +230,7 @@ void begin_held_entry(ShardState& shard, const Entry& entry) {
 
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
     using namespace request;  // NOLINT(google-build-using-namespace)
-    if (is_any_of<Input, Erase, Kill, Resume, SetTable>(request)) {
+    if (awaits_release(request)) {
         turn.answer(client, answer::Held{});
         return false;
     }

@@ -224,6 +224,8 @@ void execute(Turn& turn, Entry entry) {
     if (!unpacked) throw malformed();
     entry.events = *unpacked;
     ShardState& shard = turn.shard;
+    if (entry.position.term != shard.position.term && shard.protocol >= protocol_of_0_6) [[unlikely]]
+        note_pause(shard.later.since_9.pauses, {shard.now, entry.time});
     shard.position = entry.position;
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);

@@ -92,7 +92,8 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& r
     const Range own = turn.layout().range_of(shard.id);
     std::vector<std::uint64_t> hashes;
     for (const ErasedProcess& process : repeat.processes) {
-        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only keys.
+        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only
+        // keys.
         if (process.mark > latest || !own.contains(process.point))
             hashes.push_back(static_cast<std::uint64_t>(process.hash));
     }

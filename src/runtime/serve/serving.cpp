@@ -142,6 +142,8 @@ public:
         answer(answer::Done{});
     }
 
+    void operator()(const request::ListPauses& /*list*/) { answer(answer::Pauses{shard_.later.since_9.pauses}); }
+
     void operator()(const request::Revive& /*revive*/) { refuse("the request is malformed"); }
     void operator()(const request::ListTables& list) {
         if (has_room_to_answer()) answer(list_tables(shard_, list));

@@ -37,6 +37,7 @@ using Tally = from_node::Census::OfType;
 // It must keep its defaults until the shard runs that protocol, so that a box of 0.5.1 can load the snapshot.
 struct StateOfProtocol9 {
     ErasureMark latest_erasure;
+    std::vector<LogPause> pauses;
     bool was_set_back = false;  // It, or an ancestor, has had its tables replaced after a recovery.
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };

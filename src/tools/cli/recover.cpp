@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "base/version.hpp"
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/boxes.hpp"
 #include "tools/cli/terminal.hpp"
@@ -25,7 +26,8 @@ void require_silence(const ClusterFile& cluster, const std::vector<BoxAddress>& 
 }
 
 // A minority that is cut off stops by itself. A majority cannot tell this from the death of the others.
-void warn_of_majority(const json::value& status, const std::vector<std::string>& gone) {
+// Returns whether the recovery makes a new cluster.
+bool warn_if_majority(const json::value& status, const std::vector<std::string>& gone) {
     std::size_t members = 0;
     std::size_t named = 0;
     for (const json::value& box : list_at(status, "boxes")) {
@@ -33,13 +35,29 @@ void warn_of_majority(const json::value& status, const std::vector<std::string>&
         ++members;
         named += std::ranges::count(gone, text_at(box, "name")) > 0 ? 1 : 0;
     }
-    if (2 * named <= members) return;
+    if (2 * named <= members) return false;
+    const bool makes_new_cluster = count_at(status, "protocol") >= protocol_of_0_6;
     fmt::print(
         stderr,
-        "These are {} of the {} boxes: a majority. If they are only cut off, they are serving now, and will go on\n"
-        "as a second cluster. Nothing here can see or stop that, and all that they acknowledge will be lost.\n"
+        "These are {} of the {} boxes: a majority. If they are only cut off, they are serving now, and will go on.\n"
+        "Nothing here can see or stop that. {}\n"
         "Switch them off first.\n\n",
-        named, members);
+        named, members,
+        makes_new_cluster ? "So the rest become a new cluster, without what those acknowledge."
+                          : "All that they acknowledge will be lost.");
+    return makes_new_cluster;
+}
+
+// The majority may live on, so the way to reach it is kept. Returns what the operator is to do next.
+std::string keep_former_cluster_file(const Session& session, std::size_t boxes_left) {
+    const std::filesystem::path& file = session.cluster_file();
+    const std::string former = file.string() + ".former";
+    save_cluster_file(load_cluster_file(file), former);
+    return fmt::format(
+        "This is now a new cluster. Start its clients again with {}; {} is for the former one.\n"
+        "Once you are sure that the named boxes are off, {}.",
+        file.string(), former,
+        boxes_left < 3 ? "add boxes until there are three: it then runs" : "let it run with `tandem release`");
 }
 
 void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
@@ -67,13 +85,16 @@ void recover(Session& session, const std::vector<std::string>& gone, bool confir
     std::vector<BoxAddress> boxes;
     boxes.reserve(gone.size());
     for (const std::string& name : gone) boxes.push_back(address_of(box_named(status, name)));
-    warn_of_majority(status, gone);
+    const bool makes_new_cluster = warn_if_majority(status, gone);
     confirm_recovery(gone, confirmed);
     require_silence(session.client().cluster(), boxes);
     const rest::Response response =
         session.change({"POST", "/v1/recover", json::serialize(json::object{{"gone", json::value_from(gone)}})});
+    std::string outcome = "Recovering. `tandem status --wait` returns when the cluster is healthy.";
+    if (makes_new_cluster)
+        outcome += "\n" + keep_former_cluster_file(session, members_of(status).size() - boxes.size());
     for (const BoxAddress& box : boxes) forget_box(session, box);
-    session.report(response, "Recovering. `tandem status --wait` returns when the cluster is healthy.");
+    session.report(response, outcome);
 }
 
 }  // namespace tandem::cli

@@ -1,0 +1,42 @@
+#include "gateway/history_check.hpp"
+
+#include <charconv>
+
+namespace tandem::gateway {
+
+std::optional<HistoryMark> parse_history_mark(std::string_view header) {
+    HistoryMark mark = 0;
+    const auto [end, error] = std::from_chars(header.begin(), header.end(), mark);
+    return header.empty() || (error == std::errc() && end == header.end()) ? std::optional(mark) : std::nullopt;
+}
+
+void require_history(Services& services, HistoryMark seen) {
+    switch (services.history().judge(seen)) {
+        case ClientHistory::Verdict::stands:
+            return;
+        case ClientHistory::Verdict::undecided:
+            throw Refusal(
+                "this box cannot tell yet whether the cluster has all that this client has seen, since some "
+                "shards have not answered: try again",
+                Status::service_unavailable);
+        case ClientHistory::Verdict::box_is_behind:
+            throw Refusal("the cluster has been recovered, and this box has not heard of that: try another",
+                          Status::service_unavailable);
+        case ClientHistory::Verdict::of_former_cluster:
+            throw Refusal(
+                "tandem recover has made this a new cluster, which may lack what this client has seen of the "
+                "former one. To go on with it, start the client again with the new cluster.json",
+                Status::gone);
+        case ClientHistory::Verdict::is_lost:
+            services.control.raise_alert(
+                "the cluster has gone back in time: a client has seen a state that no disk has, as when every data "
+                "folder is put back from a copy. What was acknowledged after that copy is lost, and such clients are "
+                "turned away until they restart");
+            throw Refusal(
+                "the cluster went back to an earlier state, and has lost some of what this client has seen. "
+                "To go on from there, start the client again",
+                Status::gone);
+    }
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,105 @@
+// Clients as witnesses: one is turned away if the cluster has lost what it saw, and never otherwise.
+#include "base/box_ids.hpp"
+#include "simulation/nemesis.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using MarkVerdict = ClientHistory::Verdict;
+
+ClientHistory& client_history_at(Cluster& cluster, BoxId box) {
+    return cluster.host(box)->lane(0).gateway().dispatcher().history();
+}
+
+HistoryMark highest_mark(Cluster& cluster) {
+    HistoryMark mark = 0;
+    for (const BoxId box : box_ids(cluster.box_count())) {
+        if (cluster.host(box) != nullptr) mark = std::max(mark, client_history_at(cluster, box).mark());
+    }
+    return mark;
+}
+
+HistoryMark mark_after_an_input(Story& story) {
+    Client& client = story.workload.client(0);
+    const std::size_t before = story.workload.acknowledged(client);
+    story.workload.send(client, story.cell);
+    EXPECT_TRUE(story.cluster.run_until([&] { return story.workload.acknowledged(client) > before; }));
+    return highest_mark(story.cluster);
+}
+
+MarkVerdict verdict_on(Cluster& cluster, HistoryMark mark) {
+    const auto box =
+        static_cast<BoxId>(std::ranges::find_if(cluster.map().boxes, &Box::serves) - cluster.map().boxes.begin());
+    ClientHistory& history = client_history_at(cluster, box);
+    if (history.judge(mark) != MarkVerdict::undecided) return history.judge(mark);
+    const auto has_ended = std::make_shared<bool>();
+    cluster.host(box)->lane(0).gateway().post_soon(
+        [=, &history] { history.inquire(mark, [=] { *has_ended = true; }); });
+    EXPECT_TRUE(cluster.run_until([&] { return *has_ended; }));
+    return history.judge(mark);
+}
+
+void restart_every_box(Story& story, const std::function<void(BoxId, Machine&)>& meanwhile) {
+    Cluster& cluster = story.cluster;
+    story.promise_no_pause();
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.power_off(box);
+    for (const BoxId box : box_ids(cluster.box_count())) meanwhile(box, cluster.machine(box));
+    cluster.run_for(1s);
+    cluster.end_faults();
+    cluster.run_for(3s);
+    story.settle();
+}
+
+TEST(ClientsAsWitnesses, ShowThatEveryDiskHasGoneBackByOneInput) {
+    Story story(with_boxes(5));
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    const HistoryMark kept = mark_after_an_input(story);
+    cluster.run_for(2ms);
+    std::map<BoxId, Disk> copies;
+    for (const BoxId box : box_ids(5)) copies[box] = cluster.machine(box).disk;
+    const HistoryMark lost = mark_after_an_input(story);
+    restart_every_box(story, [&](BoxId box, Machine& machine) { machine.disk = copies[box]; });
+    EXPECT_EQ(verdict_on(cluster, lost), MarkVerdict::is_lost);
+    EXPECT_EQ(verdict_on(cluster, kept), MarkVerdict::stands);
+
+    ASSERT_EQ(cluster.change(change::SplitShards{24}), std::nullopt);
+    story.settle();
+    restart_every_box(story, [](BoxId, Machine&) {});
+    EXPECT_EQ(verdict_on(cluster, lost), MarkVerdict::is_lost) << "after a split and a blackout";
+}
+
+TEST(ClientsAsWitnesses, AreNotMisledByClocksThatStepInABlackout) {
+    Story story(with_boxes(5));
+    story.expect_loss();
+    std::vector<HistoryMark> marks;
+    for (const Duration error : {1h, -1h, 0h, 2h}) {
+        marks.push_back(mark_after_an_input(story));
+        restart_every_box(story, [&](BoxId, Machine& machine) { machine.clock_error = error; });
+        for (const HistoryMark mark : marks) EXPECT_EQ(verdict_on(story.cluster, mark), MarkVerdict::stands);
+    }
+}
+
+class WitnessesOfFaults : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(WitnessesOfFaults, AreNeverTurnedAway) {
+    Story story(options_for(Shape::small, GetParam()));
+    Cluster& cluster = story.cluster;
+    const auto marks = std::make_shared<std::set<HistoryMark>>();
+    for (Duration delay{}; delay < 30s; delay += 7ms)
+        cluster.world().after(delay, [marks, &cluster] { marks->insert(highest_mark(cluster)); });
+    story.workload.start();
+    Nemesis nemesis(cluster, story.workload);
+    for (int round = 0; round < 3; ++round) nemesis.play_round();
+    nemesis.await_repair();
+    marks->insert(highest_mark(cluster));
+    restart_every_box(story, [](BoxId, Machine&) {});
+    EXPECT_GT(marks->size(), 10);
+    for (const HistoryMark mark : std::set(*marks)) ASSERT_EQ(verdict_on(cluster, mark), MarkVerdict::stands);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, WitnessesOfFaults, testing::Range<std::uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace tandem::sim
