@@ -68,7 +68,7 @@ class Cluster:
             if response.status != 200 and not may_refuse:
                 raise RuntimeError(f"{method} {path}: {answer!r}")
 
-    def send(self, *inputs: tuple[str, str, dict[str, object]]) -> None:
+    def send(self, *inputs: tuple[str, str, object]) -> None:
         """In one batch. An input with no type is a blank."""
         lines = []
         for process, kind, body in inputs:
