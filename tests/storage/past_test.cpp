@@ -92,6 +92,29 @@ TEST_F(PastAndPurge, TheOldestFilesGoAtEitherBoundAndTheStoreSaysSo) {
     run_until([&] { return past_bytes() < 1 << 20; });
 }
 
+TEST_F(PastAndPurge, ASecondPurgeWritesOnlyTheFilesThatMayHoldItsShard) {
+    open_with({24h, 64 << 20});
+    const auto erase = [&](ShardId shard, ErasureNumber number) {
+        save(shard, last[shard], "clean");
+        store->purge({{shard, at(last[shard]), number}}, number);
+        run_until([&] { return !store->is_purging(); });
+    };
+    write_what_is_erased();
+    erase(1, 5);
+    const Folder past = read_past(data.path(), erased).lane.past();
+    const std::filesystem::path oldest = past.segment(*past.list().segments.begin());
+    std::filesystem::create_hard_link(oldest, data.path() / "link");
+
+    const std::uint64_t through = write_what_is_erased();
+    erase(1, 6);
+    EXPECT_TRUE(std::filesystem::equivalent(oldest, data.path() / "link"));
+    EXPECT_TRUE(past_indexes(1).empty());
+
+    ASSERT_GT(traces_of_erased(through), 0);
+    erase(erased, 7);
+    EXPECT_EQ(traces_of_erased(through), 0);
+}
+
 class Purges : public PastAndPurge, public testing::WithParamInterface<std::uint64_t> {};
 
 TEST_P(Purges, LeaveNoByteOfTheShardsPastAndAllOfTheOthers) {

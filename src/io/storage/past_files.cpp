@@ -18,6 +18,10 @@ constexpr std::uint64_t free_bytes_for_each_kept = 10;
 constexpr std::uint64_t burst_bytes = std::uint64_t{256} << 20U;
 constexpr std::uint64_t growth_per_microsecond = 1;
 
+bool have_one_name(const PastFiles::File& one, const PastFiles::File& other) {
+    return one.kind == other.kind && one.serial == other.serial && one.shard == other.shard;
+}
+
 WallTime wall_now() {
     return std::chrono::floor<Duration>(std::chrono::system_clock::now());
 }
@@ -59,9 +63,7 @@ PastFiles::PastFiles(const Folder& folder, PastBounds bounds)
 
 void PastFiles::keep(File file) {
     // Serials of snapshots can come again after a restart.
-    const auto is_namesake = [&](const File& other) {
-        return other.kind == file.kind && other.serial == file.serial && other.shard == file.shard;
-    };
+    const auto is_namesake = [&](const File& other) { return have_one_name(other, file); };
     std::error_code missing;
     fs::rename(path_in(folder_, file), path_of(file), missing);
     if (missing) return static_cast<void>(fs::remove(path_in(folder_, file)));
@@ -121,8 +123,9 @@ void PastFiles::set_recycling(bool recycles) {
     for (const File& spare : std::exchange(spares_, {})) add_spare(spare);
 }
 
-void PastFiles::note_change(const File& file) {
-    const auto found = std::ranges::find(kept_, path_of(file), [&](const File& each) { return path_of(each); });
+void PastFiles::note_cleansed(const File& file, std::vector<ShardId> shards) {
+    const auto found = std::ranges::find_if(kept_, [&](const File& each) { return have_one_name(each, file); });
+    found->holds_only = std::move(shards);
     bytes_ -= found->bytes;
     bytes_ += found->bytes = size_if_any(path_of(file));
     found->bytes != 0 ? set_time_of(path_of(file), found->retired) : static_cast<void>(kept_.erase(found));

@@ -25,6 +25,8 @@ public:
         ShardId shard = 0;
         std::uint64_t bytes = 0;
         WallTime retired;
+        // The only shards of which it has any byte. A file is used again and again, so just a purge can tell.
+        std::optional<std::vector<ShardId>> holds_only;
     };
 
     PastFiles(const Folder& folder, PastBounds bounds);
@@ -40,8 +42,8 @@ public:
 
     [[nodiscard]] const std::deque<File>& files() const { return kept_; }
     [[nodiscard]] std::filesystem::path path_of(const File& file) const { return path_in(folder_.past(), file); }
-    // It has been made smaller, or removed.
-    void note_change(const File& file);
+    // A purge has left it with nothing but those shards' bytes, or removed it.
+    void note_cleansed(const File& file, std::vector<ShardId> shards);
 
     // All that this lane's disk has held since then is still on it. From any thread.
     [[nodiscard]] WallTime since() const { return since_; }

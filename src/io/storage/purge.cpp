@@ -34,31 +34,46 @@ void write_note(const Folder& folder, const Note& note) {
 }
 
 // One block for each shard's entries. Only a replay reads it from now on, which takes them in any order.
-void cleanse_segment(const Folder& past, Serial serial, std::span<const Erasure> erasures) {
+std::vector<ShardId> cleanse_segment(const Folder& past, Serial serial, std::span<const Erasure> erasures) {
     Selection wanted{.other_shards = true};
     for (const Erasure& erasure : erasures) wanted.shards[erasure.shard].after = erasure.through;
     const fs::path draft = past.draft(0);
     const os::File file = direct({draft, O_WRONLY | O_CREAT | O_TRUNC});
     std::uint64_t offset = 0;
     Pages block;
+    std::vector<ShardId> shards;
     for (const auto& [shard, found] : scan_segment(past, {serial}, wanted).found) {
         begin_block(block);
         block.append(found.entries);
+        shards.push_back(shard);
         seal_block(block, {past.cluster, serial, offset});
         file.write_at(std::exchange(offset, offset + block.size()), block.view());
     }
     file.sync();
     fs::rename(draft, past.segment(serial));
     if (offset == 0) fs::remove(past.segment(serial));
+    return shards;
 }
 
-void cleanse_file(const Folder& past, const PastFiles::File& file, std::span<const Erasure> erasures) {
+// Returns the shards whose bytes may be left.
+std::vector<ShardId> cleanse_file(const Folder& past, const PastFiles::File& file, std::span<const Erasure> erasures) {
     if (file.kind == PastFiles::Kind::segment) return cleanse_segment(past, file.serial, erasures);
     const bool is_purged = std::ranges::count(erasures, file.shard, &Erasure::shard) != 0;
     // One that is not intact may be a spare that another shard's snapshot had begun to overwrite.
     const SnapshotFile whole = find_end(past, file.shard, file.serial);
-    if (!is_purged && is_intact(past, whole, [](ByteView /*piece*/) {})) return cut_off(past, whole);
-    fs::remove(past.snapshot(file.shard, file.serial));
+    if (!is_purged && is_intact(past, whole, [](ByteView /*piece*/) {})) {
+        cut_off(past, whole);
+    } else {
+        fs::remove(past.snapshot(file.shard, file.serial));
+    }
+    return {file.shard};
+}
+
+bool may_hold_any_of(const PastFiles::File& file, std::span<const Erasure> erasures) {
+    const auto is_held = [&](const Erasure& erasure) {
+        return std::ranges::count(*file.holds_only, erasure.shard) != 0;
+    };
+    return !file.holds_only || std::ranges::any_of(erasures, is_held);
 }
 
 }  // namespace
@@ -121,7 +136,10 @@ void Purge::cleanse() {
     phase_ = Phase::cleansing;
     parts_.keeper.post([this] {
         parts_.snapshots.cut_off_all();
-        cleanse_files(parts_.past.files());
+        // An erasure that is repeated because it took long must not take as long again.
+        std::deque<PastFiles::File> files = parts_.past.files();
+        std::erase_if(files, [&](const PastFiles::File& file) { return !may_hold_any_of(file, erasures_); });
+        cleanse_files(std::move(files));
     });
 }
 
@@ -133,11 +151,10 @@ void Purge::cleanse_files(std::deque<PastFiles::File> files) {
         return parts_.completions.post([this](StoreListener&) { finish(); });
     }
     if (fs::exists(parts_.past.path_of(files.front()))) {
-        cleanse_file(parts_.folder.past(), files.front(), erasures_);
-        parts_.past.note_change(files.front());
+        parts_.past.note_cleansed(files.front(), cleanse_file(parts_.folder.past(), files.front(), erasures_));
     }
     files.pop_front();
-    parts_.keeper.post([this, files = std::move(files)] { cleanse_files(files); });
+    parts_.keeper.post([this, files = std::move(files)]() mutable { cleanse_files(std::move(files)); });
 }
 
 void Purge::finish() {

@@ -3,7 +3,8 @@
 //
 //   1. Recycling stops, and the journal moves on to a new file.
 //   2. The store copies forward what tainted segments hold and is still needed, which retires them.
-//   3. Each snapshot is cut off at its end, and each past file is written again or removed.
+//   3. Each snapshot is cut off at its end, and each past file is written again or removed, unless an earlier
+//      purge has shown that it has nothing of those shards.
 //
 // It belongs to the lane's thread. After a crash it starts again from the beginning.
 #pragma once
