@@ -77,6 +77,7 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
+    if (report.disk_stall > last.disk_stall) witness.disk_stalled = witness.received;
     if (report.ready) witness.was_ready = now;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
     if (report.lane_stall >= witness.longest_lately || now - witness.longest_at >= stalls_remembered)
@@ -208,7 +209,12 @@ std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<
         const agent_frame::Report* report = conditions[box].report;
         if (report == nullptr || !is_at_work(box)) continue;
         const bool is_disk = report->disk_stall >= report->lane_stall;
-        add({box, box, own_stall(*report), is_disk ? BoxFault::stuck_disk : BoxFault::stuck_lane});
+        // A box tells of a slow sync for a while after its end. A coordinator that slept through the stall cannot know
+        // that the other disks had it too, so it waits to see whether the stall goes on.
+        const bool may_be_over = is_disk && witnesses_[box].disk_stalled < calm_since_ + tuning_.silence / 2;
+        const Duration watched = now - calm_since_ - tuning_.report;
+        const Duration length = may_be_over ? std::min(report->disk_stall, watched) : own_stall(*report);
+        add({box, box, length, is_disk ? BoxFault::stuck_disk : BoxFault::stuck_lane});
         for (const Stall& stall : report->stalls) {
             if (stall.box != box && is_at_work(stall.box)) add({box, stall.box, stall.length});
         }

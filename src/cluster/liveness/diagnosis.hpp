@@ -51,6 +51,7 @@ private:
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
+        Instant disk_stalled = long_ago;  // The stall of its disk has grown since then.
         Instant lane_stalled = long_ago;
         Duration longest_lately{};  // Of its lanes' stalls.
         Instant longest_at = long_ago;
