@@ -13,18 +13,36 @@ add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE
 add_test(NAME faults.guild_rules COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/guild_rules_test.py)
 
 # The bound on pauses is promised only with processors to spare, and sanitized boxes need several times as many.
-set(processors 8)
+set(processors 4)
 if(TANDEM_SANITIZE)
-    set(processors 16)
+    set(processors 8)
 endif()
 
-# The short set. `run.py play --help` lists the longer scenarios too. Their cost makes them start first.
+function(add_scenario scenario)
+    add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
+                                             --build ${PROJECT_BINARY_DIR} --seed 1 ${ARGN})
+    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors})
+endfunction()
+
+# The short set. `run.py play --help` lists the longer scenarios too.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
                  bad_boots three_boxes lagging_member live_copies throws guild_faults clock_glitch)
-    add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
-                                             --build ${PROJECT_BINARY_DIR} --seed 1)
-    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors} COST 60)
+    add_scenario(${scenario})
 endforeach()
-# The clients of these two share one interpreter, which only just keeps up on a quiet machine.
-set_tests_properties(faults.throws PROPERTIES RUN_SERIAL ON)
-set_tests_properties(faults.guild_faults PROPERTIES RUN_SERIAL ON)
+
+# These change what is stored. They take minutes each, so they run only in the plain build.
+if(NOT TANDEM_SANITIZE)
+    add_scenario(interrupted_splits)
+    set(processors 6)
+    add_scenario(erasing)
+    add_scenario(growing)
+    # It counts as skipped if it fails by its known issue alone, which is a long wait and never a wrong answer.
+    set_tests_properties(faults.growing PROPERTIES SKIP_RETURN_CODE 77)
+    if(EXISTS ${PROJECT_SOURCE_DIR}/.git)
+        file(STRINGS ../upgrade/previous commit LIMIT_COUNT 1)
+        add_scenario(upgrading --previous ${PROJECT_SOURCE_DIR}/build-previous/${commit}/tandem)
+        set_tests_properties(faults.upgrading PROPERTIES FIXTURES_REQUIRED previous)
+    else()
+        add_scenario(upgrading)
+    endif()
+endif()

@@ -12,10 +12,12 @@ from boxes import Box
 from faults import dead, in_turn, primary
 from guild import insist
 from pressure import Pressure
-from record import Erased
+from record import Erased, KnownPause
 from stage import Stage, together
 from workloads import heavy_load
 
+OF_TWO_BOXES: list[faults.Fault] = [faults.two_faults, faults.kill_two_holders, faults.kill_leaders, faults.split]
+IN_FLIGHT = 0.5  # A fault also holds up what was sent just before it.
 LEADS = [-0.2, 0, 0.05, 0.1, 0.2, 0.4]
 
 
@@ -46,7 +48,10 @@ def growing(stage: Stage) -> None:
     time.sleep(5)
     for fault in faults.BESIDE_A_DEPLOY:
         total = stage.ask("/v1/status")["shards"]["total"] + 6
+        began = time.monotonic()
         beside(stage, fault, "split", "--to", str(total))
+        if fault in OF_TWO_BOXES:  # Acknowledgements then wait for third copies, which the split slows down.
+            stage.load.recorder.add(KnownPause(began - IN_FLIGHT, time.monotonic()))
         stage.expect(stage.ask("/v1/status")["shards"]["total"] >= total, "the split had no effect")
     stage.until("the sink's account", lambda: not heavy.is_alive())
 

@@ -5,9 +5,10 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import record
-from checker import judge
+from checker import has_only_known_pauses, judge
 from history import IDLE_DELAY_US, History, next_digest
-from record import Answered, Audited, Cut, Event, Excuse, Gap, Hidden, Read, Recorder, Reused, Seen, Sent, Step, Trouble
+from record import (Answered, Audited, Cut, Event, Excuse, Gap, Hidden, KnownPause, Late, Read, Recorder, Reused, Seen,
+                    Sent, Step, Trouble)
 
 Kind = TypeVar("Kind")
 
@@ -228,6 +229,24 @@ class CheckerTest(unittest.TestCase):
     def test_a_pause_just_beyond_the_limit(self) -> None:
         self.story.send("a", 3, delay=5.1)
         self.breaks("pauses_are_short")
+
+    def test_a_late_client_excuses_no_pause(self) -> None:
+        self.story.send("a", 3, delay=5.1)
+        self.story.events.append(Late(self.story.at, "walk", 5.0))
+        self.breaks("pauses_are_short")
+
+    def test_a_known_pause_explains_only_a_wait_of_its_time_and_length(self) -> None:
+        def is_known(delay: float, *events: Event) -> bool:
+            story = Story()
+            story.send("a", 1, delay=delay)
+            history = History([*story.end(), *events])
+            self.assertIn("pauses_are_short", judge(history))
+            return has_only_known_pauses(history)
+        self.assertTrue(is_known(6, KnownPause(99, 101)))
+        self.assertFalse(is_known(6, KnownPause(101, 200)))
+        self.assertFalse(is_known(17, KnownPause(99, 101)))
+        self.assertFalse(is_known(6, KnownPause(99, 101), Reused(100, "a", "p", 1, 200)))
+        self.assertFalse(is_known(6, KnownPause(99, 101), Sent(100, "a", "q", 1, 7)))
 
     def test_a_slow_box_that_is_not_hidden(self) -> None:
         began = self.story.tick()

@@ -61,7 +61,9 @@ def dead(stage: Stage, *boxes: Box, silently: bool = True) -> Iterator[None]:
 def harm_disk(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None:
     damage = damage or stage.chance.choice(disks.DAMAGES)
     stage.note(f"the disk of {box.name} is {damage.__name__}")
+    ends = time.monotonic() + disks.LEAST_SECONDS[damage]
     damage(box.data, stage.chance)
+    time.sleep(max(0, ends - time.monotonic()))
 
 
 def kill_box(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None:

@@ -1,6 +1,7 @@
 """HTTP to a cluster's boxes, as docs/promises.md tells a client to use it: one box at a time, and on to the next."""
 import json
 import ssl
+from functools import cache
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import Any
@@ -22,9 +23,18 @@ class Access:
         self.token: str = cluster["token"]
         self._tls = ssl.create_default_context(cadata=cluster["ca"])
 
+    def __reduce__(self) -> tuple[object, tuple[Path]]:
+        """A TLS context cannot be pickled, so another process reads the file again."""
+        return access_to, (self.path,)
+
     def connection_to(self, box: int) -> HTTPConnection:
         scheme, place, *_ = self.endpoints[box]
         return HTTPSConnection(place, context=self._tls) if scheme == "https" else HTTPConnection(place)
+
+
+@cache
+def access_to(path: Path) -> Access:
+    return Access(path)
 
 
 class Gateways:

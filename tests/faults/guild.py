@@ -9,13 +9,14 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
+from apart import spawn
 from gateways import NETWORK_ERRORS, Gateways
-from load import Load, spawn
+from load import Beat, Load
 from network import run
 from pressure import Pressure
 from producers import RETRY_PAUSE
 from readers import KEEPALIVE_MS, server_sent_events
-from record import ARCHIVE, LIVE, Act, BackedUp, Consumed, Published, Queried, Reopened, Scanned, Trouble
+from record import ARCHIVE, LIVE, Act, BackedUp, Consumed, Published, Queried, Recorder, Reopened, Scanned, Trouble
 from stage import Stage
 
 HALL = 140  # Members in one shard: enough for a broadcast to be handed out at a pace.
@@ -69,6 +70,19 @@ def is_record(event: dict[str, str]) -> bool:
     return "event" not in event and "data" in event
 
 
+def query_desks(beat: Beat, clients: list[Gateways], recorder: Recorder) -> None:
+    serials = itertools.count(1)
+
+    def query(gateways: Gateways) -> None:
+        serial, began, key = next(serials), time.monotonic(), str(uuid.uuid4())
+        path = f"/v1/processes/desk/{serial % DESKS}/inputs/Query"
+        while (answer := insist(gateways, "POST", path, {"serial": serial}, key)).get("deferred"):
+            pass
+        reply = answer.get("reply")
+        recorder.add(Queried(time.monotonic(), began, serial, reply and [reply["serial"], reply["value"]]))
+    beat.repeat_each(recorder, [(0.05, partial(query, gateways)) for gateways in clients])
+
+
 class ConsumerReader:
     def __init__(self, load: Load, consumer: str, name: str, done: threading.Event) -> None:
         self.ids: list[str] = []
@@ -113,8 +127,9 @@ class Guild:
         self._readers = [ConsumerReader(load, LIVE, name, self._done) for name in ("first", "second")]
         Pressure(self._stage).call_all((member, "Enrol", {}) for member in MEMBERS)
         Pressure(self._stage).call_all((chair, "Open", plan) for chair, plan in CHAIRS.items())
+        load.run_apart(partial(query_desks, load.beat, [load.gateways() for _ in range(4)]))
         clients: list[tuple[float, Callable[[Gateways], None]]] = [
-            *[(0.05, self._query)] * 4, (0.7, self._publish), (0.5, self._scan), (0.5, self._acknowledge)]
+            (0.7, self._publish), (0.5, self._scan), (0.5, self._acknowledge)]
         for period, client in clients:
             load.repeat(period, partial(client, load.gateways()))
 
@@ -155,14 +170,6 @@ class Guild:
                 return
             before = kept
             time.sleep(QUIET)
-
-    def _query(self, gateways: Gateways) -> None:
-        serial, began, key = next(self._serials), time.monotonic(), str(uuid.uuid4())
-        path = f"/v1/processes/desk/{serial % DESKS}/inputs/Query"
-        while (answer := insist(gateways, "POST", path, {"serial": serial}, key)).get("deferred"):
-            pass
-        reply = answer.get("reply")
-        self._load.recorder.add(Queried(time.monotonic(), began, serial, reply and [reply["serial"], reply["value"]]))
 
     def _publish(self, gateways: Gateways) -> None:
         """A try that is not confirmed may take effect at any later time, so each has an edition of its own."""

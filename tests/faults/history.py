@@ -4,8 +4,9 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import Iterable
 
-from record import (Act, Answered, Audited, BackedUp, Consumed, Cut, Erased, Event, Excuse, Gap, Hidden, Note,
-                    Published, Queried, Read, Reopened, Restored, Reused, Scanned, Seen, Sent, Step, Trouble)
+from record import (Act, Answered, Audited, BackedUp, Consumed, Cut, Erased, Event, Excuse, Gap, Hidden, KnownPause,
+                    Late, Note, Published, Queried, Read, Reopened, Restored, Reused, Scanned, Seen, Sent, Step,
+                    Trouble)
 
 IDLE_DELAY_US = 250_000
 InputId = tuple[str, str, int]  # Walker, producer, number.
@@ -49,9 +50,11 @@ class History:
         self.erasures: list[Erased] = []
         self.is_restored = False
         self.excuses: list[Excuse] = []
+        self.known_pauses: list[KnownPause] = []
         self.hidden: list[Hidden] = []
         self.cuts: list[Cut] = []
         self.notes: list[Note] = []
+        self.lateness: dict[str, Late] = {}  # The worst of each process.
         self.troubles: list[Trouble] = []
         self._positions: dict[tuple[str, str], int] = defaultdict(int)
         for event in events:
@@ -123,12 +126,16 @@ class History:
                 self.is_restored = True
             case Excuse():
                 self.excuses.append(event)
+            case KnownPause():
+                self.known_pauses.append(event)
             case Hidden():
                 self.hidden.append(event)
             case Cut():
                 self.cuts.append(event)
             case Note():
                 self.notes.append(event)
+            case Late():
+                self.lateness[event.process] = event
             case Trouble():
                 self.troubles.append(event)
 

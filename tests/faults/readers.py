@@ -1,11 +1,11 @@
 """Clients that follow a walker's output or read its state, and write down all that they get."""
 import json
-import threading
 import time
 from contextlib import suppress
 from http.client import HTTPResponse
-from typing import Any, Iterator
+from typing import Any, Iterator, Sequence
 
+from apart import Board, Shared
 from gateways import NETWORK_ERRORS, Gateways
 from producers import RETRY_PAUSE
 from record import Gap, Read, Recorder, Seen, Step
@@ -27,44 +27,45 @@ def server_sent_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
 class Reader:
     """Follows one output from its beginning, through whichever box answers."""
 
-    def __init__(self, name: str, walker: str, gateways: Gateways, recorder: Recorder) -> None:
+    def __init__(self, name: str, walker: str, gateways: Gateways, board: Board) -> None:
         self.walker = walker
-        self.position = 0
-        self.reading = threading.Event()  # Cleared, the reader stops reading and leaves its connection open.
-        self.reading.set()
+        self.position = board.add()
+        self.reading = board.add(1)  # At zero, the reader stops reading and leaves its connection open.
         self._name = name
         self._gateways = gateways
-        self._recorder = recorder
 
-    def follow(self, done: threading.Event) -> None:
-        while not done.is_set():
+    def follow(self, known: Sequence[Seen], done: Shared, recorder: Recorder) -> None:
+        """It goes on after the `known` records, which are written down as if it had read them."""
+        for seen in known:
+            recorder.add(seen._replace(reader=self._name))
+        self.position.set(len(known))
+        while not done.get():
             with suppress(*NETWORK_ERRORS):
-                self._read_stream(done)
+                self._read_stream(done, recorder)
             self._gateways.move_on()
             time.sleep(RETRY_PAUSE)
 
-    def _read_stream(self, done: threading.Event) -> None:
+    def _read_stream(self, done: Shared, recorder: Recorder) -> None:
         self._gateways.start("GET", f"/v1/processes/{self.walker}/output?keepalive={KEEPALIVE_MS}",
-                             headers={"Last-Event-ID": str(self.position)})
+                             headers={"Last-Event-ID": str(self.position.get())})
         with self._gateways.response() as response:
             if response.status != 200:
                 raise ValueError(f"a stream was answered with {response.status}, which ends a browser's for good")
             for event in server_sent_events(response):
-                if done.is_set():
+                if done.get():
                     return
-                self._take(event)
+                self._take(event, recorder)
                 self.reading.wait()
 
-    def _take(self, event: dict[str, str]) -> None:
+    def _take(self, event: dict[str, str], recorder: Recorder) -> None:
         if event.get("event") == "gap":
             gap = Gap(time.monotonic(), self._name, self.walker, **json.loads(event["data"]))
-            self._recorder.add(gap)
-            self.position = gap.last
+            recorder.add(gap)
+            self.position.set(gap.last)
         elif "event" not in event and "data" in event:
             step = Step(**json.loads(event["data"])["body"])
-            self._recorder.add(
-                Seen(time.monotonic(), self._gateways.box, self._name, self.walker, int(event["id"]), step))
-            self.position = int(event["id"])
+            recorder.add(Seen(time.monotonic(), self._gateways.box, self._name, self.walker, int(event["id"]), step))
+            self.position.set(int(event["id"]))
 
 
 def read_state(gateways: Gateways, recorder: Recorder, walker: str, final: bool = False) -> dict[str, Any]:

@@ -181,6 +181,12 @@ class Excuse(NamedTuple):
     at: float
 
 
+class KnownPause(NamedTuple):
+    """A time in which a known issue can make a wait too long. That still breaks the rule on pauses."""
+    began: float
+    at: float
+
+
 class Hidden(NamedTuple):
     """A time in which one box was slow, and most acknowledgements were not to wait for it."""
     began: float
@@ -199,6 +205,13 @@ class Note(NamedTuple):
     text: str
 
 
+class Late(NamedTuple):
+    """The longest that one of the driver's own processes has been held up so far. It excuses no wait."""
+    at: float
+    process: str
+    seconds: float
+
+
 class Trouble(NamedTuple):
     """A failure that needs no judging: a host crashed, the cluster did not heal, or an answer made no sense."""
     at: float
@@ -206,7 +219,7 @@ class Trouble(NamedTuple):
 
 
 Event = (Sent | Answered | Reused | Read | Seen | Gap | Audited | Consumed | Reopened | Queried | Published | Scanned
-         | BackedUp | Restored | Erased | Excuse | Hidden | Cut | Note | Trouble)
+         | BackedUp | Restored | Erased | Excuse | KnownPause | Hidden | Cut | Note | Late | Trouble)
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 
@@ -231,6 +244,11 @@ class Recorder:
         with self._writing:
             if lines := [self._lines.popleft() for _ in range(len(self._lines))]:
                 os.write(self._file, "".join(lines).encode())
+
+    def close(self) -> None:
+        """Before the process exits. Later writers wait for ever, so that no line is cut short."""
+        self.flush()
+        self._writing.acquire()
 
 
 def load(folder: Path) -> Iterator[Event]:

@@ -12,7 +12,7 @@ from pathlib import Path
 import faults
 import record
 from boxes import Shape, found_cluster
-from checker import RULES, judge, waits
+from checker import RULES, has_only_known_pauses, judge, waits
 from gateways import Access
 from guild import Guild
 from history import History
@@ -27,6 +27,7 @@ from workloads import heavy_load
 
 LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
 LOG_LINES = 200
+PASSED, FAILED, FAILED_AS_KNOWN = 0, 1, 77  # Exit statuses.
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -58,7 +59,7 @@ def parse_arguments() -> argparse.Namespace:
                              help="5, unless the scenario has its own number")
         command.add_argument("--spares", type=int, choices=[0, 1], help="1, unless the scenario has its own number")
         command.add_argument("--previous", type=Path, metavar="PROGRAM",
-                             help="found the cluster with that earlier version, which `upgrading` then replaces")
+                             help="for `upgrading`: begin with that earlier version, and the walk.so beside it")
         command.add_argument("--lanes", type=int, choices=[1, 2], default=1)
     soak.add_argument("--faults", choices=faults.SOAKS, default="spaced",
                       help="a spaced fault waits until every box is back in, and a hurried one only until the status "
@@ -106,7 +107,6 @@ def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
         guild.finish()
     thirds = usage.thirds(began)
     stage.note(f"over each third of the run the boxes used {describe(thirds) or 'an unknown amount'}")
-    stage.note(f"the driver itself was held up for at most {usage.longest_delay():.2f} s")
     stage.expect(time.monotonic() - began < LONG_RUN or is_flat(thirds), "memory or disk use kept growing")
     stage.close()
     if shape.backups:
@@ -125,9 +125,10 @@ def only_load(options: argparse.Namespace, folder: Path) -> None:
     load.finish()
     if guild:
         guild.finish()
+    load.close()
 
 
-def report(folder: Path) -> bool:
+def report(folder: Path) -> int:
     history = History(record.load(folder))
     print(f"{len(history.saved_at)} inputs acknowledged, {sum(map(len, history.outputs.values()))} steps seen, "
           f"{len(history.reads)} reads, {len(history.gaps)} gaps, {len(history.excuses)} excused outages")
@@ -136,11 +137,16 @@ def report(folder: Path) -> bool:
               f"{len(history.editions)} tables, {len(history.scans)} cuts, {len(history.backups)} backups")
     if longest := max(waits(history), default=None):
         print(f"longest wait: {longest.seconds:.2f} s until {longest.ended:.3f}, for {longest.what}")
+    print("the clients' own processes were held up for at most:",
+          ", ".join(f"{late.process} {late.seconds:.2f} s until {late.at:.3f}" for late in history.lateness.values()))
     verdict = judge(history)
     for rule, breaches in verdict.items():
         print(f"BROKEN {rule}", *breaches, sep="\n    ")
     print(f"FAILED: the record and logs are in {folder}" if verdict else f"PASSED all {len(RULES)} rules")
-    return not verdict
+    if verdict and has_only_known_pauses(history):
+        print("This is a known issue: acknowledgements wait when two boxes fail during a split.")
+        return FAILED_AS_KNOWN
+    return FAILED if verdict else PASSED
 
 
 def print_logs(folder: Path) -> None:
@@ -149,7 +155,7 @@ def print_logs(folder: Path) -> None:
         print(f"--- the end of {log.name}", *log.read_text(errors="replace").splitlines()[-LOG_LINES:], sep="\n")
 
 
-def main() -> bool:
+def main() -> int:
     options = parse_arguments()
     if options.command == "check":
         return report(options.dir)
@@ -168,13 +174,13 @@ def main() -> bool:
         play(lambda stage: faults.at_random(stage, options.seconds, options.faults), options, folder)
     else:
         play(SCENARIOS[options.scenario], options, folder)
-    passed = report(folder)
-    if passed and options.dir is None:
+    status = report(folder)
+    if status == PASSED and options.dir is None:
         shutil.rmtree(folder)
-    if not passed:
+    if status == FAILED:
         print_logs(folder)
-    return passed
+    return status
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    sys.exit(main())

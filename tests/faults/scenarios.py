@@ -397,9 +397,9 @@ def slow_reader(stage: Stage) -> None:
         stage.load.add_crowd("walker/0")
     soon, late = (stage.load.follow("walker/0", may_stall=True) for _ in range(2))
     for reader in (soon, late):
-        reader.reading.clear()
+        reader.reading.set(0)
     in_turn(stage, lambda: faults.pause_box(stage, primary(stage), 3), soon.reading.set)
-    stage.until("1,500 more records", lambda: soon.position > late.position + 1500)
+    stage.until("1,500 more records", lambda: soon.position.get() > late.position.get() + 1500)
     set_clocks(stage, 600)
     time.sleep(3)
     stage.load.follow("walker/0")  # From the first record, which is long gone.

@@ -51,6 +51,7 @@ class Stage:
 
     def close(self) -> None:
         """Searches the logs too: a node that crashes or diverges is replaced, so clients may never notice."""
+        self.load.close()
         for box in self.started():
             box.kill()
         for box in self.boxes:

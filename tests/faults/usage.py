@@ -4,7 +4,7 @@ import os
 import threading
 import time
 from contextlib import suppress
-from itertools import count, pairwise
+from itertools import count
 from pathlib import Path
 from statistics import median
 from typing import Iterator, NamedTuple
@@ -87,10 +87,6 @@ class Usage:
         size = len(samples) // 3
         return [Sample(*(round(median(column), 1) for column in zip(*samples[third * size:(third + 1) * size])))
                 for third in range(3) if size]
-
-    def longest_delay(self) -> float:
-        """How late this thread has been: a starved driver makes the cluster look slow."""
-        return max((later.at - earlier.at - PERIOD for earlier, later in pairwise(self._samples)), default=0)
 
     def _sample(self, boxes: list[Box], path: Path) -> None:
         with path.open("w", buffering=1) as file:
