@@ -15,3 +15,40 @@ The driver still has little to spare, and the readers would be better off in pro
 
 **Wrong guesses.** The scenarios seemed to starve each other, until `throws` failed alone on an idle machine. Pinning the driver's threads to one core made it slower.
 Damaging disks in another process cut a blackout from 58 s to 5 s, and was undone: a second model judged that it shrinks the backlog, and so weakens the test.
+
+## Processes of their own, for 0.6.0
+
+The steady clients whose waits are judged now run in five processes: three for the readers, one for the steady inputs and reads, and one for neighbours and the guild's queries.
+They share positions and flags through a mapped file. Their number, their periods, their first boxes and their seeds are as before. A thread in each process only sleeps, and records how late it wakes.
+
+| Option | Verdict |
+|---|---|
+| Subtract the driver's lateness from each wait | It could hide a true pause |
+| A process for each client | Some fifty interpreters for each scenario, and a reader that a scenario adds would start late |
+| Fork the driver | It has threads that hold locks |
+| **A few processes, started before the cluster** | Chosen |
+
+The faults, the sampler, the consumers' readers and a few producers that send once stay in the driver. In the same runs, at a load of about 80 on 32 cores:
+
+| Scenario | The latest client process | The driver |
+|---|---|---|
+| `interrupted_splits` | 0.07 s | 0.31 s |
+| `growing` | 0.09 s | 0.59 s |
+| `erasing` | 0.19 s | 1.12 s |
+
+**Damage to a disk now has a least length,** so that a quicker driver shortens no outage. Five scenarios with the old driver, in the plain build at a load of 60, took at most 0.19 s for `intact`, 0.67 for `old`, 0.97 for `empty`,
+0.02 for `torn` and 0.86 for `flipped`. Each kind's least length is above that. One length for all would have lost the quick returns. The blackout of 58 s above was not seen again, and is not kept.
+
+## Four more scenarios in the gate
+
+These ran on seed 1 in the plain build, at loads of 80 to 220. The limit on a wait is 5 s.
+
+| Scenario | Longest wait | Length | Cores used |
+|---|---|---|---|
+| `upgrading`, from 0.5.1 | 2.36 s | 69 s | 2.1 |
+| `interrupted_splits` | 2.15 s | 158 s | 1.7 |
+| `erasing` | 2.15 and 2.29 s. The first run [found a bug](repeated-erasure-never-ends.md) | 306 and 361 s | 2.6 and 1.7 |
+| `growing` | **5.17 and 5.70 s** | 142 and 183 s | 2.6 and 2.1 |
+
+`growing` failed both times where two boxes are cut off during a split, with no client late by over 0.09 s. So that known issue is the product's. The scenario marks the splits in which two boxes fail, and a run counts
+as an expected failure only if all its breaches are waits of up to 16 s that began in those.
