@@ -22,6 +22,23 @@ TEST(Arguments, AKeyOrProducerThatWouldNotIdentifyTheInputIsAMistake) {
     }
 }
 
+TEST(Arguments, AnAddressIsNotTakenForALocalPath) {
+    const std::vector<std::vector<std::string>> commands{
+        {"backup", "--to"}, {"restore", "--from"}, {"new"}, {"deploy"}, {"table", "set", "tariffs"}, {"down", "--dir"},
+        {"status", "--cluster"}, {"host", "--config", "b0.toml", "--data"}, {"init", "--box", "b0=127.0.0.1:7400", "--dir"}};
+    for (std::vector<std::string> words : commands) {
+        words.emplace_back("s3://plant/grid");
+        EXPECT_THAT(run_tandem(words), fails_with("looks like an address")) << words.front();
+    }
+    const auto restore_from = [](const char* path) {
+        return run_tandem({"restore", "--cluster", "missing.json", "--from", path});
+    };
+    for (const char* address : {"file:///backups", "vault:/backups", "me@vault:grid"})
+        EXPECT_THAT(restore_from(address), fails_with("looks like an address"));
+    for (const char* path : {"grid-08:00", "./vault:/backups", "/backups/me@08:00"})
+        EXPECT_THAT(restore_from(path), fails_with("missing.json"));
+}
+
 TEST(Arguments, ANumberWithLeadingZerosIsDecimal) {
     EXPECT_THAT(run_tandem({"ps", "--limit", "0020000"}), fails_with("20000 not in range"));
 }

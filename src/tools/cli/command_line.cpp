@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "base/os/local_path.hpp"
 #include "host/host.hpp"
 #include "io/config/text_file.hpp"
 #include "io/storage/file_system.hpp"
@@ -36,6 +37,16 @@ void read_numbers_as_decimal(CLI::App& command) {
         });
     }
     for (CLI::App* const part : command.get_subcommands({})) read_numbers_as_decimal(*part);
+}
+
+// An option takes a path if the help calls it, or its value, FILE, DIR or PATH.
+void refuse_addresses_as_paths(CLI::App& command) {
+    const auto means_path = [](std::string_view word) { return word == "FILE" || word == "DIR" || word == "PATH"; };
+    for (CLI::Option* const option : command.get_options()) {
+        if (means_path(option->get_type_name()) || means_path(option->get_name(true)))
+            option->check(os::check_is_local_path);
+    }
+    for (CLI::App* const part : command.get_subcommands({})) refuse_addresses_as_paths(*part);
 }
 
 // A header loses the spaces around it and ends with its line, so two such names could pass for one.
@@ -71,6 +82,7 @@ public:
         add_backup_commands();
         add_tools();
         read_numbers_as_decimal(app_);
+        refuse_addresses_as_paths(app_);
     }
 
     int run(int argc, char** argv) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <map>
@@ -9,6 +10,7 @@
 #include <random>
 #include <set>
 
+#include "base/os/error.hpp"
 #include "module/stored_file.hpp"
 #include "protocol/cut_items.hpp"
 
@@ -114,9 +116,25 @@ void Archive::add_module(const std::string& name, ByteView file) const {
     if (!has_module(name)) fail(stored_module_file(folder_ / modules_name, name));
 }
 
+os::File Archive::lock(int operation, std::string_view rival) const {
+    os::File folder(folder_, O_RDONLY | O_DIRECTORY);
+    const int result = ::flock(folder.fd(), operation | LOCK_NB);
+    if (result != 0 && errno == EWOULDBLOCK) {
+        throw std::runtime_error(fmt::format("{} is in use by {}, so nothing was done. Try again when that has ended",
+                                             folder_.string(), rival));
+    }
+    os::checked(result, "cannot lock {}", folder_.native());
+    return folder;
+}
+
+os::File Archive::open_for_reading() const {
+    if (!fs::is_directory(folder_)) throw std::runtime_error(fmt::format("{} holds no backup", folder_.string()));
+    return lock(LOCK_SH, "a backup");
+}
+
 os::File Archive::open_for_writing() const {
     os::create_folder(folder_);
-    os::File lock = os::lock_folder(folder_);
+    os::File locked = lock(LOCK_EX, "a restore or another backup");
     if (!fs::exists(folder_ / marker_name)) {
         // A backup deletes files, so the folder must be Tandem's own. A disk's root has lost+found.
         const auto is_foreign = [](const fs::directory_entry& entry) {
@@ -133,10 +151,16 @@ os::File Archive::open_for_writing() const {
     if (const auto earlier = earlier_manifest(); earlier || !fs::exists(folder_ / manifest_name)) {
         keep_only(earlier.value_or(Manifest{}));
     }
-    return lock;
+    return locked;
 }
 
 void Archive::commit(const Manifest& manifest) const {
+    // On a network's file system the lock may not reach other machines, and a backup there deletes unfinished packs.
+    for (const fs::path& file : files_of(manifest)) {
+        if (fs::exists(file)) continue;
+        throw std::runtime_error(fmt::format(
+            "another program has deleted {}, so this backup was not finished and replaces nothing", file.string()));
+    }
     os::sync_folder(folder_ / packs_name);
     const std::string encoded = wire::encode(manifest);
     os::replace_file(folder_ / manifest_name,
@@ -144,7 +168,7 @@ void Archive::commit(const Manifest& manifest) const {
     keep_only(manifest);
 }
 
-void Archive::keep_only(const Manifest& manifest) const {
+std::set<fs::path> Archive::files_of(const Manifest& manifest) const {
     std::set<wire::Fixed64> packs;
     for (const Extents& extents : manifest.shards) {
         for (const Extent& extent : extents) packs.insert(extent.pack);
@@ -152,6 +176,11 @@ void Archive::keep_only(const Manifest& manifest) const {
     std::set<fs::path> needed;
     for (const wire::Fixed64 pack : packs) needed.insert(pack_file(pack));
     for (const std::string& name : manifest.modules) needed.insert(stored_module_file(folder_ / modules_name, name));
+    return needed;
+}
+
+void Archive::keep_only(const Manifest& manifest) const {
+    const std::set<fs::path> needed = files_of(manifest);
     for (const std::string_view subfolder : {packs_name, modules_name}) {
         for (const fs::directory_entry& entry : fs::directory_iterator(folder_ / subfolder)) {
             if (entry.is_regular_file() && !needed.contains(entry.path())) fs::remove(entry.path());

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/layout.hpp"
@@ -42,12 +43,15 @@ class Archive {
 public:
     explicit Archive(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
+    // Keeps backups out for as long as the result lasts, since they delete files. It writes nothing, and other readers
+    // may share the folder.
+    [[nodiscard]] os::File open_for_reading() const;
     [[nodiscard]] Manifest manifest() const;
     // Calls `use` with each of the items, which it has checked.
     void read(const Extents& extents, const std::function<void(ByteView item)>& use) const;
     [[nodiscard]] std::string module(const std::string& name) const;
 
-    // Makes the folder if need be, and keeps other backups out for as long as the result lasts.
+    // Makes the folder if need be, and keeps other commands out for as long as the result lasts.
     [[nodiscard]] os::File open_for_writing() const;
     // Empty if there is none, or it is damaged.
     [[nodiscard]] std::optional<Manifest> earlier_manifest() const;
@@ -60,6 +64,9 @@ private:
     friend class ShardWriter;
 
     [[nodiscard]] std::filesystem::path pack_file(wire::Fixed64 pack) const;
+    // `operation` is LOCK_SH or LOCK_EX, and `rival` says who can be in its way.
+    [[nodiscard]] os::File lock(int operation, std::string_view rival) const;
+    [[nodiscard]] std::set<std::filesystem::path> files_of(const Manifest& manifest) const;
     void keep_only(const Manifest& manifest) const;
     // False if it is missing or damaged. `pack` is kept open from one call to the next.
     bool read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const;

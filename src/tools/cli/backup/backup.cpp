@@ -208,6 +208,7 @@ void backup(Session& session, const std::filesystem::path& folder) {
 
 void restore(Session& session, const std::filesystem::path& folder) {
     const Archive archive(folder);
+    const os::File lock = archive.open_for_reading();
     const Manifest manifest = archive.manifest();
     check_whole(session, archive, manifest);
 
