@@ -43,6 +43,21 @@ TEST_F(Http, HeadIsGetWithoutTheBody) {
     EXPECT_THAT(answer_to("PUT /v1/schema" + rest), HasSubstr("Allow: GET, HEAD\r\n"));
 }
 
+TEST_F(Http, ARequestWithNoTokenMayFrameItsEmptyBodyInChunks) {
+    const std::string rest = " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n";
+    EXPECT_THAT(answer_to("GET /v1/ping" + rest + "0\r\n\r\n"), StartsWith("HTTP/1.1 204"));
+    EXPECT_THAT(answer_to("GET /" + rest + "0\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+    EXPECT_THAT(answer_to("GET /v1/ping" + rest + "1\r\n"), StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(Http, APageOfAnotherOriginMayUseEveryMethodAndHeader) {
+    const Headers allowed = call("OPTIONS", "/v1/consumers/a", "", {{"Origin", "http://elsewhere.example"}}).headers;
+    for (const char* method : {"GET", "POST", "PUT", "DELETE"})
+        EXPECT_THAT(allowed.at("access-control-allow-methods"), HasSubstr(method));
+    EXPECT_THAT(allowed.at("access-control-allow-headers"), AllOf(HasSubstr("Authorization"), EndsWith("*")));
+    EXPECT_THAT(allowed.at("access-control-expose-headers"), AllOf(HasSubstr("Tandem-History"), EndsWith("*")));
+}
+
 TEST_F(Http, ATargetMayBeAWholeUrl) {
     EXPECT_THAT(answer_to("GET http://x:1/v1/ping HTTP/1.1\r\nHost: x:1\r\n\r\n"), StartsWith("HTTP/1.1 204"));
     EXPECT_THAT(answer_to("GET HTTP://x?_=/v1/ping HTTP/1.1\r\nHost: x\r\n\r\n"), HasSubstr("text/html"));

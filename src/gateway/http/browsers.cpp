@@ -23,8 +23,10 @@ std::string cross_origin_headers(std::string_view origin, const Map* map) {
     const auto serves_origin = [&](const Box& box) {
         return box.state != BoxState::removed && endpoint_of({box.name, box.address, box.port}) == origin;
     };
-    if (map == nullptr || std::ranges::none_of(map->boxes, serves_origin)) return "Access-Control-Allow-Origin: *\r\n";
-    return fmt::format("Access-Control-Allow-Origin: {}\r\nAccess-Control-Allow-Credentials: true\r\n", origin);
+    const bool is_own = map != nullptr && std::ranges::any_of(map->boxes, serves_origin);
+    return fmt::format(
+        "Access-Control-Allow-Origin: {}\r\n{}Access-Control-Expose-Headers: Tandem-History, ETag, Retry-After, *\r\n",
+        is_own ? origin : "*", is_own ? "Access-Control-Allow-Credentials: true\r\n" : "");
 }
 
 std::string token_cookie_header(std::string_view value, bool over_tls) {

@@ -17,10 +17,11 @@ constexpr std::string_view session_parameter = "session";
 std::string cross_origin_headers(std::string_view origin, const Map* map);
 std::string token_cookie_header(std::string_view value, bool over_tls);
 
+// The star covers any other header, but only for a request without the cookie, and never Authorization.
 constexpr std::string_view preflight_headers =
-    "Access-Control-Allow-Methods: GET, POST, DELETE\r\n"
-    "Access-Control-Allow-Headers: Authorization, Content-Type, Cache-Control, Last-Event-ID, Idempotency-Key, "
-    "Tandem-Producer, Tandem-Seq, Tandem-History\r\n"
+    "Access-Control-Allow-Methods: GET, HEAD, POST, PUT, DELETE\r\n"
+    "Access-Control-Allow-Headers: Authorization, Accept, Content-Type, Cache-Control, Last-Event-ID, If-Match, "
+    "Idempotency-Key, Tandem-Producer, Tandem-Seq, Tandem-History, *\r\n"
     "Access-Control-Max-Age: 7200\r\n";
 
 // Each is empty if the header holds no token.

@@ -147,20 +147,21 @@ private:
         if (route_ == nullptr) return refuse_unrouted();
         if (route_->role) authorize();
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
-        if (parser_->content_length().value_or(0) > route_->body_bytes) refuse_as_too_large();
-        if (!route_->role && !parser_->is_done())
-            throw Refusal("this request takes no body", Status::payload_too_large);
+        const bool announces_body = !parser_->is_done() && !is_http_1_0() &&
+                                    boost::beast::iequals(request[http::field::expect], "100-continue");
+        if (parser_->content_length().value_or(announces_body ? 1 : 0) > most_body_bytes()) refuse_as_too_large();
 
         check_coding();
-        parser_->body_limit(route_->body_bytes);
+        parser_->body_limit(most_body_bytes());
         stage_ = Stage::body;
         if (parser_->is_done()) return;
         if (parser_->chunked()) head_of_chunks_ = std::make_unique<http::request_header<>>(request);
-        connection().set_alarm(services_.now() + limits::transfer_time);
-        if (boost::beast::iequals(request[http::field::expect], "100-continue") && !is_http_1_0()) {
-            connection().output().append("HTTP/1.1 100 Continue\r\n\r\n");
-        }
+        if (route_->role) connection().set_alarm(services_.now() + limits::transfer_time);
+        if (announces_body) connection().output().append("HTTP/1.1 100 Continue\r\n\r\n");
     }
+
+    // A client with no token may make the gateway hold nothing. It may still frame its empty body in chunks.
+    [[nodiscard]] std::size_t most_body_bytes() const { return route_->role ? route_->body_bytes : 0; }
 
     // Beast takes any other coding for "no body", and would then read the body as the next request.
     void check_framing() {
@@ -252,7 +253,7 @@ private:
         const ClientHistory& history = services_.history();
         if (history.mark() == 0 || history.judge(history_seen().value_or(0)) != ClientHistory::Verdict::stands)
             return {};
-        return fmt::format("Tandem-History: {}\r\nAccess-Control-Expose-Headers: Tandem-History\r\n", history.mark());
+        return fmt::format("Tandem-History: {}\r\n", history.mark());
     }
 
     void count_body(std::size_t bytes) {
@@ -267,6 +268,7 @@ private:
     void release_body() { services_.arriving_body_bytes -= std::exchange(body_bytes_, 0); }
 
     [[noreturn]] void refuse_as_too_large() const {
+        if (!route_->role) throw Refusal("this request takes no body", Status::payload_too_large);
         throw Refusal(fmt::format("the body is too large: the limit for this request is {} bytes", route_->body_bytes),
                       Status::payload_too_large);
     }
