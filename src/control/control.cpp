@@ -29,6 +29,10 @@ bool Control::in_touch() const {
     return plane_->in_touch();
 }
 
+MapPtr Control::last_known_map() const {
+    return plane_->last_known_map();
+}
+
 void Control::ping(BoxId box, Instant stamp) {
     plane_->ping(box, stamp);
 }

@@ -59,6 +59,8 @@ public:
     // These two cost a clock read and an atomic load. The cluster's time can step back a little.
     [[nodiscard]] WallTime now() const;
     [[nodiscard]] bool in_touch() const;
+    // The newest that this box has seen, or found on its disk, even if it may not act on it. Null if there is none.
+    [[nodiscard]] MapPtr last_known_map() const;
 
     // As in Ports.
     void ping(BoxId box, Instant stamp);

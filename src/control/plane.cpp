@@ -97,6 +97,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       departure_(config.self),
       errands_(
           config, data, [this] { return now(); }, incarnation_, listener, modules_, [this] { post([] {}); }),
+      last_known_map_(decode_map(journal_.found())),
       reports_(config.lanes),
       clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {}
 
@@ -329,6 +330,13 @@ void Control::Plane::notice_newest_map() {
     }
     noticed_ = map;
     errands_.on_newest_map(map, now());
+    const std::lock_guard lock(last_known_mutex_);
+    last_known_map_ = map;
+}
+
+MapPtr Control::Plane::last_known_map() const {
+    const std::lock_guard lock(last_known_mutex_);
+    return last_known_map_;
 }
 
 void Control::Plane::hand_over_map() {

@@ -38,6 +38,7 @@ public:
     void note_shards_time(WallTime time);
     [[nodiscard]] WallTime now() const { return WallTime(steady_now().time_since_epoch() + clock_offset_.load()); }
     [[nodiscard]] bool in_touch() const { return steady_now() < in_touch_until_.load(); }
+    [[nodiscard]] MapPtr last_known_map() const;
     [[nodiscard]] const ModuleStore& modules() const { return modules_; }
     Errands& errands() { return errands_; }
 
@@ -99,6 +100,8 @@ private:
     std::uint64_t adopted_version_ = 0;
     std::vector<std::function<void()>> on_drained_;
 
+    mutable std::mutex last_known_mutex_;
+    MapPtr last_known_map_;
     std::mutex reports_mutex_;
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;

@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
+#include <random>
 
 namespace tandem::gateway {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 constexpr std::array<std::string_view, 3> role_names{"read", "send", "admin"};
 
 constexpr char version_mark = '.';
+constexpr char serial_mark = '-';
+constexpr std::string_view bearer_prefix = "session-";
 constexpr const char* unknown_token = "the token is unknown or has been revoked";
 
 using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
@@ -47,6 +50,22 @@ std::pair<std::string_view, std::uint64_t> split_secret(std::string_view issued)
     const auto [end, error] = std::from_chars(issued.begin() + mark + 1, issued.end(), version);
     if (error != std::errc() || end != issued.end()) return {issued, 0};
     return {issued.substr(0, mark), version};
+}
+
+// A key is a signature, and then its session's serial and version. Before protocol 9 it had no serial, and its version
+// was not signed.
+SessionId session_named_by(std::string_view key) {
+    const auto [rest, version] = split_secret(key);
+    const std::size_t mark = rest.find(serial_mark);
+    if (mark == std::string_view::npos) return {};
+    std::uint64_t serial = 0;
+    std::from_chars(rest.begin() + mark + 1, rest.end(), serial, 16);
+    return {version, wire::Fixed64{serial}};
+}
+
+// Only hashes are compared, so the time that a comparison takes says nothing about a secret.
+bool is_same_secret(std::string_view one, std::string_view other) {
+    return hash_of_token(one) == hash_of_token(other);
 }
 
 }  // namespace
@@ -83,67 +102,125 @@ void require_reach(const Token& token, std::string_view process) {
                   Status::forbidden);
 }
 
-Access::Access(std::string_view admin_secret, std::function<bool()> is_current)
+Access::Access(std::string_view admin_secret, std::function<bool()> is_current, std::function<MapPtr()> last_known_map)
     : admin_secret_(admin_secret),
       admin_{"admin", hash_of_token(admin_secret), TokenRole::admin, {}},
-      is_current_(std::move(is_current)) {}
+      is_current_(std::move(is_current)),
+      last_known_map_(std::move(last_known_map)) {}
 
-// Only hashes are compared, so the time that a comparison takes says nothing about a secret.
-Token Access::authenticate(std::string_view secret) const {
+Grant Access::authenticate(std::string_view secret, Judging judging) const {
     if (secret.empty()) throw Refusal("send the header \"Authorization: Bearer TOKEN\"", Status::unauthorized);
-    if (hash_of_token(secret) == admin_.hash) return admin_;
-    require_current_map();
+    if (hash_of_token(secret) == admin_.hash) return admit(Grant{admin_}, 0, judging);
+    const MapPtr map = map_for(judging);
     const auto [random_part, version] = split_secret(secret);
-    if (const Token* token = find(hash_of_token(random_part))) return *token;
-    if (version > map_->version) throw CannotJudge("that token is newer than this box's map: try again");
-    throw Refusal(unknown_token, Status::unauthorized);
+    if (secret.starts_with(bearer_prefix)) {
+        const std::string_view key = secret.substr(std::min(secret.size(), bearer_prefix.size() + 2 * sizeof(Digest)));
+        const bool is_signed = is_same_secret(secret, signed_bearer(key));
+        return admit(is_signed ? session_in(map.get(), key) : std::nullopt, version, judging);
+    }
+    const std::string hash = hash_of_token(random_part);
+    const Token* const token = find(map.get(), [&](const Token& each) { return each.hash == hash; });
+    return admit(token != nullptr ? std::optional(Grant{*token}) : std::nullopt, version, judging);
 }
 
-Token Access::authenticate(const SessionPass& pass) const {
-    const auto hash_of_pass = [](const SessionPass& whole) { return hash_of_token(whole.cookie + ' ' + whole.key); };
-    const auto [signed_part, version] = split_secret(pass.key);
-    const std::string offered = hash_of_pass({pass.cookie, std::string(signed_part)});
-    const auto matches = [&](const Token& token) {
-        return pass.key.starts_with(hint_of(token)) && hash_of_pass(signed_pass(token)) == offered;
-    };
-    const auto reader = [](const Token& token) { return Token{token.name, token.hash, TokenRole::read, token.prefix}; };
-    if (matches(admin_)) return reader(admin_);
-    require_current_map();
-    const auto found = std::ranges::find_if(map_->tokens, matches);
-    if (found != map_->tokens.end()) return reader(*found);
-    if (version > map_->version) throw CannotJudge("that session is newer than this box's map: try again");
-    throw Refusal(unknown_token, Status::unauthorized);
+Grant Access::authenticate(const SessionPass& pass, Judging judging) const {
+    std::optional<Grant> found = session_in(map_for(judging).get(), pass.key);
+    if (found && !is_same_secret(pass.cookie, signed_pass(*found, {}).cookie)) found.reset();
+    return admit(found, split_secret(pass.key).second, judging);
 }
 
-void Access::require_still_valid(const Token& token) const {
-    if (token.hash == admin_.hash) return;
-    require_current_map();
-    if (is_revoked(token)) throw Refusal(unknown_token, Status::unauthorized);
+Grant Access::admit(const std::optional<Grant>& found, std::uint64_t version, Judging judging) const {
+    if (!found) {
+        require_current_map(version);
+        throw Refusal(unknown_token, Status::unauthorized);
+    }
+    require_still_valid(*found, judging);
+    return *found;
+}
+
+void Access::require_still_valid(const Grant& grant, Judging judging) const {
+    // It is the only token that a box with an empty disk can know.
+    if (grant.hash == admin_.hash) judging = Judging::by_last_known_map;
+    if (judging == Judging::by_current_map) require_current_map();
+    if (is_valid_in(map_for(judging).get(), grant)) return;
+    throw Refusal(grant.session ? "the session has ended, or its token has been revoked" : unknown_token,
+                  Status::unauthorized);
 }
 
 // Like a secret, the key names a map that lists its token.
 SessionPass Access::pass_for(const Token& token) const {
-    SessionPass pass = signed_pass(token);
-    if (map_) pass.key = issued_secret(pass.key, map_->version);
+    const MapPtr map = map_for(Judging::by_last_known_map);
+    SessionId session;
+    if (map && map->protocol >= protocol_of_0_6) {
+        std::random_device random;
+        session = {map->version, wire::Fixed64{std::uniform_int_distribution<std::uint64_t>(1)(random)}};
+    }
+    SessionPass pass = signed_pass(token, session);
+    if (map) pass.key = issued_secret(pass.key, map->version);
     return pass;
 }
 
-// Every box has the admin token, so each accepts the passes of the others. The data folder, with the hashes, lacks it.
-SessionPass Access::signed_pass(const Token& token) const {
-    const std::string whole = signature(admin_secret_, "session " + token.hash);
-    return {whole.substr(0, whole.size() / 2), hint_of(token) + whole.substr(whole.size() / 2)};
+std::optional<std::string> Access::bearer_for(const SessionPass& pass) const {
+    if (session_named_by(pass.key) == SessionId{}) return std::nullopt;
+    return signed_bearer(pass.key);
 }
 
-void Access::require_current_map() const {
+std::optional<Grant> Access::find_session(std::string_view key) const {
+    std::optional<Grant> found = session_in(map_.get(), key);
+    if (!found) require_current_map(split_secret(key).second);
+    return found;
+}
+
+MapPtr Access::map_for(Judging judging) const {
+    return judging == Judging::by_current_map || (map_ && is_current_()) ? map_ : last_known_map_();
+}
+
+bool Access::is_valid_in(const Map* map, const Grant& grant) const {
+    if (find(map, [&](const Token& token) { return token.hash == grant.hash; }) == nullptr) return false;
+    if (map == nullptr) return true;
+    const Revocations& revocations = map->later.since_9.revocations;
+    return std::ranges::count(revocations.first_tokens, grant.hash) == 0 &&
+           !(grant.session && revocations.has_ended(grant.hash, *grant.session));
+}
+
+const Token* Access::find(const Map* map, const std::function<bool(const Token&)>& matches) const {
+    if (matches(admin_)) return &admin_;
+    if (map == nullptr) return nullptr;
+    const auto found = std::ranges::find_if(map->tokens, matches);
+    return found == map->tokens.end() ? nullptr : &*found;
+}
+
+std::optional<Grant> Access::session_in(const Map* map, std::string_view key) const {
+    const SessionId session = session_named_by(key);
+    const Token* const token = find(map, [&](const Token& each) {
+        return key.starts_with(hint_of(each)) && is_same_secret(signed_pass(each, session).key, split_secret(key).first);
+    });
+    if (token == nullptr) return std::nullopt;
+    return Grant{{token->name, token->hash, TokenRole::read, token->prefix}, session};
+}
+
+// Every box has the admin token, so each accepts the passes of the others. The data folder, with the hashes, lacks it.
+// All of a token's sessions have the same cookie, because a browser's tabs share one.
+SessionPass Access::signed_pass(const Token& token, const SessionId& session) const {
+    const std::string whole = signature(admin_secret_, "session " + token.hash);
+    const std::size_t half = whole.size() / 2;
+    std::string key = whole.substr(half);
+    if (session != SessionId{}) {
+        const std::string serial = fmt::format("{}{:x}", serial_mark, static_cast<std::uint64_t>(session.serial));
+        key = signature(admin_secret_, fmt::format("key {} {} {}", token.hash, session.map_version, serial));
+        key = key.substr(half) + serial;
+    }
+    return {whole.substr(0, half), hint_of(token) + key};
+}
+
+std::string Access::signed_bearer(std::string_view key) const {
+    return fmt::format("{}{}{}", bearer_prefix, signature(admin_secret_, fmt::format("bearer {}", key)), key);
+}
+
+void Access::require_current_map(std::uint64_t version) const {
     if (!map_) throw CannotJudge("this box is starting and cannot check that token yet");
     if (!is_current_()) throw CannotJudge("this box is out of touch with the cluster, so it cannot check that token");
-}
-
-const Token* Access::find(std::string_view hash) const {
-    if (hash == admin_.hash) return &admin_;
-    if (!map_) return nullptr;
-    const auto found = std::ranges::find(map_->tokens, hash, &Token::hash);
-    return found == map_->tokens.end() ? nullptr : &*found;
+    if (version > map_->version) throw CannotJudge("that token is newer than this box's map: try again");
 }
 
 }  // namespace tandem::gateway

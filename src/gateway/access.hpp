@@ -1,4 +1,4 @@
-// Who may do what. The admin token is in the box's configuration; the others are in the map, as hashes.
+// Who may do what. The first admin token is in the box's configuration; the others are in the map, as hashes.
 #pragma once
 
 #include <functional>
@@ -33,27 +33,54 @@ struct SessionPass {
     std::string key;
 };
 
+// What a request has shown: a token, or one of its sessions, which can only read.
+struct Grant : Token {
+    std::optional<SessionId> session;
+};
+
+// Which map may vouch for a token.
+enum class Judging : std::uint8_t {
+    by_current_map,
+    // For watching and recovering a cluster that has stopped. A box that is cut off may have missed a revocation.
+    by_last_known_map,
+};
+
 class Access {
 public:
-    // `is_current` says whether this box would have heard of a revocation.
-    Access(std::string_view admin_secret, std::function<bool()> is_current);
+    // `is_current` says whether this box would have heard of a revocation. `last_known_map` may give null.
+    Access(std::string_view admin_secret, std::function<bool()> is_current,
+           std::function<MapPtr()> last_known_map = [] { return MapPtr(); });
 
     void set_map(MapPtr map) { map_ = std::move(map); }
     // These throw a Refusal unless the token is known to be valid.
-    [[nodiscard]] Token authenticate(std::string_view secret) const;
-    [[nodiscard]] Token authenticate(const SessionPass& pass) const;
-    void require_still_valid(const Token& token) const;
+    [[nodiscard]] Grant authenticate(std::string_view secret, Judging judging = Judging::by_current_map) const;
+    [[nodiscard]] Grant authenticate(const SessionPass& pass, Judging judging = Judging::by_current_map) const;
+    void require_still_valid(const Grant& grant, Judging judging = Judging::by_current_map) const;
+    [[nodiscard]] bool is_revoked(const Grant& grant) const { return !is_valid_in(map_.get(), grant); }
+    [[nodiscard]] const Token& first_token() const { return admin_; }
+
+    // Begins a session.
     [[nodiscard]] SessionPass pass_for(const Token& token) const;
-    [[nodiscard]] bool is_revoked(const Token& token) const { return find(token.hash) == nullptr; }
+    // Stands for the session in place of a token, at any box. Empty until the cluster has been upgraded.
+    [[nodiscard]] std::optional<std::string> bearer_for(const SessionPass& pass) const;
+    // The session with that key, ended or not. Empty if the key is false or its token is gone. Throws CannotJudge.
+    [[nodiscard]] std::optional<Grant> find_session(std::string_view key) const;
 
 private:
-    [[nodiscard]] const Token* find(std::string_view hash) const;
-    [[nodiscard]] SessionPass signed_pass(const Token& token) const;
-    void require_current_map() const;
+    [[nodiscard]] MapPtr map_for(Judging judging) const;
+    [[nodiscard]] bool is_valid_in(const Map* map, const Grant& grant) const;
+    [[nodiscard]] const Token* find(const Map* map, const std::function<bool(const Token&)>& matches) const;
+    [[nodiscard]] std::optional<Grant> session_in(const Map* map, std::string_view key) const;
+    // `version` is that of a map which lists the token, by its holder's word.
+    [[nodiscard]] Grant admit(const std::optional<Grant>& found, std::uint64_t version, Judging judging) const;
+    [[nodiscard]] SessionPass signed_pass(const Token& token, const SessionId& session) const;
+    [[nodiscard]] std::string signed_bearer(std::string_view key) const;
+    void require_current_map(std::uint64_t version = 0) const;
 
     std::string admin_secret_;
     Token admin_;
     std::function<bool()> is_current_;
+    std::function<MapPtr()> last_known_map_;
     MapPtr map_;
 };
 

@@ -25,6 +25,10 @@ RequestId random_first_id() {
     return std::uniform_int_distribution<RequestId>(0, RequestId{1} << 34U)(random);
 }
 
+bool grant_the_same(const Map& one, const Map& other) {
+    return one.tokens == other.tokens && one.later.since_9.revocations == other.later.since_9.revocations;
+}
+
 }  // namespace
 
 // A turn is one handler: a read from one client, all that the lane has delivered, or a timer. It ends by passing on
@@ -37,7 +41,7 @@ public:
           services_{config,
                     control,
                     Dispatcher(config.shards, random_first_id()),
-                    gateway::Access(config.admin_token, [this] { return services_.is_serving(); }),
+                    gateway::Access(config.admin_token, [this] { return services_.is_serving(); }, [&control] { return control.last_known_map(); }),
                     [this](std::function<void()> work) { post(std::move(work)); },
                     [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
                     gateway::register_figures()},
@@ -135,7 +139,7 @@ private:
         }
         services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));
-        if (before && before->tokens != services_.map().tokens) port_.on_cluster_change();
+        if (before && !grant_the_same(*before, services_.map())) port_.on_cluster_change();
         if (tends_deploys_) services_.deployer.tend(services_.config.self);
     }
 

@@ -155,7 +155,7 @@ TEST_F(Access, ASessionsCookieAndItsKeyAreEachUselessAlone) {
     EXPECT_TRUE(support::eventually([&] { return status_of("/v1/status" + query, cookie) == "401"; }));
 }
 
-TEST_F(Access, ABoxThatIsCutOffJudgesNoTokenButTheAdmins) {
+TEST_F(Access, ABoxThatIsCutOffShowsOnlyItsStatusAndOnlyToTokensThatItKnows) {
     const std::string known = make_token("known", "read", "");
     ASSERT_TRUE(support::eventually([&] { return get("/v1/status", bearer(known)).ok(); }));
     cluster.freeze(1);
@@ -164,10 +164,14 @@ TEST_F(Access, ABoxThatIsCutOffJudgesNoTokenButTheAdmins) {
 
     // For all that this box knows, the first has been revoked since, and the second has been made.
     for (const std::string& token : {known, std::string("unknown")}) {
-        EXPECT_THAT(get("/v1/status", bearer(token)), IsProblem(503, "cannot check"));
-        EXPECT_THAT(get("/metrics", bearer(token)), IsProblem(503, "cannot check"));
+        EXPECT_THAT(get("/v1/processes/tally/a", bearer(token)), IsProblem(503, "cannot check"));
         EXPECT_THAT(stream("a/output", "Authorization: Bearer " + token + "\r\n").to_the_end(), HasSubstr("retry:"));
     }
+    for (const char* path : {"/v1/status", "/v1/history", "/metrics"}) {
+        EXPECT_EQ(get(path, bearer(known)).status, 200) << path;
+        EXPECT_THAT(get(path, bearer("unknown")), IsProblem(503, "cannot check"));
+    }
+    EXPECT_THAT(call("POST", "/v1/recover", "{}", bearer(known)), IsProblem(403, "role admin"));
     EXPECT_EQ(get("/v1/status").status, 200);
 
     cluster.restart(0);
@@ -179,6 +183,7 @@ TEST_F(Access, ABoxThatIsCutOffJudgesNoTokenButTheAdmins) {
         }
     }));
     EXPECT_THAT(stream("a/output", "Authorization: Bearer " + known + "\r\n").to_the_end(), HasSubstr("starting"));
+    EXPECT_EQ(get("/v1/status", bearer(known)).status, 200);
 }
 
 TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknown) {

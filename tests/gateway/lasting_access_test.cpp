@@ -1,19 +1,112 @@
-// Access that cannot be ended yet. Both tests are expected to fail.
+// The end of access that the map does not grant: the first admin token, and sessions.
+#include "cluster/coordinator/changes.hpp"
 #include "fixture.hpp"
+#include "gateway/access.hpp"
 
 namespace tandem {
 namespace {
 
-using KnownBugAccess = GatewayTest;
+struct EndingAccess : GatewayTest {
+    static Headers showing(std::string_view token) { return {{"Authorization", fmt::format("Bearer {}", token)}}; }
+};
 
-TEST_F(KnownBugAccess, TheFirstAdminTokenCanBeRevoked) {
+TEST_F(EndingAccess, TheFirstAdminTokenCanBeRevoked) {
+    const Headers successor = showing(make_token("successor", "admin", ""));
     ASSERT_EQ(insist({"DELETE", "/v1/tokens/admin"}).status, 200);
     EXPECT_TRUE(support::eventually([&] { return get("/v1/tokens").status == 401; }));
+    EXPECT_EQ(insist({"GET", "/v1/tokens", "", successor}).json().at("first_token_revoked"), true);
+
+    // A box that starts alone has only the map on its disk.
+    cluster.freeze(1);
+    cluster.freeze(2);
+    cluster.restart(0);
+    rest::Response first;
+    ASSERT_TRUE(support::eventually([&] {
+        try {
+            first = get("/v1/status");
+            return true;
+        } catch (const rest::Unreachable&) {
+            return false;
+        }
+    }));
+    EXPECT_EQ(first.status, 401);
+    EXPECT_THAT(call("POST", "/v1/recover", R"({"gone":["b9"]})", successor), IsProblem(409, "no box named b9"));
 }
 
-TEST_F(KnownBugAccess, ASessionCanBeEndedWithoutRevokingItsToken) {
-    const std::string key(insist({"POST", "/v1/session"}).json().at("session").as_string());
+TEST_F(EndingAccess, ASessionCanBeEndedWithoutRevokingItsToken) {
+    const rest::Response begun = insist({"POST", "/v1/session"});
+    const std::string key(begun.json().at("session").as_string());
+    const std::string other_key(insist({"POST", "/v1/session"}).json().at("session").as_string());
+    const std::string& set = begun.headers.at("set-cookie");
+    const std::string cookie = "Cookie: " + set.substr(0, set.find(';')) + "\r\n";
+    const auto status_of = [&](const char* request, const std::string& session) {
+        Socket socket = connect();
+        socket.send(fmt::format("{}?session={} HTTP/1.0\r\n{}\r\n", request, session, cookie));
+        return socket.through("\r\n").substr(9, 3);
+    };
+    Socket reader = stream("a/output?keepalive=3600000&session=" + key, cookie);
+
     EXPECT_TRUE(insist({"DELETE", "/v1/session?session=" + key}).ok());
+    EXPECT_THAT(reader.to_the_end(), testing::HasSubstr("revoked"));
+    EXPECT_EQ(status_of("GET /v1/status", key), "401");
+    EXPECT_EQ(status_of("GET /v1/status", other_key), "200");
+    EXPECT_EQ(status_of("DELETE /v1/session", other_key), "200");
+    gateway = 1;
+    EXPECT_TRUE(support::eventually([&] { return status_of("GET /v1/status", other_key) == "401"; }));
+    EXPECT_EQ(get("/v1/status").status, 200);
+}
+
+TEST_F(EndingAccess, ASessionThatStandsForATokenOnlyReadsAndBeginsNoOther) {
+    const boost::json::value begun = insist({"POST", "/v1/session?bearer=true"}).json();
+    const Headers session = showing(begun.at("token").as_string());
+    EXPECT_EQ(get("/v1/status", session).status, 200);
+    EXPECT_EQ(get("/v1/status", showing(begun.at("session").as_string())).status, 401);
+    EXPECT_EQ(get("/v1/tokens", session).status, 403);
+    EXPECT_EQ(call("POST", "/v1/session", "", session).status, 403);
+    EXPECT_EQ(insist({"DELETE", "/v1/session", "", session}).status, 200);
+    EXPECT_TRUE(support::eventually([&] { return get("/v1/status", session).status == 401; }));
+}
+
+struct Revoking : testing::Test {
+    [[nodiscard]] bool is_revoked(const gateway::Grant& grant) {
+        access.set_map(std::make_shared<Map>(map));
+        return access.is_revoked(grant);
+    }
+
+    Map map{.tokens = {{"one", "1111"}, {"other", "2222"}}};
+    gateway::Access access{"admin's", [] { return true; }};
+};
+
+TEST_F(Revoking, ManySessionsOfOneTokenBoundsTheMapAndEndsNoneOfAnother) {
+    for (std::uint64_t version = 1; version <= 3000; ++version)
+        ASSERT_EQ(apply_change(map, change::EndSession{"1111", {version, wire::Fixed64{7}}}), std::nullopt);
+    EXPECT_LT(wire::encode(map).size(), 12'000);
+    for (const std::uint64_t version : {1, 2000, 2001, 3000})
+        EXPECT_TRUE(is_revoked({map.tokens[0], SessionId{version, wire::Fixed64{7}}})) << version;
+    EXPECT_FALSE(is_revoked({map.tokens[0], SessionId{2001, wire::Fixed64{8}}}));
+    EXPECT_FALSE(is_revoked({map.tokens[1], SessionId{1, wire::Fixed64{7}}}));
+}
+
+TEST_F(Revoking, AnotherTokenNamedAdminTwiceSparesTheFirst) {
+    const Token first = access.first_token();
+    map.tokens.push_back({"admin", "3333"});
+    EXPECT_EQ(apply_change(map, change::RevokeAdmin{"admin", first.hash}), std::nullopt);
+    EXPECT_NE(apply_change(map, change::RevokeAdmin{"admin", first.hash}), std::nullopt);
+    EXPECT_FALSE(is_revoked({first}));
+    EXPECT_EQ(apply_change(map, change::RevokeAdmin{"~first", first.hash}), std::nullopt);
+    EXPECT_TRUE(is_revoked({first}));
+}
+
+TEST_F(Revoking, ASessionFromBeforeTheUpgradeWorksAfterIt) {
+    map.protocol = protocol_of_true_answers;
+    access.set_map(std::make_shared<Map>(map));
+    const gateway::SessionPass pass = access.pass_for(map.tokens[0]);
+    EXPECT_EQ(access.bearer_for(pass), std::nullopt);
+    map.protocol = protocol_of_0_6;
+    access.set_map(std::make_shared<Map>(map));
+    const gateway::Grant grant = access.authenticate(pass);
+    ASSERT_EQ(apply_change(map, change::EndSession{grant.hash, grant.session.value_or(SessionId{1})}), std::nullopt);
+    EXPECT_TRUE(is_revoked(grant));
 }
 
 }  // namespace

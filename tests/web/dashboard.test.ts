@@ -162,14 +162,18 @@ test("with three boxes frozen it says stopped and the wait climbs, and a reload 
     await page.sees("#incidents", "Still going on");
     await page.screenshot("stopped");
 
-    // A box that is cut off cannot check this token, so it shows nothing.
+    // A box that is cut off judges this token by the last map that it knows.
     await page.click("#sign-out");
     await page.enter("#token", reader);
-    await page.sees("#verdict", /^No answer\s+The cluster has stopped/);
+    await page.sees("#verdict", /^Stopped/);
     await page.evaluate("document.querySelector('#verdict').replaceChildren()");
     await page.call("Page.reload");
+    await page.sees("#verdict", /^Stopped/);
+    const survivors = boxes.filter((box) => !frozen.includes(box));
+    survivors.forEach(freeze);
     await page.sees("#verdict", /^No answer/);
     await page.sees("#wait strong", /^no answer for/);
+    survivors.forEach(thaw);
     frozen.forEach(thaw);
     await page.sees("#verdict", /^Safe.*Boxes up\s+5 \/ 5/s);
     await page.click("#sign-out");

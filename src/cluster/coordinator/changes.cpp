@@ -15,6 +15,7 @@ namespace {
 using Refusal = std::optional<std::string>;
 
 constexpr std::size_t most_tokens = 1000;
+constexpr std::size_t most_ended_sessions = 1000;
 constexpr std::size_t longest_text = 256;  // Every box holds the map, and the store keeps thousands of its versions.
 constexpr std::size_t erasures_always_remembered = 256;
 constexpr std::size_t most_erasures_remembered = 4096;
@@ -141,9 +142,47 @@ Refusal make(Map& map, const change::AddToken& add) {
 }
 
 Refusal make(Map& map, const change::RevokeToken& revoke) {
-    if (std::erase_if(map.tokens, [&](const Token& token) { return token.name == revoke.name; }) > 0)
-        return std::nullopt;
-    return fmt::format("there is no token named {}", revoke.name);
+    const auto token = std::ranges::find(map.tokens, revoke.name, &Token::name);
+    if (token == map.tokens.end()) return fmt::format("there is no token named {}", revoke.name);
+    std::erase_if(map.later.since_9.revocations.sessions,
+                  [&](const EndedSessions& ended) { return ended.token_hash == token->hash; });
+    map.tokens.erase(token);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::RevokeAdmin& revoke) {
+    Revocations& revocations = map.later.since_9.revocations;
+    const bool is_named_admin = revoke.name == change::first_token_name;
+    if (!make(map, change::RevokeToken{revoke.name})) {
+        revocations.admin_was_another |= is_named_admin;
+    } else if (is_named_admin && revocations.admin_was_another) {
+        return fmt::format("there is no token named {} any more. The one in the boxes' configurations is named {}",
+                           revoke.name, change::first_token_alias);
+    } else if (std::ranges::count(revocations.first_tokens, revoke.first_token_hash) == 0) {
+        revocations.first_tokens.push_back(revoke.first_token_hash);
+    }
+    return std::nullopt;
+}
+
+// The token that has ended the most pays, so that a holder of one token cannot end the sessions of another.
+void shorten_list(std::vector<EndedSessions>& of_tokens) {
+    std::size_t total = 0;
+    for (const EndedSessions& ended : of_tokens) total += ended.listed.size();
+    if (total <= most_ended_sessions) return;
+    EndedSessions& longest =
+        *std::ranges::max_element(of_tokens, {}, [](const EndedSessions& ended) { return ended.listed.size(); });
+    longest.all_before = std::ranges::min(longest.listed, {}, &SessionId::map_version).map_version + 1;
+    std::erase_if(longest.listed, [&](const SessionId& session) { return session.map_version < longest.all_before; });
+}
+
+Refusal make(Map& map, const change::EndSession& end) {
+    Revocations& revocations = map.later.since_9.revocations;
+    if (revocations.has_ended(end.token_hash, end.session)) return std::nullopt;
+    auto ended = std::ranges::find(revocations.sessions, end.token_hash, &EndedSessions::token_hash);
+    if (ended == revocations.sessions.end()) ended = revocations.sessions.insert(ended, EndedSessions{end.token_hash});
+    ended->listed.push_back(end.session);
+    shorten_list(revocations.sessions);
+    return std::nullopt;
 }
 
 Refusal make(Map& map, const change::BeginDeploy& begin) {

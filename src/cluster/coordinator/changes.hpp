@@ -87,8 +87,24 @@ struct Release {
     std::uint32_t recovery = 0;  // As in Parting, so that a late request cannot release a later cluster.
 };
 
+// The token in the boxes' configurations has both of these names, unless an operator gives one to another token.
+constexpr std::string_view first_token_name = "admin";
+constexpr std::string_view first_token_alias = "~first";
+
+// As RevokeToken, for a name that may mean the first token. From `protocol_of_0_6` on.
+struct RevokeAdmin {
+    std::string name;
+    std::string first_token_hash;
+};
+
+// From `protocol_of_0_6` on.
+struct EndSession {
+    std::string token_hash;
+    SessionId session;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release>;
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession>;
 
 }  // namespace change
 

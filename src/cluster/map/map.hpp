@@ -10,6 +10,7 @@
 
 #include "base/version.hpp"
 #include "base/wire.hpp"
+#include "cluster/map/revocations.hpp"
 #include "cluster/map/shard_plan.hpp"
 #include "protocol/erasure.hpp"
 
@@ -100,6 +101,8 @@ struct MapOfProtocol9 {
     std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
     std::uint32_t recoveries = 0;       // That have named boxes.
     Parting parting;
+    Revocations revocations;
+    std::vector<std::uint64_t> command_versions;  // For `version_for` in coordinator/changes.hpp.
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 

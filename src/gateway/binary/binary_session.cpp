@@ -240,7 +240,7 @@ private:
     }
 
     void on_frame(const from_client::Hello& hello) {
-        Token token = services_.access.authenticate(hello.token);
+        Grant token = services_.access.authenticate(hello.token);
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
         if (!services_.is_serving()) throw Refusal(std::string(not_serving), Status::service_unavailable);
         token_ = std::move(token);
@@ -469,7 +469,7 @@ private:
     }
 
     Services& services_;
-    std::optional<Token> token_;
+    std::optional<Grant> token_;
     std::optional<ProducerId> producer_;
     std::string producer_name_;
     std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.

@@ -1,40 +1,18 @@
-// Reading and changing the map: status, boxes, recovery and tokens.
+// Reading and changing the map: status, boxes and recovery.
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
 #include "gateway/http/json_fields.hpp"
+#include "gateway/http/map_changes.hpp"
 #include "gateway/http/map_json.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
-#include "io/config/keys.hpp"
 
 namespace tandem::gateway {
-namespace {
 
 namespace json = boost::json;
-
-void make_change(const Exchange& exchange, change::Any change, std::function<json::object(const Map&)> answer) {
-    Services& services = exchange.services;
-    auto on_result = [reply = exchange.reply, answer = std::move(answer)](const ChangeResult& result) {
-        if (result.kind == ChangeResult::Kind::made) return reply.json(json::serialize(answer(*result.map)));
-        const bool refused = result.kind == ChangeResult::Kind::refused;
-        reply.problem(refused ? Status::conflict : Status::service_unavailable, result.detail);
-    };
-    services.control.change(std::move(change), services.back_here<ChangeResult>(std::move(on_result)),
-                            exchange.reply.while_awaited());
-}
-
-void make_change(const Exchange& exchange, change::Any change, const char* done) {
-    make_change(exchange, std::move(change), [done](const Map& /*map*/) { return json::object{{"status", done}}; });
-}
-
-json::object to_json(const Token& token) {
-    return {{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
-}
-
-}  // namespace
 
 void get_status(Exchange& exchange) {
     Services& services = exchange.services;
@@ -104,36 +82,6 @@ void post_recover(Exchange& exchange) {
     change::Recover recover;
     read_json_fields(exchange.body, {{"gone", &recover.gone}});
     make_change(exchange, std::move(recover), "recovering");
-}
-
-void add_token(Exchange& exchange) {
-    Token token;
-    std::string role;
-    read_json_fields(exchange.body, {{"name", &token.name}, {"role", &role}, {"prefix", &token.prefix, false}});
-    const auto known_role = role_named(role);
-    if (!known_role) throw Refusal(fmt::format("role: expected read, send or admin, got {}", excerpt(role)));
-    if (token.name.empty() || token.name.size() > limits::key_bytes) {
-        throw Refusal(fmt::format("name: expected 1 to {} bytes", limits::key_bytes));
-    }
-    if (token.prefix.size() > 2 * limits::key_bytes) throw Refusal("prefix: longer than any process's name");
-    token.role = *known_role;
-    const std::string secret = make_token();
-    token.hash = hash_of_token(secret);
-    make_change(exchange, change::AddToken{token}, [token, secret](const Map& map) {
-        json::object made = to_json(token);
-        made["token"] = issued_secret(secret, map.version);
-        return made;
-    });
-}
-
-void list_tokens(Exchange& exchange) {
-    json::array tokens;
-    for (const Token& token : exchange.services.map().tokens) tokens.emplace_back(to_json(token));
-    exchange.reply.json(json::serialize(json::object{{"tokens", std::move(tokens)}}));
-}
-
-void revoke_token(Exchange& exchange) {
-    make_change(exchange, change::RevokeToken{exchange.target.segments().at(2)}, "revoked");
 }
 
 }  // namespace tandem::gateway

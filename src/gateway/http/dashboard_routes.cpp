@@ -1,10 +1,6 @@
-// The dashboard's static files, which are the same for every cluster and so need no token, and the cookie that lets a
-// browser read.
-#include <fmt/format.h>
-
+// The dashboard's static files, which are the same for every cluster and so need no token.
 #include <array>
 
-#include "gateway/http/browsers.hpp"
 #include "gateway/http/dashboard_files.hpp"
 #include "gateway/http/routes.hpp"
 
@@ -37,13 +33,6 @@ void get_dashboard_file(Exchange& exchange) {
     const auto found = std::ranges::find(files, name, &EmbeddedFile::name);
     if (found == files.end()) throw Refusal("the dashboard has no such file", Status::not_found);
     exchange.reply.send({Status::ok, found->contents, content_type_of(name), page_policy});
-}
-
-void post_session(Exchange& exchange) {
-    const BoxConfig& config = exchange.services.config;
-    const SessionPass pass = exchange.services.access.pass_for(exchange.token);
-    const std::string cookie = token_cookie_header(pass.cookie, !is_loopback(config.boxes.at(config.self).address));
-    exchange.reply.send({.body = fmt::format(R"({{"{}":"{}"}})", session_parameter, pass.key), .headers = cookie});
 }
 
 }  // namespace tandem::gateway

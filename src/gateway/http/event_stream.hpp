@@ -52,7 +52,7 @@ private:
     void expect_next_event();
 
     Services& services_;
-    Token token_;
+    Grant token_;
     Duration keepalive_;
     std::string head_;  // Until it has been sent.
     Buffer events_;     // This turn's.

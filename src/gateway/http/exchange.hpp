@@ -66,7 +66,7 @@ private:
 // Lasts until the handler returns. A handler either sees to it that the reply is used, or throws a Refusal.
 struct Exchange {
     Services& services;
-    const Token& token;
+    const Grant& token;
     const Target& target;
     const boost::beast::http::fields& headers;
     std::string& body;

@@ -180,16 +180,19 @@ private:
         throw Refusal("send the body uncompressed, with no Content-Encoding", Status::unsupported_media_type);
     }
 
-    [[nodiscard]] Token authenticate() const {
+    [[nodiscard]] Grant authenticate() const {
         const auto& request = parser_->get();
         const Access& access = services_.access;
+        const Judging judging = route_ == nullptr ? Judging::by_current_map : route_->judging;
+        const std::optional<std::string> key = target_.text(session_parameter);
         const bool only_reads = request.method() == http::verb::get || request.method() == http::verb::head;
-        if (!only_reads || request.count(http::field::authorization) > 0) {
-            return access.authenticate(token_in_authorization(request[http::field::authorization]));
+        const bool signs_out = key && route_ != nullptr && route_->handle == end_session;
+        if (!(only_reads || signs_out) || request.count(http::field::authorization) > 0) {
+            return access.authenticate(token_in_authorization(request[http::field::authorization]), judging);
         }
         const std::string_view cookie = token_in_cookies(request[http::field::cookie]);
-        const std::optional<std::string> key = target_.text(session_parameter);
-        return key ? access.authenticate(SessionPass{std::string(cookie), *key}) : access.authenticate(cookie);
+        if (!key) return access.authenticate(cookie, judging);
+        return access.authenticate(SessionPass{std::string(cookie), *key}, judging);
     }
 
     void authorize() const {
@@ -219,7 +222,8 @@ private:
         if (!route_->works_out_of_touch && !services_.is_serving()) {
             throw Refusal(std::string(not_serving), Status::service_unavailable);
         }
-        if (route_->role) services_.access.require_still_valid(token_);  // The body may have taken a minute.
+        // The body may have taken a minute.
+        if (route_->role) services_.access.require_still_valid(token_, route_->judging);
         if (reveals_state()) check_history();
         auto& request = parser_->get();
         if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);
@@ -309,7 +313,7 @@ private:
     std::unique_ptr<http::request_header<>> head_of_chunks_;  // As it was before Beast mixed the trailers in.
     Target target_;
     const Route* route_ = nullptr;
-    Token token_;
+    Grant token_;
     bool unframed_ = false;
     std::size_t body_bytes_ = 0;    // This request's share of Services::arriving_body_bytes.
     std::size_t answer_bytes_ = 0;  // Its share of Services::large_answer_bytes.

@@ -15,6 +15,12 @@ constexpr Route even_out_of_touch(Route route) {
     return route;
 }
 
+// For watching and recovering a cluster that has stopped.
+constexpr Route even_in_an_outage(Route route) {
+    route.judging = Judging::by_last_known_map;
+    return even_out_of_touch(route);
+}
+
 constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
     {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
@@ -37,11 +43,12 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
     {verb::get, "/v1/tables/*", get_table, read, whole_cluster},
     {verb::get, "/v1/schema", get_schema, read, some_processes, "encoded"},
-    even_out_of_touch({verb::post, "/v1/session", post_session, read}),
+    even_in_an_outage({verb::post, "/v1/session", post_session, read, some_processes, "bearer"}),
+    {verb::delete_, "/v1/session", end_session, read},
 
-    even_out_of_touch({verb::get, "/v1/status", get_status, read, whole_cluster}),
-    even_out_of_touch({verb::get, "/v1/history", get_history, read, whole_cluster, "since_ms"}),
-    even_out_of_touch({verb::get, "/metrics", get_metrics, read, whole_cluster}),
+    even_in_an_outage({verb::get, "/v1/status", get_status, read, whole_cluster}),
+    even_in_an_outage({verb::get, "/v1/history", get_history, read, whole_cluster, "since_ms"}),
+    even_in_an_outage({verb::get, "/metrics", get_metrics, read, whole_cluster}),
     {verb::get, "/v1/ping", get_ping, anyone},
     {verb::get, "/v1/map", get_map, read, whole_cluster},
     {verb::get, "/v1/shards", get_shards, read, whole_cluster},
@@ -59,7 +66,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/split", post_split, admin, whole_cluster},
     {verb::post, "/v1/upgrade", post_upgrade, admin, whole_cluster},
     {verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster},
-    even_out_of_touch({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),
+    even_in_an_outage({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),
     {verb::post, "/v1/tokens", add_token, admin, whole_cluster},
     {verb::get, "/v1/tokens", list_tokens, admin, whole_cluster},
     {verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster},

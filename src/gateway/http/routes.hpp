@@ -20,6 +20,7 @@ struct Route {
     std::string_view parameters;
     std::size_t body_bytes = limits::command_bytes;
     bool works_out_of_touch = false;
+    Judging judging = Judging::by_current_map;
 };
 
 // Null if there is none.
@@ -62,6 +63,7 @@ void get_schema(Exchange& exchange);
 void get_metrics(Exchange& exchange);
 void get_dashboard_file(Exchange& exchange);
 void post_session(Exchange& exchange);
+void end_session(Exchange& exchange);
 void post_deploy(Exchange& exchange);
 // What `post_deploy` does once it has read the request. A module that a cluster has run is not checked again.
 void deploy_file(Services& services, const Reply& reply, const DeployOrder& order, std::string file,

@@ -150,7 +150,7 @@ private:
     void on_detach() override { drop_cut(); }
 
     Services& services_;
-    const Token token_;
+    const Grant token_;
     const bool chunked_;
     const schema::Schema* const numbering_ = services_.catalog.current();  // For the whole scan, whatever is deployed.
     const std::uint64_t latest_deploy_ = services_.map().modules.began;

@@ -1,0 +1,16 @@
+// Changing the map for an HTTP request.
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "gateway/http/exchange.hpp"
+
+namespace tandem::gateway {
+
+// `answer` is given a map that has the change. If too few disks have that map, the status is 202 and "pending".
+void make_change(const Exchange& exchange, const change::Any& change,
+                 std::function<boost::json::object(const Map&)> answer);
+// The answer is {"status":DONE}.
+void make_change(const Exchange& exchange, const change::Any& change, const char* done);
+
+}  // namespace tandem::gateway

@@ -1,0 +1,105 @@
+// Making and ending tokens and their sessions.
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+#include "gateway/http/browsers.hpp"
+#include "gateway/http/json_fields.hpp"
+#include "gateway/http/map_changes.hpp"
+#include "gateway/http/routes.hpp"
+#include "gateway/http/text.hpp"
+#include "io/config/keys.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+namespace json = boost::json;
+
+json::object token_json(const Token& token) {
+    return {{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
+}
+
+// A client that draws the secret itself can repeat its request, and so loses nothing with a lost answer.
+std::string secret_for(const Exchange& exchange) {
+    constexpr std::size_t shortest_seed = 32;
+    const std::optional<std::string_view> seed = exchange.header("Tandem-Seed");
+    if (!seed) return make_token();
+    if (seed->size() >= shortest_seed) return hash_of_token(fmt::format("{} {}", *seed, exchange.body));
+    throw Refusal(fmt::format("Tandem-Seed: expected at least {} random characters", shortest_seed));
+}
+
+void require_revocations(const Map& map) {
+    if (map.protocol >= protocol_of_0_6) return;
+    throw Refusal("the first token and single sessions can be ended only after `tandem upgrade`", Status::conflict);
+}
+
+}  // namespace
+
+void add_token(Exchange& exchange) {
+    Token token;
+    std::string role;
+    read_json_fields(exchange.body, {{"name", &token.name}, {"role", &role}, {"prefix", &token.prefix, false}});
+    const auto known_role = role_named(role);
+    if (!known_role) throw Refusal(fmt::format("role: expected read, send or admin, got {}", excerpt(role)));
+    if (token.name.empty() || token.name.size() > limits::key_bytes) {
+        throw Refusal(fmt::format("name: expected 1 to {} bytes", limits::key_bytes));
+    }
+    if (token.prefix.size() > 2 * limits::key_bytes) throw Refusal("prefix: longer than any process's name");
+    token.role = *known_role;
+    const std::string secret = secret_for(exchange);
+    token.hash = hash_of_token(secret);
+    make_change(exchange, change::AddToken{token}, [token, secret](const Map& map) {
+        json::object made = token_json(token);
+        made["token"] = issued_secret(secret, map.version);
+        return made;
+    });
+}
+
+void list_tokens(Exchange& exchange) {
+    const Access& access = exchange.services.access;
+    json::array tokens;
+    for (const Token& token : exchange.services.map().tokens) tokens.emplace_back(token_json(token));
+    exchange.reply.json(json::serialize(json::object{
+        {"tokens", std::move(tokens)}, {"first_token_revoked", access.is_revoked({access.first_token()})}}));
+}
+
+void revoke_token(Exchange& exchange) {
+    const std::string& name = exchange.target.segments().at(2);
+    const Map& map = exchange.services.map();
+    const bool may_mean_first = name == change::first_token_name || name == change::first_token_alias;
+    if (may_mean_first && std::ranges::count(map.tokens, name, &Token::name) == 0) require_revocations(map);
+    if (may_mean_first && map.protocol >= protocol_of_0_6)
+        return make_change(exchange, change::RevokeAdmin{name, exchange.services.access.first_token().hash}, "revoked");
+    make_change(exchange, change::RevokeToken{name}, "revoked");
+}
+
+void post_session(Exchange& exchange) {
+    // The new one would outlast the end of the first.
+    if (exchange.token.session) throw Refusal("a session cannot begin another: show the token", Status::forbidden);
+    const Access& access = exchange.services.access;
+    const SessionPass pass = access.pass_for(exchange.token);
+    json::object begun{{session_parameter, pass.key}};
+    if (exchange.target.flag("bearer").value_or(false)) {
+        if (const std::optional<std::string> bearer = access.bearer_for(pass)) begun["token"] = *bearer;
+        return exchange.reply.json(json::serialize(begun));
+    }
+    const BoxConfig& config = exchange.services.config;
+    const std::string cookie = token_cookie_header(pass.cookie, !is_loopback(config.boxes.at(config.self).address));
+    exchange.reply.send({.body = json::serialize(begun), .headers = cookie});
+}
+
+void end_session(Exchange& exchange) {
+    const std::optional<std::string> key = exchange.target.text(session_parameter);
+    const std::optional<Grant> ending = key ? exchange.services.access.find_session(*key) : exchange.token;
+    if (!ending) throw Refusal("no token has a session with that key", Status::not_found);
+    if (!ending->session) throw Refusal("session: expected the key of the session to end");
+    if (ending->hash != exchange.token.hash) {
+        require_role(exchange.token, TokenRole::admin);
+        require_reach(exchange.token, "");
+    }
+    require_revocations(exchange.services.map());
+    make_change(exchange, change::EndSession{ending->hash, *ending->session}, "ended");
+}
+
+}  // namespace tandem::gateway
