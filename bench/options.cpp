@@ -51,7 +51,8 @@ void add_cluster_flags(CLI::App& app, Options& options) {
                                          "Use the running cluster of this cluster.json; a fault then comes from you")
                               ->check(CLI::ExistingFile);
     for (auto* const flag : {
-             app.add_option("--dir", options.dir, "Where to make the cluster's folder; its logs are then kept")->check(os::check_is_local_path),
+             app.add_option("--dir", options.dir, "Where to make the cluster's folder; its logs are then kept")
+                 ->check(os::check_is_local_path),
              app.add_option("--boxes", options.boxes, "Boxes")->check(CLI::Range(3, 1000)),
              app.add_option("--nodes", options.nodes, "Nodes on each box")->check(CLI::Range(1, 1000)),
              app.add_option("--lanes", options.lanes, "Host threads on each box; 0 as in `tandem up`"),
@@ -124,7 +125,8 @@ void add_run_flags(CLI::App& app, Options& options) {
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
     add_time(app, "--max-wait", options.max_wait, 1s, "Exit with 1 if a client waits longer than so many seconds");
     app.add_flag("--json", options.json, "Print the figures as one JSON object");
-    app.add_option("--timeline", options.timeline, "Write the waits of each 100 ms to this CSV file")->check(os::check_is_local_path);
+    app.add_option("--timeline", options.timeline, "Write the waits of each 100 ms to this CSV file")
+        ->check(os::check_is_local_path);
     app.add_flag("--quiet", options.quiet, "Print no progress");
     app.add_flag("--demo", options.demo, "A short run with a kill, told in plain words");
 }

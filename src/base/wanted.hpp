@@ -1,20 +1,40 @@
-// Whether whoever gave a command still waits for its outcome. One who has given up may have gone on through another
-// box, and the command would then undo what came after it. So a command first reads the version of what it changes,
-// then asks this, and takes effect only on that version.
+// Whether whoever gave a command still wants it. One who has given up may have gone on through another box, and the
+// command would then undo what came after it. So a command first reads the version of what it changes, then gets its
+// client's consent to that version, and takes effect only on that version.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 
 namespace tandem {
 
-// Any thread may call it. Once it is false, it stays so.
+// False once the client is known to have left, and then for good. Any thread may call it.
 using IsWanted = std::function<bool()>;
 
 inline bool always_wanted() {
     return true;
 }
 
+// It changes with every command on a thing, and may also change without one. Only equality has a meaning.
+using CommandVersion = std::uint64_t;
+
+// The default consents to everything, and is for the cluster's own commands.
+struct Consent {
+    using Then = std::function<void(bool is_given)>;
+
+    IsWanted is_wanted = always_wanted;
+    // Silence proves nothing, since news of a client's leaving can be late. This finds proof that the client wanted the
+    // command at some time after that version began.
+    std::function<void(CommandVersion, const Then&)> confirm;
+
+    // Calls `then` once, perhaps before it returns. Only for the gateway's thread.
+    void ask(CommandVersion version, const Then& then) const {
+        confirm&& is_wanted() ? confirm(version, then) : then(is_wanted());
+    }
+};
+
 inline constexpr const char* no_longer_wanted =
-    "the command was stopped, because its connection had closed or this box lost touch with the cluster. Send it again";
+    "the command was stopped, because its connection had closed, this box lost touch with the cluster, or other "
+    "commands came in between. Send it again";
 
 }  // namespace tandem

@@ -212,7 +212,7 @@ private:
             }
         }
         coordinator_.on_new_map(before.get(), newest, now);
-        requester_.on_new_map(before.get(), newest, now);
+        requester_.on_new_map(before.get(), newest);
         if (!is_small()) next_beat_ = now;
         return true;
     }
@@ -300,8 +300,8 @@ void Agent::on_journaled(Instant now) {
     parts_->maps_.on_journaled(now);
 }
 
-std::uint64_t Agent::request(const change::Any& change, Instant now, IsWanted is_wanted) {
-    return parts_->requester_.request(change, now, std::move(is_wanted));
+std::uint64_t Agent::request(const change::Any& change, Instant now, ChangeTerms terms) {
+    return parts_->requester_.request(change, now, std::move(terms));
 }
 
 void Agent::ping(BoxId box, Instant stamp) {
@@ -320,8 +320,8 @@ const MapPtr& Agent::newest() const {
     return parts_->maps_.newest();
 }
 
-bool Agent::is_saved(SeenMap seen, Instant now) const {
-    return parts_->maps_.is_saved(seen, parts_->neighbours(), now);
+bool Agent::is_saved(std::uint64_t version) const {
+    return parts_->maps_.is_saved(version, parts_->neighbours());
 }
 
 Duration Agent::clock_offset() const {

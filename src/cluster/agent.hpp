@@ -51,14 +51,6 @@ struct AgentConfig {
     Equipment equipment{.protocol = newest_protocol};
 };
 
-// When a box first saw a version of the map.
-struct SeenMap {
-    std::uint64_t version = 0;
-    Instant at;
-    // Among fewer than five boxes, two disks will do for such a change, or a stuck third could never be replaced.
-    bool replaces_boxes = false;
-};
-
 class Agent {
 public:
     Agent(const AgentConfig& config, AgentShell& shell, Instant now);
@@ -75,7 +67,7 @@ public:
     bool on_map(ByteView bytes, Instant now);
     void on_journaled(Instant now);
     // Asks the coordinator for a change, and returns the id that `on_change_done` will name within ten seconds.
-    std::uint64_t request(const change::Any& change, Instant now, IsWanted is_wanted = always_wanted);
+    std::uint64_t request(const change::Any& change, Instant now, ChangeTerms terms = {});
     void ping(BoxId box, Instant stamp);
     // Ignores maps of earlier foundings, so that `newest` stays as it is while a fresh store is founded. Zero ends it.
     void fence(std::uint32_t founding);
@@ -86,7 +78,7 @@ public:
     // The newest map seen, whether or not it is journaled or adopted. Null at first.
     [[nodiscard]] const MapPtr& newest() const;
     // Whether a version that `newest` has had is on three disks that a founding would wait for.
-    [[nodiscard]] bool is_saved(SeenMap seen, Instant now) const;
+    [[nodiscard]] bool is_saved(std::uint64_t version) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
     // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.

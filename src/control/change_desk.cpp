@@ -24,7 +24,7 @@ ChangeResult unknown(std::string_view why) {
 
 }  // namespace
 
-void ChangeDesk::submit(const change::Any& change, Done done, Instant now, const IsWanted& is_wanted) {
+void ChangeDesk::submit(const change::Any& change, Done done, Instant now, const ChangeTerms& terms) {
     // The others shut a removed box out, so it would never hear that they have saved the change.
     const auto* removal = std::get_if<change::RemoveBox>(&change);
     if (removal != nullptr && agent_.newest() && find_box(*agent_.newest(), removal->name) == self_) {
@@ -33,11 +33,11 @@ void ChangeDesk::submit(const change::Any& change, Done done, Instant now, const
         return done({.kind = ChangeResult::Kind::unknown, .detail = "a box cannot remove itself: ask another"});
     }
     const auto* recover = std::get_if<change::Recover>(&change);
-    if (recover != nullptr && !recover->gone.empty()) return begin_recovery(*recover, std::move(done), now, is_wanted);
+    if (recover != nullptr && !recover->gone.empty()) return begin_recovery(*recover, std::move(done), now, terms);
     if (recover != nullptr && !(seats_.has_quorum(now) && agent_.in_touch(now))) {
         return done(refused("the cluster has no quorum: name the boxes that are gone"));
     }
-    requested_[agent_.request(change, now, is_wanted)] = std::move(done);
+    requested_[agent_.request(change, now, terms)] = std::move(done);
 }
 
 // Answered in `tick`, because the agent may end a request before it has returned the request's id.
@@ -54,7 +54,7 @@ void ChangeDesk::tick(Instant now) {
     }
 }
 
-void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Instant now, const IsWanted& is_wanted) {
+void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Instant now, const ChangeTerms& terms) {
     if (recovery_) return done(refused("another recovery is under way"));
     const Map known{.boxes = seats_.boxes()};
     std::vector<BoxId> gone;
@@ -64,8 +64,7 @@ void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Insta
         gone.push_back(*box);
     }
     search_.begin(gone);
-    recovery_ = {
-        .change = recover, .gone = std::move(gone), .done = std::move(done), .is_wanted = is_wanted, .began = now};
+    recovery_ = {.change = recover, .gone = std::move(gone), .done = std::move(done), .terms = terms, .began = now};
 }
 
 bool ChangeDesk::advance(Recovery& recovery, Instant now) {
@@ -74,14 +73,14 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         return map && box < map->boxes.size() && map->boxes[box].state == BoxState::removed;
     };
     if (recovery.founding && std::ranges::all_of(recovery.gone, is_removed)) {
-        recovery.made_in = recovery.made_in.value_or(SeenMap{map->version, now, true});
-        const bool is_saved = agent_.is_saved(*recovery.made_in, now);
+        recovery.made_in = recovery.made_in.value_or(map->version);
+        const bool is_saved = agent_.is_saved(*recovery.made_in);
         if (!is_saved && now < recovery.began + recovery_limit) return false;
-        recovery.done(is_saved ? ChangeResult{.map = map} : unknown("the recovery is made, but not yet on disk"));
+        recovery.done(is_saved ? ChangeResult{.map = map} : ChangeResult::of(change_is_pending, map));
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {
         if (recovery.founding) seats_.name_gone({}, now);
         recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));
-    } else if (!recovery.founding && !recovery.is_wanted()) {
+    } else if (!recovery.founding && !recovery.terms.is_wanted()) {
         recovery.done({.kind = ChangeResult::Kind::unknown, .detail = no_longer_wanted});
     } else if (!recovery.founding && seats_.site_etcd_is_away(now)) {
         // A founding would fence every box and then fail, and only another recovery could lift the fence.
@@ -90,7 +89,7 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         recovery.done(unknown("recovery needs an answer from every box that is not named, and a map on one of them"));
     } else if (now >= recovery.began + search_time && !recovery.founding && seats_.has_quorum(now) &&
                agent_.in_touch(now)) {
-        requested_[agent_.request(recovery.change, now, recovery.is_wanted)] = std::move(recovery.done);
+        requested_[agent_.request(recovery.change, now, recovery.terms)] = std::move(recovery.done);
     } else {
         recovery.founding = now >= recovery.began + search_time;
         if (now >= next_reminder_) remind(recovery, now);

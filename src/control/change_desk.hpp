@@ -19,7 +19,7 @@ public:
     ChangeDesk(BoxId self, Agent& agent, etcd::Seats& seats, BoxSearch& search)
         : self_(self), agent_(agent), seats_(seats), search_(search) {}
 
-    void submit(const change::Any& change, Done done, Instant now, const IsWanted& is_wanted = always_wanted);
+    void submit(const change::Any& change, Done done, Instant now, const ChangeTerms& terms = {});
     void on_change_done(std::uint64_t id, const std::optional<std::string>& refusal);
     void tick(Instant now);
 
@@ -28,13 +28,13 @@ private:
         change::Recover change;
         std::vector<BoxId> gone;
         Done done;
-        IsWanted is_wanted;
+        ChangeTerms terms;
         Instant began;
-        bool founding = false;           // The search is over, and the founder has the names.
-        std::optional<SeenMap> made_in;  // The first version that was seen to be without those boxes.
+        bool founding = false;                 // The search is over, and the founder has the names.
+        std::optional<std::uint64_t> made_in;  // The first version that was seen to be without those boxes.
     };
 
-    void begin_recovery(const change::Recover& recover, Done done, Instant now, const IsWanted& is_wanted);
+    void begin_recovery(const change::Recover& recover, Done done, Instant now, const ChangeTerms& terms);
     // True once the recovery has been answered or handed to the coordinator.
     bool advance(Recovery& recovery, Instant now);
     void remind(const Recovery& recovery, Instant now);

@@ -73,8 +73,8 @@ void Control::upload_module(std::string bytes, ModuleOrigin origin, std::functio
     plane_->errands().upload_module(std::move(bytes), origin, std::move(done));
 }
 
-void Control::change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted) {
-    plane_->change(std::move(change), std::move(done), std::move(is_wanted));
+void Control::change(change::Any change, std::function<void(ChangeResult)> done, ChangeTerms terms) {
+    plane_->change(std::move(change), std::move(done), std::move(terms));
 }
 
 void Control::status(std::function<void(std::string)> done) {

@@ -82,7 +82,7 @@ public:
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
 
     // Ends within about twelve seconds. A Recover works even when etcd has no quorum.
-    void change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted = always_wanted);
+    void change(change::Any change, std::function<void(ChangeResult)> done, ChangeTerms terms = {});
 
     // A JSON object, described in docs/status.md. Ends within a third of a second, whatever state the cluster is in.
     void status(std::function<void(std::string json)> done);

@@ -35,8 +35,8 @@ MapPtr prepare_first_map(const BoxConfig& config, std::uint64_t incarnation, con
         require_agreement(config, *stored);
     }
     std::string module;
-    const bool is_wanted = marked ? std::filesystem::exists(config.module) : !config.module.empty();
-    if (journal.found().empty() && is_wanted && config.self < config.founders) {
+    const bool terms = marked ? std::filesystem::exists(config.module) : !config.module.empty();
+    if (journal.found().empty() && terms && config.self < config.founders) {
         const auto origin = marked ? ModuleOrigin::cluster : ModuleOrigin::user;
         module = modules.add(read_module_file(config.module), origin)->name;
     }
@@ -141,9 +141,9 @@ void Control::Plane::ping(BoxId box, Instant stamp) {
     });
 }
 
-void Control::Plane::change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted) {
-    post([this, change = std::move(change), done = std::move(done), is_wanted = std::move(is_wanted)] {
-        desk_.submit(change, done, steady_now(), is_wanted);
+void Control::Plane::change(change::Any change, std::function<void(ChangeResult)> done, ChangeTerms terms) {
+    post([this, change = std::move(change), done = std::move(done), terms = std::move(terms)] {
+        desk_.submit(change, done, steady_now(), terms);
     });
 }
 

@@ -30,7 +30,7 @@ public:
     void report(LaneId lane, LaneReport report);
     void ping(BoxId box, Instant stamp);
     [[nodiscard]] Instant answered_ping(BoxId box) const { return answered_pings_[box].load(); }
-    void change(change::Any change, std::function<void(ChangeResult)> done, IsWanted is_wanted);
+    void change(change::Any change, std::function<void(ChangeResult)> done, ChangeTerms terms);
     void status(std::function<void(std::string)> done);
     void drain(Duration limit, std::function<void()> done);
 

@@ -193,7 +193,8 @@ const Token* Access::find(const Map* map, const std::function<bool(const Token&)
 std::optional<Grant> Access::session_in(const Map* map, std::string_view key) const {
     const SessionId session = session_named_by(key);
     const Token* const token = find(map, [&](const Token& each) {
-        return key.starts_with(hint_of(each)) && is_same_secret(signed_pass(each, session).key, split_secret(key).first);
+        return key.starts_with(hint_of(each)) &&
+               is_same_secret(signed_pass(each, session).key, split_secret(key).first);
     });
     if (token == nullptr) return std::nullopt;
     return Grant{{token->name, token->hash, TokenRole::read, token->prefix}, session};

@@ -48,8 +48,9 @@ enum class Judging : std::uint8_t {
 class Access {
 public:
     // `is_current` says whether this box would have heard of a revocation. `last_known_map` may give null.
-    Access(std::string_view admin_secret, std::function<bool()> is_current,
-           std::function<MapPtr()> last_known_map = [] { return MapPtr(); });
+    Access(
+        std::string_view admin_secret, std::function<bool()> is_current,
+        std::function<MapPtr()> last_known_map = [] { return MapPtr(); });
 
     void set_map(MapPtr map) { map_ = std::move(map); }
     // These throw a Refusal unless the token is known to be valid.

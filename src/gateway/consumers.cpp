@@ -65,9 +65,9 @@ void change_everywhere(const auto& ask, OnChanged done, bool some_suffice = fals
 }
 
 void command_everywhere(Services& services, const request::Any& request, std::string_view consumer,
-                        const IsWanted& is_wanted, OnChanged done, bool some_suffice = false) {
+                        const Consent& consent, OnChanged done, bool some_suffice = false) {
     const auto ask = [&](const auto&... callbacks) {
-        command_shards(services.calls(), {request, wire::Fixed64{hash64(consumer)}, is_wanted}, callbacks...);
+        command_shards(services.calls(), {request, wire::Fixed64{hash64(consumer)}, consent}, callbacks...);
     };
     change_everywhere(ask, std::move(done), some_suffice);
 }
@@ -159,11 +159,11 @@ void check_filter(const Services& services, const Token& token, const ConsumerSp
     }
 }
 
-void put_consumer(Services& services, ConsumerSpec spec, const IsWanted& is_wanted, OnChanged done) {
+void put_consumer(Services& services, ConsumerSpec spec, const Consent& consent, OnChanged done) {
     std::ranges::sort(spec.types);
     spec.types.erase(std::ranges::unique(spec.types).begin(), spec.types.end());
     if (spec.is_transient) return ask_everywhere(services.calls(), request::PutConsumer{spec}, std::move(done));
-    command_everywhere(services, request::PutConsumer{spec}, spec.name, is_wanted, std::move(done));
+    command_everywhere(services, request::PutConsumer{spec}, spec.name, consent, std::move(done));
 }
 
 void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
@@ -196,9 +196,9 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
         });
 }
 
-void delete_consumer(Services& services, const Token& token, std::string_view consumer, const IsWanted& is_wanted,
+void delete_consumer(Services& services, const Token& token, std::string_view consumer, const Consent& consent,
                      OnChanged done) {
-    command_everywhere(services, request::DeleteConsumer{consumer, token.prefix}, consumer, is_wanted, std::move(done),
+    command_everywhere(services, request::DeleteConsumer{consumer, token.prefix}, consumer, consent, std::move(done),
                        /*some_suffice=*/true);
 }
 

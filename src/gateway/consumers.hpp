@@ -21,10 +21,10 @@ using OnChanged = std::function<void(const std::optional<Refusal>&)>;
 
 // A prefix or a type that the running module lacks is taken for a mistake, since it would match nothing.
 void check_filter(const Services& services, const Token& token, const ConsumerSpec& spec);
-void put_consumer(Services& services, ConsumerSpec spec, const IsWanted& is_wanted, OnChanged done);
+void put_consumer(Services& services, ConsumerSpec spec, const Consent& consent, OnChanged done);
 void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
                  OnChanged done);
-void delete_consumer(Services& services, const Token& token, std::string_view consumer, const IsWanted& is_wanted,
+void delete_consumer(Services& services, const Token& token, std::string_view consumer, const Consent& consent,
                      OnChanged done);
 
 void require_room_for_reader(const Services& services);

@@ -41,7 +41,9 @@ public:
           services_{config,
                     control,
                     Dispatcher(config.shards, random_first_id()),
-                    gateway::Access(config.admin_token, [this] { return services_.is_serving(); }, [&control] { return control.last_known_map(); }),
+                    gateway::Access(
+                        config.admin_token, [this] { return services_.is_serving(); },
+                        [&control] { return control.last_known_map(); }),
                     [this](std::function<void()> work) { post(std::move(work)); },
                     [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
                     gateway::register_figures()},

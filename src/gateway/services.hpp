@@ -36,9 +36,7 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
-    Deployer::ChangeMap change_map = [this](const change::Any& change, auto done, const IsWanted& is_wanted) {
-        control.change(change, back_here<ChangeResult>(std::move(done)), is_wanted);
-    };
+    Deployer::ChangeMap change_map = std::bind_front(&Services::change_with_consent, this);
     Deployer deployer{dispatcher, change_map};
     Reviver reviver{dispatcher, change_map};
     ErasureQueue erasures{dispatcher.calls()};
@@ -57,6 +55,11 @@ struct Services {
     [[nodiscard]] bool has_room_for_answer(std::size_t bytes) const {
         return bytes <= limits::unsent_bytes || large_answer_bytes < limits::large_answer_bytes;
     }
+
+    [[nodiscard]] CommandVersion version_for(const change::Any& change) const;
+    // Asks again for consent whenever another change of the same thing comes first.
+    void change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
+                             const Consent& consent);
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>

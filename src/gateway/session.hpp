@@ -27,6 +27,10 @@ public:
     // For a command: true until the client stops sending, the connection closes, or `abandon_commands` is called.
     virtual IsWanted while_client_waits() = 0;
     virtual void abandon_commands() = 0;
+    // The client's machine has acknowledged all the output. It does not if the client has closed the connection.
+    [[nodiscard]] virtual bool is_all_acknowledged() = 0;
+    // The function is called even if the connection has closed by then.
+    virtual void call_after(Duration pause, std::function<void()> function) = 0;
     virtual void hand_over(std::shared_ptr<Session> next) = 0;
     // Ends the session, sends what is left and closes.
     virtual void finish() = 0;

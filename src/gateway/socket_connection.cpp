@@ -1,5 +1,8 @@
 #include "gateway/socket_connection.hpp"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <boost/asio/write.hpp>
 
 #include "gateway/binary/binary_session.hpp"
@@ -173,6 +176,19 @@ IsWanted SocketConnection::while_client_waits() {
 
 void SocketConnection::abandon_commands() {
     if (watch_) std::exchange(watch_, nullptr)->end();
+}
+
+bool SocketConnection::is_all_acknowledged() {
+    int in_flight = 0;
+    return unsent_bytes() == 0 && ::ioctl(socket_.native_handle(), SIOCOUTQ, &in_flight) == 0 && in_flight == 0;
+}
+
+void SocketConnection::call_after(Duration pause, std::function<void()> function) {
+    const auto timer = std::make_shared<asio::steady_timer>(socket_.get_executor(), pause);
+    timer->async_wait([timer, &services = port_.services(), function = std::move(function)](error_code /*none*/) {
+        services.dispatcher.set_time(steady_now());
+        function();
+    });
 }
 
 void SocketConnection::hand_over(std::shared_ptr<Session> next) {

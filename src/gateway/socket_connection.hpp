@@ -29,6 +29,8 @@ public:
     void set_alarm(Instant at) override;
     IsWanted while_client_waits() override;
     void abandon_commands() override;
+    [[nodiscard]] bool is_all_acknowledged() override;
+    void call_after(Duration pause, std::function<void()> function) override;
     void hand_over(std::shared_ptr<Session> next) override;
     void finish() override;
 

@@ -130,7 +130,8 @@ struct SubscribeInEra {
     std::uint64_t era = 0;
 };
 
-// As PUT /v1/consumers/NAME. Answered once: by Done or Failed.
+// As PUT /v1/consumers/NAME. Answered once: by Done or Failed. It fails as `busy` until it has been repeated on the
+// same connection, so a copy that arrives after its client has left does nothing.
 struct PutConsumer {
     CallId id = 0;
     ByteView consumer;

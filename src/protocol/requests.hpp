@@ -34,7 +34,7 @@ enum class ProcessOrder : std::uint8_t { name, busiest, most_events, most_cpu, m
 
 // A moment in one shard's history of fenced commands.
 struct Fence {
-    std::uint64_t commands = 0;  // How many it had carried out.
+    std::uint64_t commands = 0;  // How many it had carried out. It may leave out later ones on other subjects.
     WallTime time;
 };
 
@@ -184,12 +184,21 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
+// From `protocol_of_0_6` on: a Kill, a Resume or an Erase, with conditions. It is answered as that command is.
+struct Guarded {
+    ByteView process;
+    // Its `once` is not its client's. It gets MayBeRepeat if it would act, and a bare one of its kind lately has.
+    bool is_bare = false;
+    std::optional<WallTime> parked_by;  // It gets NotFound if the process has parked later than this.
+    ByteView command;                   // A frame of this family.
+};
+
 using Any =
     std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
                  WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
                  AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
                  ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses>;
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -199,7 +208,9 @@ bool is_any_of(ByteView request) {
 
 // Whether a cluster that is held answers it by Held.
 inline bool awaits_release(ByteView request) {
-    return is_any_of<Input, Erase, Kill, Resume, SetTable>(request);
+    wire::Reader reader(request);
+    if (reader.varint() == wire::tag_of<Any, Fenced>) return is_any_of<Guarded>(reader.get<Fenced>().command);
+    return is_any_of<Input, Erase, Kill, Resume, SetTable, Guarded>(request);
 }
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
@@ -365,10 +376,13 @@ struct Erased {
     bool was_running = false;
 };
 
-using Any =
-    std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder, Renewed,
-                 Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut, CutPage, Restoring,
-                 Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList, Pauses>;
+// Nothing was done. See request::Guarded.
+struct MayBeRepeat {};
+
+using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
+                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
+                         TableList, Pauses, MayBeRepeat>;
 
 }  // namespace answer
 }  // namespace tandem

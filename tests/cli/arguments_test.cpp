@@ -23,9 +23,15 @@ TEST(Arguments, AKeyOrProducerThatWouldNotIdentifyTheInputIsAMistake) {
 }
 
 TEST(Arguments, AnAddressIsNotTakenForALocalPath) {
-    const std::vector<std::vector<std::string>> commands{
-        {"backup", "--to"}, {"restore", "--from"}, {"new"}, {"deploy"}, {"table", "set", "tariffs"}, {"down", "--dir"},
-        {"status", "--cluster"}, {"host", "--config", "b0.toml", "--data"}, {"init", "--box", "b0=127.0.0.1:7400", "--dir"}};
+    const std::vector<std::vector<std::string>> commands{{"backup", "--to"},
+                                                         {"restore", "--from"},
+                                                         {"new"},
+                                                         {"deploy"},
+                                                         {"table", "set", "tariffs"},
+                                                         {"down", "--dir"},
+                                                         {"status", "--cluster"},
+                                                         {"host", "--config", "b0.toml", "--data"},
+                                                         {"init", "--box", "b0=127.0.0.1:7400", "--dir"}};
     for (std::vector<std::string> words : commands) {
         words.emplace_back("s3://plant/grid");
         EXPECT_THAT(run_tandem(words), fails_with("looks like an address")) << words.front();

@@ -15,12 +15,12 @@ using testing::IsEmpty;
 struct Commands : testing::Test, Rig {
     void forget() {
         gateway::command_shards(
-            dispatcher.calls(), {request::ForgetProducer{}, {}, is_wanted}, [](ShardId, const auto&) {},
+            dispatcher.calls(), {request::ForgetProducer{}, {}, consent}, [](ShardId, const auto&) {},
             [this](const auto& silent) { outcome = silent.empty() ? "done" : "unknown"; });
     }
 
     bool caller_waits = true;
-    IsWanted is_wanted = [this] { return caller_waits; };
+    Consent consent{[this] { return caller_waits; }};
     std::string outcome;
 };
 
@@ -42,9 +42,37 @@ TEST_F(Commands, AreNotGivenOnceTheirCallerHasLeft) {
     EXPECT_EQ(outcome, "unknown");
 }
 
+TEST_F(Commands, WaitForConsentToEachNewVersion) {
+    std::vector<CommandVersion> versions;
+    Consent::Then decide;
+    consent.confirm = [&](CommandVersion version, const Consent::Then& then) {
+        versions.push_back(version);
+        decide = then;
+    };
+    forget();
+    answer(sent().at(0).id, Fence{3});
+    EXPECT_THAT(sent(), IsEmpty());
+    decide(true);
+    answer(sent().at(0).id, Fence{4});
+    decide(false);
+    EXPECT_THAT(sent(), IsEmpty());
+    EXPECT_NE(versions.at(0), versions.at(1));
+    EXPECT_EQ(outcome, "unknown");
+}
+
+TEST_F(Commands, AKillUsesNoNewFrameBeforeTheUpgrade) {
+    Map map = *dispatcher.map();
+    map.protocol = protocol_of_0_6 - 1;
+    dispatcher.set_map(std::make_shared<Map>(map));
+    gateway::command_process(
+        dispatcher.calls(), {"w/1"}, {request::Kill{"w/1"}}, [](ShardId, const auto&) {}, [](const auto&) {});
+    answer(sent().at(0).id, Fence{3});
+    EXPECT_EQ(sent().at(0).as<request::Kill>().process, "w/1");
+}
+
 TEST_F(Commands, ATableThatWasOvertakenIsNotSetAgainForACallerWhoHasLeft) {
     gateway::set_table(
-        dispatcher.calls(), "prices", "310", [&](const auto& result) { outcome = result.detail; }, is_wanted);
+        dispatcher.calls(), "prices", "310", [&](const auto& result) { outcome = result.detail; }, consent);
     answer(sent().at(0).id, answer::Table{0});
     caller_waits = false;
     answer(sent().at(0).id, answer::NotFound{});

@@ -12,7 +12,9 @@ using Outcome = ErasedFromState::Outcome;
 
 struct Erasures : testing::Test {
     void ask(std::uint64_t number, bool is_wanted = true) {
-        queue.add({"w/" + std::to_string(number), ProducerId{number}, [is_wanted] { return is_wanted; },
+        queue.add({"w/" + std::to_string(number),
+                   ProducerId{number},
+                   {[is_wanted] { return is_wanted; }},
                    [this](const ErasedFromState& erased) { outcomes.push_back(erased.outcome); }});
     }
 
@@ -24,12 +26,25 @@ struct Erasures : testing::Test {
 TEST_F(Erasures, ReachAShardOneAtATimeAndOnlyWhileTheirClientsWait) {
     for (std::uint64_t number = 1; number <= 4; ++number) ask(number, number != 2);
     for (const char* name : {"w/1", "w/3", "w/4"}) {
+        const std::vector<SentRequest> for_fences = rig.sent();
+        ASSERT_EQ(for_fences.size(), 1);
+        rig.answer(for_fences[0].id, Fence{});
         const std::vector<SentRequest> sent = rig.sent();
         ASSERT_EQ(sent.size(), 1);
-        EXPECT_EQ(sent[0].as<request::Erase>().name, name);
+        EXPECT_THAT(std::string(sent[0].as<request::Fenced>().command), testing::HasSubstr(name));
         rig.answer(sent[0].id, answer::Erased{});
     }
     EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::done, Outcome::done, Outcome::done));
+}
+
+TEST_F(Erasures, GoOnBehindOneThatGetsNoConsent) {
+    const Consent refusing{.confirm = [](CommandVersion /*version*/, const Consent::Then& then) { then(false); }};
+    queue.add({"w/1", {}, refusing, [this](const ErasedFromState& erased) { outcomes.push_back(erased.outcome); }});
+    ask(2);
+    rig.answer(rig.sent().at(0).id, Fence{});
+    rig.answer(rig.sent().at(0).id, Fence{});
+    EXPECT_THAT(std::string(rig.sent().at(0).as<request::Fenced>().command), testing::HasSubstr("w/2"));
+    EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::withdrawn));
 }
 
 TEST_F(Erasures, FailTogetherBehindAStoppedShard) {

@@ -83,6 +83,18 @@ private:
 
 using Binary = GatewayTest;
 
+TEST_F(Binary, MakesAConsumerOnlyForAClientThatIsStillThereToRepeatIt) {
+    const from_client::PutConsumer put{1, "c", "tally/"};
+    Speaker client(connect(), admin_token());
+    client.say(put);
+    EXPECT_EQ(client.next<to_client::Failed>().fault, Fault::busy);
+    EXPECT_EQ(insist({"DELETE", "/v1/consumers/c"}).status, 404);
+    client.say(put);  // It may have been sent before that deletion.
+    EXPECT_EQ(client.next<to_client::Failed>().fault, Fault::busy);
+    client.say(put);
+    EXPECT_EQ(client.next<to_client::Done>().id, 1);
+}
+
 TEST_F(Binary, RefusesADescriptionThatWouldTakeLongToSearch) {
     description::Module module{.types = {{.kind = description::Kind::structure, .name = "S"}}};
     for (std::uint32_t fingerprint = 1; fingerprint <= 20'000; ++fingerprint)

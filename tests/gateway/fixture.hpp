@@ -30,6 +30,7 @@ public:
     void send(std::string_view bytes, int flags = 0) const {
         ::send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | flags);
     }
+    [[nodiscard]] int fd() const { return fd_.get(); }
     void stop_sending() const { ::shutdown(fd_.get(), SHUT_WR); }
 
     [[nodiscard]] bool has_something_to_read() const {

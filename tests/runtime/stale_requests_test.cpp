@@ -1,4 +1,6 @@
 // Requests that a gateway made from what it knew some time ago.
+#include <set>
+
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
@@ -15,8 +17,20 @@ protected:
         return rig.ask(0, request::Fenced{under, wire::Fixed64{hash64(subject)}, frame.view()});
     }
 
+    Fence fence_of(std::string_view subject) {
+        return std::get<Fence>(rig.ask(0, request::Fenced{.subject = wire::Fixed64{hash64(subject)}}));
+    }
+
+    // The result lasts until the next call.
+    request::Guarded guarded(const request::Kill& kill, bool is_bare = false) {
+        inner.clear();
+        wire::put_frame<request::Any>(inner, kill);
+        return {.process = kill.process, .is_bare = is_bare, .command = inner.view()};
+    }
+
     std::size_t consumers() { return std::get<answer::Backlogs>(rig.ask(0, request::ListConsumers{})).backlogs.size(); }
 
+    Buffer inner;
     const request::PutConsumer put{{.name = "trial", .prefix = "w/"}};
     const request::DeleteConsumer deletion{"trial"};
 };
@@ -59,6 +73,48 @@ TEST_F(Fences, AProducerThatHasStartedAgainIsNotForgottenByALateCopy) {
     EXPECT_TRUE(is<answer::Saved>(rig.ask(request::Input{a, forget.producer, 2, message})));
     give(fence(), "head-end", forget);
     EXPECT_TRUE(is<answer::Gap>(rig.ask(request::Input{a, forget.producer, 3, message})));
+}
+
+TEST_F(Fences, OfOneSubjectMoveWithEachOfItsCommandsAndSeldomWithOthers) {
+    std::set<std::uint64_t> seen{fence_of("trial").commands};
+    for (int own = 0; own < 100; ++own) {
+        EXPECT_TRUE(is<answer::Done>(give(fence_of("trial"), "trial", put)));
+        EXPECT_TRUE(seen.insert(fence_of("trial").commands).second);
+    }
+    for (int other = 0; other < 300; ++other) {
+        give(fence(), "other", request::ForgetProducer{});
+        EXPECT_GE(fence_of("trial").commands, *seen.rbegin());
+        seen.insert(fence_of("trial").commands);
+    }
+    EXPECT_LE(seen.size(), 106);
+    EXPECT_TRUE(is<answer::Done>(give(fence_of("trial"), "trial", deletion)));
+}
+
+TEST_F(Fences, ALateKillSparesTheNextLife) {
+    const auto start = [&](std::uint64_t seq) {
+        rig.ask(request::Input{a, {}, seq, encode_message(Script{{{add, 1}}})});
+    };
+    start(1);
+    const Fence early = fence_of(a);
+    EXPECT_TRUE(is<answer::Done>(give(early, a, guarded(request::Kill{a, ProducerId{2}}))));
+    start(2);
+    EXPECT_TRUE(is<Fence>(give(early, a, guarded(request::Kill{a, ProducerId{1}}))));
+    EXPECT_TRUE(is<answer::State>(rig.ask(0, request::Read{a})));
+}
+
+TEST_F(Fences, AGatewaysRepeatOfABareKillGetsTheFirstAnswerAndAClientsIsRefused) {
+    const auto start = [&](std::uint64_t seq) {
+        rig.ask(request::Input{a, {}, seq, encode_message(Script{{{add, 1}}})});
+    };
+    const auto kill = [&](std::uint64_t once) { return rig.ask(0, guarded(request::Kill{a, ProducerId{once}}, true)); };
+    EXPECT_TRUE(is<answer::NotFound>(kill(1)));
+    start(1);
+    EXPECT_TRUE(is<answer::Done>(kill(2)));
+    start(2);
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Done>(kill(2)));
+    EXPECT_TRUE(is<answer::MayBeRepeat>(kill(3)));
+    EXPECT_TRUE(is<answer::State>(rig.ask(0, request::Read{a})));
 }
 
 class ReadByAModule : public Story {

@@ -51,6 +51,14 @@ TEST(ConfirmedChange, AmongThreeBoxesWithOneDeadIsOnlyUnknown) {
     EXPECT_THAT(story.cluster.change(add_token), Optional(HasSubstr("unknown: the change is made")));
 }
 
+TEST(ConfirmedChange, OfBoxesIsOnlyPendingOnTwoDisks) {
+    Story story(with_boxes(3));
+    story.cluster.add_box();
+    story.settle();
+    for (const BoxId box : {2, 3}) story.cluster.set_disk_stuck(box, true);
+    EXPECT_EQ(story.cluster.change(change::AddBox{"b3", "b3", 0}), change_is_pending);
+}
+
 TEST(ConfirmedChange, SurvivesTwoStuckDisksAndTheLossOfTwoOthers) {
     for (const std::vector<BoxId>& wiped : {std::vector<BoxId>{0, 1}, {0, 2}, {1, 2}}) {
         Story story(with_boxes(5));
@@ -152,7 +160,8 @@ TEST(ConfirmedChange, OfTwoThatConflictOneIsMadeAndOneRefused) {
     std::vector<std::optional<std::string>> refusals;
     story.cluster.map_store().set_down(true);
     for (const BoxId box : {3, 4}) {
-        story.cluster.host(box)->request(add_token, [&](const auto& refusal) { refusals.push_back(refusal); });
+        const change::AddToken own{{.name = "console", .hash = std::to_string(box)}};
+        story.cluster.host(box)->request(own, [&](const auto& refusal) { refusals.push_back(refusal); });
     }
     story.cluster.run_for(100ms);
     story.cluster.map_store().set_down(false);

@@ -20,6 +20,7 @@ Result = TypeVar("Result")
 
 _LONGEST_SILENCE = 12.0  # A box answers within 10 s even if the shard does not.
 _SLOWEST_UPLOAD = 50_000  # Bytes a second. Giving up on a slow upload would only fill the link again.
+_MOST_VERSIONS_TRIED = 8
 _MOST_IDLE_CONNECTIONS = 8
 _PIECE_BYTES = 1 << 20
 _HISTORY = "Tandem-History"
@@ -36,6 +37,14 @@ class Request(NamedTuple):
     path: str
     body: bytes = b""
     accept: str = "*/*"
+    version: str | None = None  # For If-Match.
+
+
+class _OtherVersion(Exception):
+    """A command did nothing, because what it changes has this version and not the one that it named."""
+
+    def __init__(self, version: str) -> None:
+        self.version = version
 
 
 def endpoints_of(urls: Sequence[str], ca: str | None) -> list[Endpoint]:
@@ -119,6 +128,22 @@ class Boxes:
             return dict(json.loads(text))
 
         return self.persist(lambda failures: Exchange(self, request, failures).whole(parse))
+
+    def command(self, request: Request) -> None:
+        """Names the version of what it changes, so that a try which is given up cannot undo a later command."""
+        request = request._replace(version='"unknown"')
+
+        def attempt(failures: int) -> None:
+            nonlocal request
+            for _ in range(_MOST_VERSIONS_TRIED):
+                try:
+                    Exchange(self, request, failures).whole(json.loads)
+                    return
+                except _OtherVersion as other:
+                    request = request._replace(version=other.version)
+            raise TandemError("unavailable", "other commands kept changing the same thing")
+
+        self.persist(attempt)
 
     def close(self) -> None:
         self.closed.set()
@@ -237,9 +262,12 @@ class Exchange:
 
         self._connection = boxes.connect(self._endpoint, watch)
         self.has_left = True
-        method, path, body, accept = self._request
-        response = self._response = self._connection.request(method, path, {**boxes.headers(), "Accept": accept}, body)
+        method, path, body, accept, version = self._request
+        headers = {**boxes.headers(), "Accept": accept} | ({"If-Match": version} if version else {})
+        response = self._response = self._connection.request(method, path, headers, body)
         boxes.note_history(response)
+        if version and response.status == 412 and (present := response.getheader("ETag")):
+            raise _OtherVersion(present)
         if response.status >= 300:
             is_problem = response.getheader("Content-Type", "").startswith("application/problem+json")
             detail = json.loads(response.read())["detail"] if is_problem else f"HTTP status {response.status}"

@@ -144,7 +144,7 @@ class Client:
         """A consumer's records, after the given id or else its last acknowledgement. A prefix first creates it."""
         if prefix is not None:
             spec = {"prefix": prefix} | ({"types": types} if types else {})
-            self._boxes.call(Request("PUT", f"/v1/consumers/{escape(name)}", to_json(spec)))
+            self._boxes.command(Request("PUT", f"/v1/consumers/{escape(name)}", to_json(spec)))
         elif types:
             raise TandemError("refused", "types: a consumer gets them when it is created, so give its prefix too")
         return Consumer(self._boxes, name, after)

@@ -4,6 +4,8 @@ import type { History } from "./history.js";
 import type { Link } from "./link.js";
 import type { Pulse } from "./pulse.js";
 
+const mostVersionsTried = 8;
+
 async function failureOf(response: Response): Promise<TandemError> {
     const { status } = response;
     const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
@@ -14,6 +16,11 @@ async function failureOf(response: Response): Promise<TandemError> {
 interface Manner {
     method?: string;
     accept?: string;
+    /**
+     * For a command: the version of what it changes, so that a try which is given up cannot undo a later command.
+     * If the box has another, the command is sent again with that.
+     */
+    version?: string;
 }
 
 export class Attempt {
@@ -60,17 +67,25 @@ export class Attempt {
         this.aborter.abort();
     }
 
-    private async start(path: string, body?: string, { method, accept = "*/*" }: Manner = {}): Promise<Response> {
+    private async start(path: string, body?: string, manner: Manner = {}, tries = 1): Promise<Response> {
+        const { method, accept = "*/*", version } = manner;
+        const condition: Record<string, string> = version ? { "If-Match": version } : {};
         const began = performance.now();
         const chars = body?.length ?? 0;
         const request = fetch(this.endpoint + path, {
             method: method ?? (body === undefined ? "GET" : "POST"),
-            headers: { Authorization: `Bearer ${this.token}`, Accept: accept, ...this.history.headers() },
+            headers: { Authorization: `Bearer ${this.token}`, Accept: accept, ...this.history.headers(), ...condition },
             body,
             signal: this.aborter.signal,
         });
         const response = await this.inTime(request, chars);
         this.history.note(response.headers);
+        const present = version && response.status === 412 && response.headers.get("ETag");
+        if (present) {
+            await this.inTime(response.text());
+            if (tries === mostVersionsTried) throw new Error("other commands kept changing the same thing");
+            return this.start(path, body, { ...manner, version: present }, tries + 1);
+        }
         if (!response.ok) throw await this.inTime(failureOf(response));
         this.link.noteUpload(chars, performance.now() - began);
         return response;

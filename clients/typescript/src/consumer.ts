@@ -31,7 +31,8 @@ export class Consumer<Outputs = Record<string, unknown>> {
         if (!/^(?!\.\.?$)[\w.-]+$/.test(name)) throw new TandemError("refused", `a consumer cannot be named ${name}`);
         const path = `/v1/consumers/${name}`;
         if (prefix !== undefined) {
-            await boxes.persist((attempt) => attempt.text(path, JSON.stringify({ prefix, types }), { method: "PUT" }));
+            const manner = { method: "PUT", version: '"unknown"' };
+            await boxes.persist((attempt) => attempt.text(path, JSON.stringify({ prefix, types }), manner));
         } else if (types !== undefined) {
             throw new TandemError("refused", "types: a consumer gets them when it is made, so give its prefix too");
         }

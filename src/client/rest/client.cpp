@@ -50,6 +50,20 @@ Response Client::call(const Request& request, Duration expected) {
     }
 }
 
+Response Client::command(Request request, Duration expected) {
+    constexpr unsigned precondition_failed = 412;
+    request.headers["If-Match"] = R"("unknown")";
+    Response response = call(request, expected);
+    for (const Instant deadline = steady_now() + patience_; response.status == precondition_failed;) {
+        if (steady_now() >= deadline) throw Unreachable("other commands kept changing the same thing");
+        const bool was_repeated = repeated_;
+        request.headers["If-Match"] = response.headers.at("etag");
+        response = call(request, expected);
+        repeated_ |= was_repeated;
+    }
+    return response;
+}
+
 void Client::move_on() {
     connection_.reset();
     endpoint_ = (endpoint_ + 1) % cluster_.endpoints.size();

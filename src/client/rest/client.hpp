@@ -20,6 +20,10 @@ public:
     boost::json::value ask(const Request& request, Duration expected = std::chrono::seconds(2));
     boost::json::value get(const std::string& target) { return ask({.target = target}); }
 
+    // As `call`, for a request that changes something. It names the version of that thing, which a first try fetches,
+    // so a try that is given up cannot undo a later command.
+    Response command(Request request, Duration expected = std::chrono::seconds(2));
+
     // The next request goes to the next box first.
     void move_on();
 

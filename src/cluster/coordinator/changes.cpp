@@ -19,6 +19,7 @@ constexpr std::size_t most_ended_sessions = 1000;
 constexpr std::size_t longest_text = 256;  // Every box holds the map, and the store keeps thousands of its versions.
 constexpr std::size_t erasures_always_remembered = 256;
 constexpr std::size_t most_erasures_remembered = 4096;
+constexpr std::size_t command_version_slots = 64;
 constexpr int ports_per_box = 4;
 constexpr unsigned founding_shift = 32;
 constexpr std::uint32_t epochs_skipped = 16;
@@ -132,6 +133,7 @@ Refusal make(Map& map, const change::AddToken& add) {
         return fmt::format("a token needs a name, and its name and prefix may have {} bytes at most", longest_text);
     }
     if (token.role > TokenRole::admin) return "a token's role is read, send or admin";
+    if (std::ranges::count(map.tokens, token) > 0) return std::nullopt;  // A repeat, with the same secret.
     if (std::ranges::count(map.tokens, token.name, &Token::name) > 0) {
         return fmt::format("there is already a token named {}; revoke it first", token.name);
     }
@@ -277,10 +279,44 @@ Refusal make(Map& map, const change::CaughtUp& caught_up) {
     return std::nullopt;
 }
 
+// All boxes share one version, and each token shares one with the few whose names hash alike.
+std::optional<std::size_t> version_slot_of(const change::Any& change) {
+    using Slot = std::optional<std::size_t>;
+    const auto of_token = [](std::string_view name) -> Slot { return 1 + hash64(name) % (command_version_slots - 1); };
+    const Slot of_boxes = 0;
+    return std::visit(wire::Overloaded{
+                          [&](const change::AddToken& add) { return of_token(add.token.name); },
+                          [&](const change::RevokeToken& revoke) { return of_token(revoke.name); },
+                          [&](const change::RevokeAdmin& revoke) { return of_token(revoke.name); },
+                          [&](const change::AddBox& /*add*/) { return of_boxes; },
+                          [&](const change::DrainBox& /*drain*/) { return of_boxes; },
+                          [&](const change::RemoveBox& /*remove*/) { return of_boxes; },
+                          [&](const change::Recover& /*recover*/) { return of_boxes; },
+                          [](const auto& /*other*/) { return Slot(); },
+                      },
+                      change);
+}
+
 }  // namespace
 
 std::optional<std::string> apply_change(Map& map, const change::Any& change) {
-    return std::visit([&](const auto& wanted) { return make(map, wanted); }, change);
+    Refusal refusal = std::visit([&](const auto& wanted) { return make(map, wanted); }, change);
+    if (const auto slot = version_slot_of(change); slot && !refusal && map.protocol >= protocol_of_0_6) {
+        std::vector<std::uint64_t>& versions = map.later.since_9.command_versions;
+        versions.resize(command_version_slots);
+        versions[*slot] = map.version;
+    }
+    return refusal;
+}
+
+CommandVersion version_for(const Map& map, const change::Any& change) {
+    if (std::holds_alternative<change::BeginDeploy>(change)) return map.modules.began;
+    const std::optional<std::size_t> slot = version_slot_of(change);
+    if (!slot) return 0;
+    // Until the upgrade, any change at all counts.
+    if (map.protocol < protocol_of_0_6) return map.changes_made.empty() ? 1 : map.changes_made.back();
+    const std::vector<std::uint64_t>& versions = map.later.since_9.command_versions;
+    return *slot < versions.size() ? versions[*slot] : 0;
 }
 
 std::optional<BoxId> find_box(const Map& map, std::string_view name) {

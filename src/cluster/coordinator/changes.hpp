@@ -108,6 +108,17 @@ using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeT
 
 }  // namespace change
 
+// A change is asked for only while both of these hold.
+struct ChangeTerms {
+    IsWanted is_wanted = always_wanted;
+    std::optional<CommandVersion> version;  // What `version_for` must give.
+};
+
+// Two of the things that a Requester reports.
+inline constexpr const char* change_is_overtaken = "unknown: another change of the same thing came first";
+inline constexpr const char* change_is_pending =
+    "unknown: the change is made, but too few disks have it yet; see `tandem status`";
+
 struct ChangeResult {
     enum class Kind : std::uint8_t {
         made,
@@ -116,17 +127,24 @@ struct ChangeResult {
     };
     Kind kind = Kind::made;
     std::string detail;  // Why, in words for an operator, unless the change was made.
-    MapPtr map;          // If it was made: a map that holds it.
+    MapPtr map;          // If it was made, or is pending: a map that holds it.
+
+    // It is in force, but a blackout could still undo it. Its kind is `unknown`.
+    [[nodiscard]] bool is_pending() const { return kind == Kind::unknown && map != nullptr; }
 
     // From what a Requester reports, and the newest map.
     static ChangeResult of(const std::optional<std::string>& refusal, MapPtr newest) {
         if (!refusal) return {.map = std::move(newest)};
+        if (*refusal == change_is_pending) return {Kind::unknown, *refusal, std::move(newest)};
         return {.kind = refusal->starts_with("unknown") ? Kind::unknown : Kind::refused, .detail = *refusal};
     }
 };
 
 // Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
+
+// The version of what the change is about. It is always zero for a change that does no harm if it comes late.
+CommandVersion version_for(const Map& map, const change::Any& change);
 
 // Among the boxes that have not been removed.
 std::optional<BoxId> find_box(const Map& map, std::string_view name);

@@ -7,23 +7,14 @@ namespace {
 
 constexpr std::chrono::seconds patience{8};
 constexpr const char* unmade = "unknown: the map could not be changed in time; see `tandem status`";
-constexpr const char* unsaved = "unknown: the change is made, but too few disks have it yet; see `tandem status`";
-
-bool replaces_boxes(const change::Any& change) {
-    return std::holds_alternative<change::AddBox>(change) || std::holds_alternative<change::RemoveBox>(change) ||
-           std::holds_alternative<change::Recover>(change);
-}
 
 }  // namespace
 
-std::uint64_t Requester::request(const change::Any& change, Instant now, IsWanted is_wanted) {
+std::uint64_t Requester::request(const change::Any& change, Instant now, ChangeTerms terms) {
     Buffer bytes;
     std::visit([&](const auto& wanted) { wire::put_frame<change::Any>(bytes, wanted); }, change);
     const std::uint64_t id = mix(config_.incarnation, ++count_);
-    pending_[id] = {.change = std::string(bytes.view()),
-                    .is_wanted = std::move(is_wanted),
-                    .began = now,
-                    .replaces_boxes = replaces_boxes(change)};
+    pending_[id] = {.change = change, .encoded = std::string(bytes.view()), .terms = std::move(terms), .began = now};
     return id;
 }
 
@@ -35,24 +26,25 @@ void Requester::on_refusal(const agent_frame::RefuseChange& refusal) {
     shell_.on_change_done(refusal.id, std::string(refusal.reason));
 }
 
-void Requester::on_new_map(const Map* before, const Map& map, Instant now) {
+void Requester::on_new_map(const Map* before, const Map& map) {
     for (auto& [id, pending] : pending_) {
         // A founding may start from a map that is older than the change.
         if (before != nullptr && before->founding != map.founding) pending.made_in.reset();
-        if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0)
-            pending.made_in = SeenMap{map.version, now, pending.replaces_boxes};
+        if (!pending.made_in && std::ranges::count(map.changes_made, id) > 0) pending.made_in = map.version;
     }
 }
 
 void Requester::tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now) {
     for (auto entry = pending_.begin(); entry != pending_.end();) {
         auto& [id, pending] = *entry;
-        if (pending.made_in && maps_.is_saved(*pending.made_in, neighbours, now)) {
+        if (pending.made_in && maps_.is_saved(*pending.made_in, neighbours)) {
             shell_.on_change_done(id, std::nullopt);
         } else if (now - pending.began > patience) {
-            shell_.on_change_done(id, pending.made_in ? unsaved : unmade);
-        } else if (!pending.made_in && !pending.is_wanted()) {
+            shell_.on_change_done(id, pending.made_in ? change_is_pending : unmade);
+        } else if (!pending.made_in && !pending.terms.is_wanted()) {
             shell_.on_change_done(id, std::string("unknown: ") + no_longer_wanted);
+        } else if (!pending.made_in && is_overtaken(pending)) {
+            shell_.on_change_done(id, change_is_overtaken);
         } else {
             if (!pending.made_in) repeat(id, pending, council, now);
             ++entry;
@@ -62,11 +54,16 @@ void Requester::tick(const std::vector<BoxId>& council, const std::vector<BoxId>
     }
 }
 
+bool Requester::is_overtaken(const Pending& pending) const {
+    const MapPtr& map = maps_.newest();
+    return map && pending.terms.version && pending.terms.version != version_for(*map, pending.change);
+}
+
 void Requester::repeat(std::uint64_t id, Pending& pending, const std::vector<BoxId>& council, Instant now) {
     if (now - pending.sent < config_.tuning.report && pending.map_version == maps_.version()) return;
     pending.map_version = maps_.version();
     pending.sent = now;
-    for (const BoxId box : council) post_.send(box, agent_frame::RequestChange{id, maps_.version(), pending.change});
+    for (const BoxId box : council) post_.send(box, agent_frame::RequestChange{id, maps_.version(), pending.encoded});
 }
 
 }  // namespace tandem

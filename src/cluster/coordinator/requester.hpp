@@ -1,6 +1,6 @@
 // Carries an operator's changes to the council, and repeats each until the map shows it or it is refused.
 // It confirms a change only once that map is saved, so that a blackout cannot take it back.
-// A request is good for one version of the map, and is renewed for the next only while the operator still waits.
+// A request is good for one version of the map, and is renewed for the next only while its terms hold.
 #pragma once
 
 #include <map>
@@ -14,22 +14,23 @@ public:
     Requester(const AgentConfig& config, const MapHolder& maps, Post& post, AgentShell& shell)
         : config_(config), maps_(maps), post_(post), shell_(shell) {}
 
-    std::uint64_t request(const change::Any& change, Instant now, IsWanted is_wanted);
+    std::uint64_t request(const change::Any& change, Instant now, ChangeTerms terms);
     void on_refusal(const agent_frame::RefuseChange& refusal);
-    void on_new_map(const Map* before, const Map& map, Instant now);
+    void on_new_map(const Map* before, const Map& map);
     void tick(const std::vector<BoxId>& council, const std::vector<BoxId>& neighbours, Instant now);
 
 private:
     struct Pending {
-        std::string change;
-        IsWanted is_wanted;
+        change::Any change;
+        std::string encoded;
+        ChangeTerms terms;
         Instant began;
-        bool replaces_boxes = false;
         Instant sent = long_ago;
         std::uint64_t map_version = 0;
-        std::optional<SeenMap> made_in;  // The first version that was seen to have it.
+        std::optional<std::uint64_t> made_in;  // The first version that was seen to have it.
     };
 
+    [[nodiscard]] bool is_overtaken(const Pending& pending) const;
     void repeat(std::uint64_t id, Pending& pending, const std::vector<BoxId>& council, Instant now);
 
     AgentConfig config_;

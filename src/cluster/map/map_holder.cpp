@@ -6,11 +6,6 @@
 #include "base/check.hpp"
 
 namespace tandem {
-namespace {
-
-constexpr std::chrono::seconds longest_sync{3};
-
-}  // namespace
 
 bool MapHolder::offer(MapPtr map, ByteView bytes, Instant now) {
     if (map->version <= version() || map->founding < founding_) return false;
@@ -68,17 +63,15 @@ bool MapHolder::is_awaited(BoxId box, const std::vector<BoxId>& neighbours) cons
            });
 }
 
-bool MapHolder::is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const {
+bool MapHolder::is_saved(std::uint64_t seen, const std::vector<BoxId>& neighbours) const {
     // A map that this box has yet to see may be of a new founding, which need not descend from that version.
     const auto keeps_it = [&](BoxId box) {
-        return journaled_at(box) >= seen.version && journaled_at(box) <= version() && is_awaited(box, neighbours);
+        return journaled_at(box) >= seen && journaled_at(box) <= version() && is_awaited(box, neighbours);
     };
     const auto disks = (keeps_it(config_.self) ? 1 : 0) + std::ranges::count_if(neighbours, keeps_it);
     const auto has_run = [](const Box& box) { return box.incarnation != 0 && box.counts(); };
     const auto boxes = std::max<std::size_t>(1, std::ranges::count_if(newest_->boxes, has_run));
-    const bool may_skip_one =
-        seen.replaces_boxes && boxes < copies_per_shard + faulty_at_once && now - seen.at > longest_sync;
-    return std::cmp_greater_equal(disks, std::min(boxes, may_skip_one ? copies_per_shard - 1 : copies_per_shard));
+    return std::cmp_greater_equal(disks, std::min(boxes, copies_per_shard));
 }
 
 void MapHolder::on_version_seen(BoxId at, std::uint64_t version, Instant now) {

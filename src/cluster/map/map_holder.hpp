@@ -17,7 +17,7 @@ public:
     [[nodiscard]] std::uint64_t journaled_version() const { return journaled_; }
     // Whether that version, or a later one, is on three disks among this box and its neighbours. The map store does not
     // count, since a blackout founds it anew from the disks, and neither does a box that a founding may leave out.
-    [[nodiscard]] bool is_saved(SeenMap seen, const std::vector<BoxId>& neighbours, Instant now) const;
+    [[nodiscard]] bool is_saved(std::uint64_t seen, const std::vector<BoxId>& neighbours) const;
     // A trial write alone holds nothing up.
     [[nodiscard]] Duration journal_stall(Instant now) const {
         return journaled_ == version() ? Duration{} : write_age(now);

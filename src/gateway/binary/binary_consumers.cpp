@@ -15,12 +15,27 @@ OnChanged BinaryConsumers::answering(CallId id, std::shared_ptr<Outlet> outlet) 
     };
 }
 
+// The first frame only has the version read, and is answered "busy". The client's repeat then proves that it was still
+// there after that, whatever lies between the two.
+Consent BinaryConsumers::consent_to_put(const std::string& consumer) {
+    const auto earlier = versions_read_.extract(consumer);
+    const std::optional<CommandVersion> consented = earlier ? std::optional(earlier.mapped()) : std::nullopt;
+    const auto confirm = [this, consumer, consented](CommandVersion version, const Consent::Then& then) {
+        if (version == consented) return then(true);
+        if (versions_read_.size() >= limits::pending_reads) versions_read_.clear();
+        versions_read_[consumer] = version;
+        then(false);
+    };
+    return {outlet_.while_client_waits(), confirm};
+}
+
 void BinaryConsumers::take(const Token& token, const from_client::PutConsumer& frame, std::shared_ptr<Outlet> outlet) {
     require_role(token, TokenRole::send);
     ConsumerSpec spec{checked_consumer_name(frame.consumer), std::string(frame.prefix),
                       std::vector<std::string>(frame.types.begin(), frame.types.end())};
     check_filter(services_, token, spec);
-    put_consumer(services_, std::move(spec), outlet_.while_client_waits(), answering(frame.id, std::move(outlet)));
+    const Consent consent = consent_to_put(spec.name);
+    put_consumer(services_, std::move(spec), consent, answering(frame.id, std::move(outlet)));
 }
 
 void BinaryConsumers::take(const Token& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet) {

@@ -58,12 +58,14 @@ private:
         std::shared_ptr<BacklogReader> reader_;
     };
 
+    Consent consent_to_put(const std::string& consumer);
     OnChanged answering(CallId id, std::shared_ptr<Outlet> outlet);
 
     Services& services_;
     Outlet& outlet_;
     std::map<CallId, Stream> streams_;
-    std::size_t changes_ = 0;  // Under way.
+    std::map<std::string, CommandVersion> versions_read_;  // Of consumers whose PutConsumer is to be repeated.
+    std::size_t changes_ = 0;                              // Under way.
 };
 
 }  // namespace tandem::gateway

@@ -5,68 +5,124 @@
 namespace tandem::gateway {
 namespace {
 
-// A call's tag is its shard, and above that how many shards there were.
-struct Commander final : Caller, std::enable_shared_from_this<Commander> {
-    explicit Commander(Calls& calls) : calls(calls) {}
+// Longer than a call waits, so that the shards which answer still get the command beside one that is silent.
+constexpr Duration command_patience = CallLimits().patience * 3 / 2;
 
-    Calls& calls;
-    Instant gives_up_at = calls.now() + CallLimits().patience;
-    Buffer encoded;
-    wire::Fixed64 subject{};
-    IsWanted is_wanted;
-    std::function<void(ShardId, const answer::Any&)> take;
-    std::function<void(std::vector<ShardId>)> done;
-    std::size_t waiting = 0;
-    std::vector<ShardId> silent;
-
-    void call(ShardId shard, const request::Any& request) {
-        ++waiting;
-        calls.call(shard, request, shared_from_this(), std::uint64_t{calls.shard_count()} << 32U | shard);
+// It works in rounds, and a round ends when no call is left. A call's tag is its shard, and above that how many shards
+// there were.
+class Commander final : public Caller, public std::enable_shared_from_this<Commander> {
+public:
+    Commander(Calls& calls, Command command, bool is_fenced, OnShardsAnswer take, OnShardsDone done)
+        : calls_(calls),
+          command_(std::move(command)),
+          encoded_(encode_request(command_.request)),
+          is_fenced_(is_fenced),
+          take_(std::move(take)),
+          done_(std::move(done)) {
+        // The caller's views do not last.
+        wire::for_each_frame<request::Any>(encoded_, [&](const auto& frame) { command_.request = frame; });
     }
 
-    void ask_for_fences(const std::vector<ShardId>& shards) {
-        for (const ShardId shard : shards) call(shard, request::Fenced{});
+    void ask_for_fences(std::vector<ShardId> shards) {
+        if (!command_.owner_of.empty()) shards = {calls_.shard_of(command_.owner_of)};
+        for (const ShardId shard : shards) call(shard, request::Fenced{.subject = command_.subject});
     }
 
     void on_answer(std::uint64_t tag, const answer::Any& answer) override {
-        const auto shard = static_cast<ShardId>(tag);
-        const auto* const fence = std::get_if<Fence>(&answer);
-        if (fence == nullptr) {
-            take(shard, answer);
-        } else if (calls.now() >= gives_up_at || !is_wanted()) {
-            silent.push_back(shard);
+        if (const auto* const fence = std::get_if<Fence>(&answer)) {
+            fences_.emplace_back(tag, *fence);
         } else {
-            call(shard, request::Fenced{*fence, subject, encoded.view()});
+            take_(static_cast<ShardId>(tag), answer);
         }
-        count_one();
+        end_call();
     }
 
     void on_failure(std::uint64_t tag, Failure failure) override {
-        const auto shard = static_cast<ShardId>(tag);
         if (failure == Failure::split) {
-            ask_for_fences(calls.layout().heirs_of(shard, static_cast<std::uint32_t>(tag >> 32U)));
+            ask_for_fences(heirs_of(tag));
         } else {
-            silent.push_back(shard);
+            silent_.push_back(static_cast<ShardId>(tag));
+            has_old_fences_ = true;
         }
-        count_one();
+        end_call();
     }
 
-    void count_one() {
-        if (--waiting == 0) done(std::move(silent));
+private:
+    void call(ShardId shard, const request::Any& request) {
+        ++waiting_;
+        calls_.call(shard, request, shared_from_this(), std::uint64_t{calls_.shard_count()} << 32U | shard);
     }
+
+    [[nodiscard]] std::vector<ShardId> heirs_of(std::uint64_t tag) const {
+        return calls_.layout().heirs_of(static_cast<ShardId>(tag), static_cast<std::uint32_t>(tag >> 32U));
+    }
+
+    void end_call() {
+        if (--waiting_ != 0) return;
+        if (fences_.empty() || calls_.now() >= gives_up_at_) return finish();
+        if (std::exchange(has_old_fences_, false)) return renew_fences();
+        CommandVersion version = 0;
+        for (const auto& [tag, fence] : fences_)
+            version += hash64(wire::encode(fence.commands), static_cast<ShardId>(tag));
+        command_.consent.ask(
+            version, [self = shared_from_this()](bool is_given) { is_given ? self->give_command() : self->finish(); });
+    }
+
+    void renew_fences() {
+        for (const auto& [tag, fence] : std::exchange(fences_, {})) ask_for_fences(heirs_of(tag));
+    }
+
+    void give_command() {
+        // A shard may have split while the client was asked.
+        if (std::ranges::any_of(fences_, [&](const auto& each) { return heirs_of(each.first).size() > 1; }))
+            return renew_fences();
+        for (const auto& [tag, fence] : std::exchange(fences_, {})) {
+            const auto shard = static_cast<ShardId>(tag);
+            if (command_.on_given) command_.on_given(shard, fence);
+            call(shard, is_fenced_ ? request::Fenced{fence, command_.subject, encoded_} : command_.request);
+        }
+    }
+
+    void finish() {
+        for (const auto& [tag, fence] : fences_) silent_.push_back(static_cast<ShardId>(tag));
+        done_(std::move(silent_));
+    }
+
+    Calls& calls_;
+    Command command_;
+    std::string encoded_;
+    bool is_fenced_;
+    OnShardsAnswer take_;
+    OnShardsDone done_;
+    Instant gives_up_at_ = calls_.now() + command_patience;
+    std::size_t waiting_ = 0;
+    std::vector<std::pair<std::uint64_t, Fence>> fences_;  // By tag, of the shards that have yet to take the command.
+    bool has_old_fences_ = false;                          // They have waited for a silent shard, and may have lapsed.
+    std::vector<ShardId> silent_;
 };
 
 }  // namespace
 
-void command_shards(Calls& calls, Command command, std::function<void(ShardId, const answer::Any&)> on_answer,
-                    std::function<void(std::vector<ShardId>)> on_done) {
-    const auto commander = std::make_shared<Commander>(calls);
-    std::visit([&](const auto& frame) { wire::put_frame<request::Any>(commander->encoded, frame); }, command.request);
-    commander->subject = command.subject;
-    commander->is_wanted = std::move(command.is_wanted);
-    commander->take = std::move(on_answer);
-    commander->done = std::move(on_done);
-    commander->ask_for_fences(every_shard(calls));
+void command_shards(Calls& calls, Command command, OnShardsAnswer on_answer, OnShardsDone on_done) {
+    std::make_shared<Commander>(calls, std::move(command), true, std::move(on_answer), std::move(on_done))
+        ->ask_for_fences(every_shard(calls));
+}
+
+void command_process(Calls& calls, request::Guarded guard, Command command, OnShardsAnswer on_answer,
+                     OnShardsDone on_done) {
+    const bool is_guarded = calls.speaks(protocol_of_0_6);
+    const std::string inner = encode_request(command.request);
+    guard.command = inner;
+    if (is_guarded) command.request = guard;
+    command.subject = wire::Fixed64{hash64(guard.process)};
+    std::make_shared<Commander>(calls, std::move(command), is_guarded, std::move(on_answer), std::move(on_done))
+        ->ask_for_fences(every_shard(calls));
+}
+
+std::string encode_request(const request::Any& request) {
+    Buffer encoded;
+    std::visit([&](const auto& frame) { wire::put_frame<request::Any>(encoded, frame); }, request);
+    return std::string(encoded.view());
 }
 
 }  // namespace tandem::gateway

@@ -1,5 +1,6 @@
-// Gives every shard a command that must never take effect after a later one, however long a copy of it is on its way.
-// Each shard is first asked for a fence, and then, if the command is still wanted, given the command under that fence.
+// Gives shards a command that must never take effect after a later one, however long a copy of it is on its way.
+// Each shard is first asked for a fence. Together the fences are the version to which the client must consent, and each
+// shard is then given the command under its fence.
 #pragma once
 
 #include "base/wanted.hpp"
@@ -10,11 +11,22 @@ namespace tandem::gateway {
 struct Command {
     request::Any request;
     wire::Fixed64 subject{};  // As in request::Fenced.
-    IsWanted is_wanted;
+    Consent consent;
+    std::string owner_of;                                 // If this names a process, only its shard gets the command.
+    std::function<void(ShardId, const Fence&)> on_given;  // May be empty.
 };
 
-// As `ask_shards`. A shard also counts as silent if the command stopped being wanted before that shard was given it.
-void command_shards(Calls& calls, Command command, std::function<void(ShardId, const answer::Any&)> on_answer,
-                    std::function<void(std::vector<ShardId> silent)> on_done);
+using OnShardsAnswer = std::function<void(ShardId, const answer::Any&)>;
+using OnShardsDone = std::function<void(std::vector<ShardId> silent)>;
+
+// As `ask_shards`. A shard also counts as silent if it was not given the command for want of consent.
+void command_shards(Calls& calls, Command command, OnShardsAnswer on_answer, OnShardsDone on_done);
+
+// The same for a command that acts on the guard's process, which is its subject. Shards before `protocol_of_0_6` can
+// take such a command neither fenced nor guarded.
+void command_process(Calls& calls, request::Guarded guard, Command command, OnShardsAnswer on_answer,
+                     OnShardsDone on_done);
+
+std::string encode_request(const request::Any& request);
 
 }  // namespace tandem::gateway

@@ -62,9 +62,9 @@ private:
             [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); });
     }
 
-    void change_map(const change::Any& change, void (Rollout::*next)(const ChangeResult&), const IsWanted& is_wanted) {
+    void change_map(const change::Any& change, void (Rollout::*next)(const ChangeResult&), const Consent& consent) {
         deployer_.change_map_(
-            change, [self = shared_from_this(), next](const auto& result) { (*self.*next)(result); }, is_wanted);
+            change, [self = shared_from_this(), next](const auto& result) { (*self.*next)(result); }, consent);
     }
 
     [[nodiscard]] bool is_outdated() const {
@@ -79,7 +79,7 @@ private:
         const auto& map = deployer_.dispatcher_.map();
         if (order_.only_check || (map && map->modules.current == order_.module)) return refuse(Kind::refused);
         change_map(change::BeginDeploy{order_.module, order_.drops, order_.module}, &Rollout::on_asked_to_join,
-                   order_.is_wanted);
+                   order_.consent);
     }
 
     void on_asked_to_join(const ChangeResult& joined) {
@@ -105,7 +105,7 @@ private:
         if (order_.only_check) return done_({});
         // Shards that differ are in the middle of a deploy, which this one may only join.
         const std::string replaces = running_.size() == 1 ? name_of_module(*running_.begin()) : order_.module;
-        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun, order_.is_wanted);
+        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun, order_.consent);
     }
 
     void on_begun(const ChangeResult& begun) {
@@ -124,7 +124,7 @@ private:
 
     void on_switched(std::size_t silent) {
         if (refusal_ || silent > 0) return leave_unfinished(silent);
-        change_map(change::EndDeploy{order_.module, version_}, &Rollout::on_ended, always_wanted);
+        change_map(change::EndDeploy{order_.module, version_}, &Rollout::on_ended, {});
     }
 
     // A refusal means that another gateway has ended the same deploy first.

@@ -19,7 +19,7 @@ struct DeployOrder {
     std::string module;  // Some box must have its file.
     std::vector<std::string> drops;
     bool only_check = false;
-    IsWanted is_wanted = always_wanted;
+    Consent consent;
     // What the gateway's map said when the order was worked out. The order is void if the shards have moved on.
     std::optional<Modules> assumes;
 };
@@ -39,7 +39,7 @@ struct DeployResult {
 class Deployer {
 public:
     using ChangeMap = std::function<void(const change::Any& change, std::function<void(const ChangeResult&)> done,
-                                         IsWanted is_wanted)>;
+                                         const Consent& consent)>;
     using Done = std::function<void(const DeployResult&)>;
 
     // It must outlive its deploys' calls and changes, or those must never end.

@@ -1,10 +1,11 @@
 #include "gateway/dispatch/erase.hpp"
 
-#include "gateway/dispatch/fan_out.hpp"
+#include "gateway/dispatch/commands.hpp"
 
 namespace tandem::gateway {
 
-void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done) {
+void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done,
+                      const Consent& consent, bool is_bare) {
     using Outcome = ErasedFromState::Outcome;
     const auto result = std::make_shared<ErasedFromState>();
     const auto change = std::make_shared<change::PurgeProcess>();
@@ -15,16 +16,25 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
             if (shard == calls.layout().shard_at(change->process.point))
                 change->process.mark = {shard, erased->through};
             result->was_running |= erased->was_running;
+        } else if (std::holds_alternative<answer::MayBeRepeat>(answer)) {
+            result->outcome = Outcome::may_be_repeat;
         } else if (!std::holds_alternative<answer::Done>(answer)) {
             result->outcome = std::holds_alternative<answer::Held>(answer) ? Outcome::held : Outcome::unanswered;
         }
     };
     const auto on_end = [result, change, &calls, report = std::move(done)](const std::vector<ShardId>& silent) {
         result->purge = calls.speaks(protocol_of_0_6) ? change::Any(*change) : change->purge;
-        if (!silent.empty()) result->outcome = Outcome::unanswered;
+        if (!silent.empty() && result->outcome != Outcome::withdrawn) result->outcome = Outcome::unanswered;
         report(*result);
     };
-    ask_shards(calls, every_shard(calls), erase, on_answer, on_end);
+    const auto confirm = [result, consent](CommandVersion version, const Consent::Then& then) {
+        consent.ask(version, [result, then](bool is_given) {
+            if (!is_given) result->outcome = Outcome::withdrawn;
+            then(is_given);
+        });
+    };
+    command_process(calls, {erase.name, is_bare}, {.request = erase, .consent = {.confirm = confirm}}, on_answer,
+                    on_end);
 }
 
 void ErasureQueue::add(Item item) {
@@ -33,19 +43,21 @@ void ErasureQueue::add(Item item) {
 }
 
 void ErasureQueue::send_first() {
-    erase_from_state(calls_, {items_.front().process, items_.front().once},
-                     [this](const ErasedFromState& erased) { on_end(erased); });
+    const Item& first = items_.front();
+    erase_from_state(
+        calls_, {first.process, first.once}, [this](const ErasedFromState& erased) { on_end(erased); }, first.consent,
+        first.is_bare);
 }
 
 void ErasureQueue::on_end(const ErasedFromState& erased) {
     // Each asks every shard, so the rest would only wait as long for the same failure.
-    if (erased.outcome != ErasedFromState::Outcome::done) {
+    if (erased.outcome == ErasedFromState::Outcome::held || erased.outcome == ErasedFromState::Outcome::unanswered) {
         for (const Item& item : std::exchange(items_, {})) item.done({erased.outcome});
         return;
     }
     const Item ended = std::move(items_.front());
     items_.pop_front();
-    while (!items_.empty() && !items_.front().is_wanted()) items_.pop_front();
+    while (!items_.empty() && !items_.front().consent.is_wanted()) items_.pop_front();
     if (!items_.empty()) send_first();
     ended.done(erased);
 }

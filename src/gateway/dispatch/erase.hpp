@@ -12,13 +12,14 @@
 namespace tandem::gateway {
 
 struct ErasedFromState {
-    enum class Outcome : std::uint8_t { done, held, unanswered };
+    enum class Outcome : std::uint8_t { done, held, unanswered, withdrawn, may_be_repeat };
     Outcome outcome = Outcome::done;
     bool was_running = false;
     change::Any purge;  // The second half.
 };
 
-void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done);
+void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done,
+                      const Consent& consent = {}, bool is_bare = false);
 
 // An erasure makes its shard rewrite every consumer's backlog, and whatever is logged behind it waits. So a gateway
 // sends one at a time.
@@ -27,8 +28,9 @@ public:
     struct Item {
         std::string process;
         ProducerId once{};
-        IsWanted is_wanted;  // If it is false when its turn comes, the item is dropped without a word.
+        Consent consent;  // If its client has left when its turn comes, the item is dropped without a word.
         std::function<void(const ErasedFromState&)> done;
+        bool is_bare = false;  // As in request::Guarded.
     };
 
     explicit ErasureQueue(Calls& calls) : calls_(calls) {}

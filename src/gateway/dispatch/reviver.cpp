@@ -58,7 +58,7 @@ public:
         const auto on_result = [self = shared_from_this(), go_on = std::move(once_made)](const ChangeResult& result) {
             if (result.kind == ChangeResult::Kind::made) go_on();
         };
-        reviver_.change_map_(change, on_result, always_wanted);
+        reviver_.change_map_(change, on_result, {});
     }
 
 private:

@@ -10,12 +10,12 @@ constexpr Duration patience = std::chrono::seconds(20);
 class TableSetter final : public Caller, public std::enable_shared_from_this<TableSetter> {
 public:
     TableSetter(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done,
-                IsWanted is_wanted)
+                Consent consent)
         : calls_(calls),
           name_(std::move(name)),
           message_(std::move(message)),
           done_(std::move(done)),
-          is_wanted_(std::move(is_wanted)) {}
+          consent_(std::move(consent)) {}
 
     void ask() {
         const request::Any request = step_ == Step::begin ? request::Any(request::SetTable{name_, version_, message_})
@@ -44,9 +44,10 @@ private:
     void on_settled(const answer::Table& table) {
         // If the version is still lower, a recovery has taken the change back.
         if (step_ == Step::await_end && table.version >= version_) return done_({.version = version_});
-        if (!is_wanted_()) return done_({Kind::unknown, no_longer_wanted});
         version_ = table.version + 1;
-        go_on(Step::begin);
+        consent_.ask(table.version, [self = shared_from_this()](bool is_given) {
+            is_given ? self->go_on(Step::begin) : self->done_({Kind::unknown, no_longer_wanted});
+        });
     }
 
     void go_on(Step next) {
@@ -63,7 +64,7 @@ private:
     std::string name_;
     std::string message_;
     std::function<void(const TableResult&)> done_;
-    IsWanted is_wanted_;
+    Consent consent_;
     Instant gives_up_at_ = calls_.now() + patience;
     Step step_ = Step::await_turn;
     std::uint64_t version_ = 0;
@@ -72,8 +73,8 @@ private:
 }  // namespace
 
 void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done,
-               IsWanted is_wanted) {
-    std::make_shared<TableSetter>(calls, std::move(name), std::move(message), std::move(done), std::move(is_wanted))
+               Consent consent) {
+    std::make_shared<TableSetter>(calls, std::move(name), std::move(message), std::move(done), std::move(consent))
         ->ask();
 }
 

@@ -18,6 +18,6 @@ struct TableResult {
 
 // `message` must be a sound value of the table's type.
 void set_table(Calls& calls, std::string name, std::string message, std::function<void(const TableResult&)> done,
-               IsWanted is_wanted = always_wanted);
+               Consent consent = {});
 
 }  // namespace tandem::gateway

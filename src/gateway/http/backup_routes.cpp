@@ -135,7 +135,8 @@ void begin_restore(Exchange& exchange) {
 // Only empty shards may run a module unchecked, and a command that stalled must not bring back the backup's old code.
 void post_restore_module(Exchange& exchange) {
     Services& services = exchange.services;
-    const DeployOrder order{.is_wanted = exchange.reply.while_awaited()};
+    require_version_of_code(exchange);
+    const DeployOrder order{.consent = exchange.reply.consent()};
     const auto file = std::make_shared<std::string>(std::move(exchange.body));
     take_step(services.calls(), exchange.reply, {RestoreStep::check, id_in(exchange)},
               [&services, reply = exchange.reply, order, file](answer::Restoring any) {

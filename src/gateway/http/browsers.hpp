@@ -21,7 +21,7 @@ std::string token_cookie_header(std::string_view value, bool over_tls);
 constexpr std::string_view preflight_headers =
     "Access-Control-Allow-Methods: GET, HEAD, POST, PUT, DELETE\r\n"
     "Access-Control-Allow-Headers: Authorization, Accept, Content-Type, Cache-Control, Last-Event-ID, If-Match, "
-    "Idempotency-Key, Tandem-Producer, Tandem-Seq, Tandem-History, *\r\n"
+    "Idempotency-Key, Tandem-Producer, Tandem-Seq, Tandem-Acknowledged, Tandem-History, Tandem-Seed, *\r\n"
     "Access-Control-Max-Age: 7200\r\n";
 
 // Each is empty if the header holds no token.

@@ -58,7 +58,7 @@ void create_consumer(Exchange& exchange) {
                      {{"prefix", &spec.prefix}, {"types", &spec.types, false}, {"quota_bytes", &quota, false}});
     if (!quota.text.empty()) spec.quota_bytes = quota_in(quota.text);
     if (!exchange.passes([&] { check_filter(exchange.services, exchange.token, spec); })) return;
-    put_consumer(exchange.services, std::move(spec), exchange.reply.while_awaited(), replying(exchange, "saved"));
+    put_consumer(exchange.services, std::move(spec), exchange.reply.consent(), replying(exchange, "saved"));
 }
 
 void post_acknowledgement(Exchange& exchange) {
@@ -70,7 +70,7 @@ void post_acknowledgement(Exchange& exchange) {
 }
 
 void remove_consumer(Exchange& exchange) {
-    delete_consumer(exchange.services, exchange.token, name_in(exchange), exchange.reply.while_awaited(),
+    delete_consumer(exchange.services, exchange.token, name_in(exchange), exchange.reply.consent(),
                     replying(exchange, "deleted"));
 }
 

@@ -86,21 +86,18 @@ public:
 private:
     void start() override {
         is_put_ = true;
-        put_consumer(services(), spec_, always_wanted,
-                     [self = shared_from_this()](const std::optional<Refusal>& refusal) {
-                         if (!self->attached() || self->has_ended()) return;
-                         if (!refusal) return self->ConsumerStream::start();
-                         if (refusal->status() != Status::conflict) return self->end("a shard did not answer");
-                         self->refuse(Refusal(refusal->what(), Status::too_many_requests));
-                     });
+        put_consumer(services(), spec_, {}, [self = shared_from_this()](const std::optional<Refusal>& refusal) {
+            if (!self->attached() || self->has_ended()) return;
+            if (!refusal) return self->ConsumerStream::start();
+            if (refusal->status() != Status::conflict) return self->end("a shard did not answer");
+            self->refuse(Refusal(refusal->what(), Status::too_many_requests));
+        });
     }
 
     // A shard that misses this drops the consumer when its lease ends.
     void on_detach() override {
         ConsumerStream::on_detach();
-        if (is_put_)
-            delete_consumer(services(), token(), spec_.name, always_wanted,
-                            [](const std::optional<Refusal>& /*any*/) {});
+        if (is_put_) delete_consumer(services(), token(), spec_.name, {}, [](const std::optional<Refusal>& /*any*/) {});
     }
 
     void append_id_line(Bookmark /*bookmark*/) override {}

@@ -21,7 +21,8 @@ DeployOrder order_in(const Exchange& exchange) {
     constexpr std::size_t most_drop_bytes = 4096;  // They go into the map.
     const std::string drops = target.text("drop").value_or("");
     if (drops.size() > most_drop_bytes) throw Refusal(fmt::format("drop: at most {} bytes", most_drop_bytes));
-    DeployOrder order{.only_check = target.flag("check").value_or(false), .is_wanted = exchange.reply.while_awaited()};
+    DeployOrder order{.only_check = target.flag("check").value_or(false), .consent = exchange.reply.consent()};
+    if (!order.only_check) require_version_of_code(exchange);
     if (!drops.empty()) boost::split(order.drops, drops, [](char letter) { return letter == ','; });
     return order;
 }
@@ -80,6 +81,10 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
 
 }  // namespace
 
+void require_version_of_code(const Exchange& exchange) {
+    exchange.reply.require_version(exchange.services.version_for(change::BeginDeploy{}));
+}
+
 void deploy_file(Services& services, const Reply& reply, const DeployOrder& order, std::string file,
                  ModuleOrigin origin) {
     const auto on_upload = [&services, reply, order, origin](const UploadResult& upload) {
@@ -109,7 +114,16 @@ void post_rollback(Exchange& exchange) {
     }
     const StoredModulePtr module = exchange.services.control.module(name);
     if (!module) throw Refusal(fmt::format("this box lacks the module {}", name), Status::service_unavailable);
-    deploy(exchange.services, exchange.reply, order_in(exchange), module);
+    const DeployOrder order = order_in(exchange);
+    const bool goes_forward =
+        std::ranges::find(modules.known, name) > std::ranges::find(modules.known, modules.current);
+    if (goes_forward && !named && !order.only_check && !exchange.names_version()) {
+        throw Refusal(fmt::format("the module before this one is the newer, so this may be a repeat of a rollback. To "
+                                  "go back to it, add to={}",
+                                  name),
+                      Status::precondition_required);
+    }
+    deploy(exchange.services, exchange.reply, order, module);
 }
 
 }  // namespace tandem::gateway

@@ -35,9 +35,14 @@ void erase_process(Exchange& exchange) {
                 return reply.problem(Status::service_unavailable, is_held);
             case ErasedFromState::Outcome::unanswered:
                 return reply_unfinished(reply, "some shards did not answer");
+            case ErasedFromState::Outcome::withdrawn:
+                return reply_unfinished(reply, no_longer_wanted);
+            case ErasedFromState::Outcome::may_be_repeat:
+                return reply.problem(Status::precondition_required, may_be_a_repeat);
         }
     };
-    exchange.services.erasures.add({process, once_for(exchange), exchange.reply.while_awaited(), on_erased});
+    exchange.services.erasures.add(
+        {process, once_for(exchange), exchange.reply.consent(), on_erased, is_bare(exchange)});
 }
 
 }  // namespace tandem::gateway

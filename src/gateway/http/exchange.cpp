@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "gateway/http/http_consent.hpp"
 #include "gateway/http/text.hpp"
 
 namespace tandem::gateway {
 namespace {
+
+constexpr std::string_view has_other_version =
+    "this request did nothing, because If-Match does not name the present version. The header ETag does";
 
 class ReplyingCaller final : public Caller {
 public:
@@ -30,6 +34,11 @@ std::string problem_json(Status status, std::string_view detail, std::string_vie
 }
 
 void Reply::send(const Response& response) const {
+    const auto responder = responder_.lock();
+    // A command that was refused consent knows only that it was stopped.
+    const std::optional<CommandVersion> version = responder ? responder->other_version() : std::nullopt;
+    if (version && response.status != Status::precondition_failed)
+        return problem(Status::precondition_failed, has_other_version, {}, etag_header(*version));
     if (note_) {
         return note_(response.status,
                      [plain = Reply(responder_), status = response.status, body = std::string(response.body),
@@ -37,7 +46,7 @@ void Reply::send(const Response& response) const {
                          plain.send({status, body, type, headers});
                      });
     }
-    if (const auto responder = responder_.lock()) responder->respond(response);
+    if (responder) responder->respond(response);
 }
 
 void Reply::json(std::string body) const {
@@ -69,6 +78,10 @@ std::optional<std::string_view> Exchange::header(std::string_view name) const {
     if (first == last) return std::nullopt;
     if (std::next(first) != last) throw Refusal(fmt::format("the header {} is given twice", name));
     return first->value();
+}
+
+bool Exchange::names_version() const {
+    return names_a_version(header("If-Match").value_or(""));
 }
 
 std::string Exchange::process() const {

@@ -33,7 +33,10 @@ public:
 
     virtual void respond(const Response& response) = 0;
     virtual Takeover take_over() = 0;
-    virtual IsWanted while_client_waits() = 0;
+    virtual Consent consent() = 0;
+    virtual void require_version(CommandVersion version) = 0;
+    // The version that was found in place of the one in If-Match, if the command has done nothing for that reason.
+    [[nodiscard]] virtual std::optional<CommandVersion> other_version() const = 0;
 };
 
 // Answers one request, now or later, exactly once. If the client has gone, answering does nothing.
@@ -54,9 +57,11 @@ public:
     void problem(Status status, std::string_view detail, std::string_view members = {},
                  std::string_view headers = {}) const;
     void failure(Failure failure) const;
-    // These two only from within the handler.
-    [[nodiscard]] IsWanted while_awaited() const { return responder_.lock()->while_client_waits(); }
+    // These three only from within the handler.
+    [[nodiscard]] Consent consent() const { return responder_.lock()->consent(); }
     [[nodiscard]] Takeover take_over() const { return responder_.lock()->take_over(); }
+    // Throws a Refusal if the client has named another version.
+    void require_version(CommandVersion version) const { responder_.lock()->require_version(version); }
 
 private:
     std::weak_ptr<Responder> responder_;
@@ -74,6 +79,7 @@ struct Exchange {
 
     // Null if it is absent. Throws a Refusal if it is repeated.
     [[nodiscard]] std::optional<std::string_view> header(std::string_view name) const;
+    [[nodiscard]] bool names_version() const;
     // The process in /v1/processes/TYPE/KEY. Throws a Refusal unless the name is sound and the token reaches it.
     [[nodiscard]] std::string process() const;
     // The `prefix` parameter, narrowed to the token's own. Throws a Refusal if the token does not reach it.

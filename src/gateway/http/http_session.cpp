@@ -9,6 +9,7 @@
 #include "gateway/history_check.hpp"
 #include "gateway/http/actions.hpp"
 #include "gateway/http/browsers.hpp"
+#include "gateway/http/http_consent.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 
@@ -64,7 +65,15 @@ public:
         if (owes_answer() && !route_->works_out_of_touch) connection().abandon_commands();
     }
 
-    IsWanted while_client_waits() override { return connection().while_client_waits(); }
+    Consent consent() override { return http_consent().consent(); }
+
+    void require_version(CommandVersion version) override {
+        if (!http_consent().allows(version)) throw Refusal(no_longer_wanted, Status::service_unavailable);
+    }
+
+    [[nodiscard]] std::optional<CommandVersion> other_version() const override {
+        return consent_ ? consent_->other_version() : std::nullopt;
+    }
 
     [[nodiscard]] bool owes_answer() const override { return stage_ == Stage::answering; }
     // Whatever it does, a client that has shown no token must not keep out one that has.
@@ -74,11 +83,12 @@ public:
 
     void respond(const Response& response) override {
         if (!attached()) return;
+        const std::shared_ptr<HttpConsent> asked = std::exchange(consent_, nullptr);
         // Whatever is left of a refused request could not be told from the start of the next.
         const bool keep_alive =
             parser_->is_done() && parser_->keep_alive() && !unframed_ && !connection().is_over_limit();
         Buffer& out = connection().output();
-        out.append(head(response.status));
+        out.append(ByteView(head(response.status)).substr(asked ? asked->sent_early() : 0));
         if (response.status != Status::no_content) {
             out.append(
                 fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", response.content_type, response.body.size()));
@@ -101,6 +111,11 @@ public:
 
 private:
     enum class Stage : std::uint8_t { idle, headers, body, answering, answered };
+
+    HttpConsent& http_consent() {
+        if (!consent_) consent_ = std::make_shared<HttpConsent>(connection(), parser_->get()[http::field::if_match]);
+        return *consent_;
+    }
 
     // False if it needs more input.
     bool parse(Buffer& input) {
@@ -314,6 +329,7 @@ private:
     Target target_;
     const Route* route_ = nullptr;
     Grant token_;
+    std::shared_ptr<HttpConsent> consent_;  // Null unless a command is being answered.
     bool unframed_ = false;
     std::size_t body_bytes_ = 0;    // This request's share of Services::arriving_body_bytes.
     std::size_t answer_bytes_ = 0;  // Its share of Services::large_answer_bytes.

@@ -9,11 +9,18 @@ namespace json = boost::json;
 void make_change(const Exchange& exchange, const change::Any& change, std::function<json::object(const Map&)> answer) {
     const auto on_result = [reply = exchange.reply, answer = std::move(answer)](const ChangeResult& result) {
         if (result.kind == ChangeResult::Kind::made) return reply.json(json::serialize(answer(*result.map)));
+        if (result.is_pending()) {
+            json::object pending = answer(*result.map);
+            pending["status"] = "pending";
+            pending["detail"] =
+                "the change is in force, but fewer than three disks have it, so a blackout could still undo it. It is "
+                "safe once `tandem status` is healthy";
+            return reply.send({Status::accepted, json::serialize(pending) + '\n'});
+        }
         const bool refused = result.kind == ChangeResult::Kind::refused;
         reply.problem(refused ? Status::conflict : Status::service_unavailable, result.detail);
     };
-    Services& services = exchange.services;
-    services.control.change(change, services.back_here<ChangeResult>(on_result), exchange.reply.while_awaited());
+    exchange.services.change_with_consent(change, on_result, exchange.reply.consent());
 }
 
 void make_change(const Exchange& exchange, const change::Any& change, const char* done) {

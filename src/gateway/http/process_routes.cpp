@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -72,9 +73,12 @@ void reply_with_state(Services& services, const Reply& reply, const answer::Stat
 }
 
 void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {
-    exchange.ask(process, request, [reply = exchange.reply, process, done](const answer::Any& answer) {
+    const auto on_answer = [reply = exchange.reply, process, done](ShardId /*shard*/, const answer::Any& answer) {
         if (std::holds_alternative<answer::Done>(answer)) return reply.done(done);
         if (std::holds_alternative<answer::Held>(answer)) return reply.problem(Status::service_unavailable, is_held);
+        if (std::holds_alternative<answer::MayBeRepeat>(answer)) {
+            return reply.problem(Status::precondition_required, may_be_a_repeat);
+        }
         if (std::holds_alternative<answer::Reused>(answer)) {
             return reply.problem(Status::unprocessable_entity, "this Idempotency-Key was used for a different command");
         }
@@ -82,7 +86,12 @@ void command(const Exchange& exchange, const std::string& process, const request
             return reply.problem(Status::conflict, refused->detail);
         }
         reply_not_running(reply, process);
-    });
+    };
+    const auto on_end = [reply = exchange.reply](const std::vector<ShardId>& silent) {
+        if (!silent.empty()) reply.failure(Failure::unknown);
+    };
+    command_process(exchange.services.calls(), {process, is_bare(exchange)},
+                    {.request = request, .consent = exchange.reply.consent(), .owner_of = process}, on_answer, on_end);
 }
 
 }  // namespace
@@ -91,6 +100,10 @@ ProducerId once_for(const Exchange& exchange) {
     if (const auto key = exchange.header("Idempotency-Key")) return producer_id(unquoted_key(*key));
     std::random_device random;
     return ProducerId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+bool is_bare(const Exchange& exchange) {
+    return !exchange.header("Idempotency-Key") && !exchange.names_version();
 }
 
 void get_process(Exchange& exchange) {

@@ -151,15 +151,14 @@ void find_next_number(Calls& calls, const Reply& reply, const std::string& proce
     calls.call(calls.shard_of(process), request, caller_for(reply, on_answer));
 }
 
-void forget_each(Services& services, const Reply& reply, std::vector<ProducerId> producers) {
-    const ProducerId producer = producers.back();
-    producers.pop_back();
+void forget_each(Calls& calls, const Reply& reply, std::vector<Command> commands) {
+    Command last = std::move(commands.back());
+    commands.pop_back();
     command_shards(
-        services.calls(), {request::ForgetProducer{producer}, producer, reply.while_awaited()},
-        [](ShardId /*shard*/, const answer::Any& /*done*/) {},
-        [&services, reply, producers](const std::vector<ShardId>& silent) {
+        calls, std::move(last), [](ShardId /*shard*/, const answer::Any& /*done*/) {},
+        [&calls, reply, commands](const std::vector<ShardId>& silent) {
             if (!silent.empty()) return reply.failure(Failure::unknown);
-            producers.empty() ? reply.done("forgotten") : forget_each(services, reply, producers);
+            commands.empty() ? reply.done("forgotten") : forget_each(calls, reply, commands);
         });
 }
 
@@ -193,7 +192,12 @@ void get_producer(Exchange& exchange) {
 }
 
 void forget_producer(Exchange& exchange) {
-    forget_each(exchange.services, exchange.reply, producers_in_path(exchange));
+    std::vector<Command> commands;
+    for (const ProducerId producer : producers_in_path(exchange))
+        commands.push_back({request::ForgetProducer{producer}, producer, exchange.reply.consent()});
+    // If-Match has room only for the version of the command that is given first.
+    if (commands.size() > 1 && exchange.names_version()) commands.front().consent.confirm = nullptr;
+    forget_each(exchange.services.calls(), exchange.reply, std::move(commands));
 }
 
 }  // namespace tandem::gateway

@@ -1,8 +1,11 @@
 // Resumes every process that is parked. Each shard is gone through by name, a page at a time, so a process that parks
-// again is not tried twice.
+// again is not tried twice. The first page is read under a fence, and whatever has parked after the fence is left
+// alone, since the client may have gone by then.
 #include <fmt/format.h>
 
-#include "gateway/dispatch/fan_out.hpp"
+#include <map>
+
+#include "gateway/dispatch/commands.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
@@ -14,20 +17,32 @@ constexpr std::uint32_t page_size = 100;
 
 class Resumer final : public Caller, public std::enable_shared_from_this<Resumer> {
 public:
-    Resumer(Calls& calls, Reply reply, std::string prefix, bool skip, ProducerId once)
-        : calls_(calls), reply_(std::move(reply)), prefix_(std::move(prefix)), skip_(skip), once_(once) {}
+    Resumer(const Exchange& exchange, bool skip)
+        : calls_(exchange.services.calls()),
+          reply_(exchange.reply),
+          prefix_(exchange.prefix()),
+          skip_(skip),
+          once_(once_for(exchange)),
+          is_bare_(is_bare(exchange)) {}
 
     void start() {
-        for (const ShardId shard : every_shard(calls_)) list(shard, "");
+        const auto self = shared_from_this();
+        ++waiting_;
+        command_shards(
+            calls_,
+            {.request = page_after(""),
+             .subject = wire::Fixed64{hash64("resume all")},
+             .consent = reply_.consent(),
+             .on_given = [self](ShardId shard, const Fence& fence) { self->fenced_at_[shard] = fence.time; }},
+            [self](ShardId shard, const answer::Any& answer) { self->take(shard, answer); },
+            [self](const std::vector<ShardId>& silent) {
+                self->failed_ |= !silent.empty();
+                self->end_call();
+            });
     }
 
     void on_answer(std::uint64_t shard, const answer::Any& answer) override {
-        if (const auto* page = std::get_if<answer::Processes>(&answer)) resume(static_cast<ShardId>(shard), *page);
-        if (std::holds_alternative<answer::Done>(answer)) ++resumed_;
-        if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
-            ++refused_;
-            refusal_ = refused->detail;
-        }
+        take(static_cast<ShardId>(shard), answer);
         end_call();
     }
 
@@ -42,18 +57,38 @@ private:
         calls_.call(shard, request, shared_from_this(), shard);
     }
 
-    void list(ShardId shard, ByteView after) {
-        call(shard, request::List{prefix_, true, ProcessOrder::name, after, page_size});
+    [[nodiscard]] request::List page_after(ByteView name) const {
+        return {prefix_, true, ProcessOrder::name, name, page_size};
+    }
+
+    void take(ShardId shard, const answer::Any& answer) {
+        if (const auto* page = std::get_if<answer::Processes>(&answer)) resume(shard, *page);
+        if (std::holds_alternative<answer::Done>(answer)) ++resumed_;
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) note_refusal(refused->detail);
+        if (std::holds_alternative<answer::Held>(answer)) note_refusal(is_held);
+        if (std::holds_alternative<answer::MayBeRepeat>(answer)) note_refusal(may_be_a_repeat);
+    }
+
+    void note_refusal(std::string_view detail) {
+        ++refused_;
+        refusal_ = detail;
     }
 
     void resume(ShardId shard, const answer::Processes& page) {
-        for (const ProcessSummary& process : page.processes) call(shard, request::Resume{process.name, skip_, once_});
-        if (page.processes.size() == page_size) list(shard, page.processes.back().name);
+        for (const ProcessSummary& process : page.processes) {
+            const request::Any plain = request::Resume{process.name, skip_, once_};
+            const std::string encoded = encode_request(plain);
+            const request::Guarded guarded{process.name, is_bare_, fenced_at_[shard], encoded};
+            call(shard, calls_.speaks(protocol_of_0_6) ? guarded : plain);
+        }
+        if (page.processes.size() == page_size) call(shard, page_after(page.processes.back().name));
     }
 
     void end_call() {
         if (--waiting_ > 0) return;
         if (failed_) return reply_.failure(Failure::unknown);
+        if (resumed_ == 0 && refusal_ == may_be_a_repeat)
+            return reply_.problem(Status::precondition_required, refusal_);
         reply_.json(fmt::format(R"({{"status":"resumed","resumed":{},"refused":{},"detail":{}}})", resumed_, refused_,
                                 refused_ == 0 ? "null" : json_string(refusal_)));
     }
@@ -63,6 +98,8 @@ private:
     std::string prefix_;
     bool skip_;
     ProducerId once_;
+    bool is_bare_;
+    std::map<ShardId, WallTime> fenced_at_;  // By each shard's own clock.
     std::size_t waiting_ = 0;
     std::size_t resumed_ = 0;
     std::size_t refused_ = 0;
@@ -73,11 +110,9 @@ private:
 }  // namespace
 
 void resume_all(Exchange& exchange) {
-    std::string prefix = exchange.prefix();
     bool skip = false;
     read_json_fields(exchange.body, {{"skip", &skip, false}});
-    std::make_shared<Resumer>(exchange.services.calls(), exchange.reply, std::move(prefix), skip, once_for(exchange))
-        ->start();
+    std::make_shared<Resumer>(exchange, skip)->start();
 }
 
 }  // namespace tandem::gateway

@@ -30,6 +30,11 @@ std::string methods_for(const Target& target);
 
 // Makes a command take effect once, however often the gateway sends it, or a client that gives a key.
 ProducerId once_for(const Exchange& exchange);
+// The client has given neither a key nor a version, so nothing tells its command from a repeat of an earlier one.
+bool is_bare(const Exchange& exchange);
+constexpr std::string_view may_be_a_repeat =
+    "this may be a repeat of a command that has already acted on the process. If it is a new one, give it an "
+    "Idempotency-Key";
 
 CutId new_cut_id();
 
@@ -65,6 +70,8 @@ void get_dashboard_file(Exchange& exchange);
 void post_session(Exchange& exchange);
 void end_session(Exchange& exchange);
 void post_deploy(Exchange& exchange);
+// Throws a Refusal if the request names another version, before a module is uploaded and checked in vain.
+void require_version_of_code(const Exchange& exchange);
 // What `post_deploy` does once it has read the request. A module that a cluster has run is not checked again.
 void deploy_file(Services& services, const Reply& reply, const DeployOrder& order, std::string file,
                  ModuleOrigin origin);

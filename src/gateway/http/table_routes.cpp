@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "gateway/dispatch/table_setter.hpp"
+#include "gateway/http/http_consent.hpp"
 #include "gateway/http/routes.hpp"
 #include "module/schema/json.hpp"
 
@@ -45,19 +46,19 @@ void put_table(Exchange& exchange) {
     if (!services.map().modules.deploying.empty())
         throw Refusal("a deploy is under way; try again when it has ended", Status::service_unavailable);
     services.offload([&services, &table, &schema = *services.catalog.current(), reply = exchange.reply,
-                      is_wanted = exchange.reply.while_awaited(), json = std::move(exchange.body)] {
+                      consent = exchange.reply.consent(), json = std::move(exchange.body)] {
         Buffer converted;
         schema::Problem problem = message_from_json(schema, table.value, json, converted);
         if (converted.size() > limits::message_bytes + schema::fingerprint_size)
             problem = fmt::format("a table of {} bytes is over the limit of 1 MiB", converted.size());
-        const auto set = [&services, &table, &schema, reply, is_wanted, problem,
+        const auto set = [&services, &table, &schema, reply, consent, problem,
                           message = std::string(converted.view())] {
             if (problem) return reply.problem(Status::bad_request, *problem);
             const auto on_end = [&services, &schema, reply](const TableResult& result) {
                 if (result.kind != TableResult::Kind::refused) return report(reply, result);
                 if_still_running(services, &schema, reply, [reply, result] { report(reply, result); });
             };
-            set_table(services.calls(), table.name, message, on_end, is_wanted);
+            set_table(services.calls(), table.name, message, on_end, consent);
         };
         services.post([&services, &schema, reply, set] { if_still_running(services, &schema, reply, set); });
     });
@@ -75,10 +76,11 @@ void get_table(Exchange& exchange) {
             [&services, &table, &schema, reply, version = found->version, message = std::string(found->message)] {
                 Buffer value;
                 const schema::Problem problem = describe(schema, table, message, value);
-                services.post(
-                    [reply, problem, json = fmt::format(R"({{"version":{},"value":{}}})", version, value.view())] {
-                        problem ? reply.problem(Status::service_unavailable, *problem) : reply.json(json);
-                    });
+                services.post([reply, problem, version,
+                               json = fmt::format("{{\"version\":{},\"value\":{}}}\n", version, value.view())] {
+                    if (problem) return reply.problem(Status::service_unavailable, *problem);
+                    reply.send({.body = json, .headers = etag_header(version)});
+                });
             });
     };
     services.calls().call(0, request::ReadTable{table.name}, caller_for(exchange.reply, on_answer));

@@ -6,6 +6,7 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/serve/guards.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -75,7 +76,7 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
         TANDEM_RARE("an erasure waits for a split");
         return turn.answer(client, answer::Busy{});
     }
-    const KeyId once{wire::Fixed64{hash64("erase", static_cast<std::uint64_t>(erase.once))}};
+    const KeyId once = key_of_erasure(erase.once);
     if (shard.keys.find(erase.name, once) == nullptr) {
         const bool was_running = erase_traces(turn, {hash64(erase.name)});
         shard.keys.add(erase.name, once, 0, was_running ? "was running" : "", shard.served());

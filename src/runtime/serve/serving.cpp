@@ -12,6 +12,7 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/erasing.hpp"
+#include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/producer_listing.hpp"
 
@@ -165,19 +166,30 @@ public:
         if (shard_.protocol < protocol_of_true_answers) return answer(answer::Busy{});  // It is about to be raised.
         RecentCommands& recent = shard_.later.commands;
         const RecentCommands::Verdict verdict = recent.take(fenced, shard_.now);
-        if (verdict == is_late) return answer(Fence{recent.count, shard_.now});
+        if (verdict == is_late) {
+            const bool is_for_subject = shard_.protocol >= protocol_of_0_6 && fenced.subject != wire::Fixed64{};
+            return answer(Fence{is_for_subject ? recent.version_of(fenced.subject) : recent.count, shard_.now});
+        }
         // The producer may have started from 1 again since, and must not be forgotten a second time.
         const bool forgets =
             wire::Reader(fenced.command).varint() == wire::tag_of<request::Any, request::ForgetProducer>;
         if (verdict == is_repeat && forgets) return answer(answer::Done{});
-        wire::Reader command(fenced.command);
-        if (!wire::read_frame<request::Any>(command, *this)) refuse("the request is malformed");
+        serve_inner(fenced.command);
+    }
+
+    void operator()(const request::Guarded& guarded) {
+        if (passes_guard(turn_, client_, guarded)) serve_inner(guarded.command);
     }
 
     void refuse(std::string_view detail) { answer(answer::Refused{detail}); }
 
 private:
     void answer(const auto& answer) { turn_.answer(client_, answer); }
+
+    void serve_inner(ByteView command) {
+        wire::Reader reader(command);
+        if (!wire::read_frame<request::Any>(reader, *this)) refuse("the request is malformed");
+    }
 
     // For an answer that may be large. False if this copy sends none, or has answered Busy.
     bool has_room_to_answer() {
@@ -225,8 +237,7 @@ private:
     // A refusal is kept as a success is, or a late copy of a command that the operator saw fail could still take
     // effect.
     void command(std::string_view name, ProducerId once, std::string_view verb, const auto& act) {
-        // Apart from the inputs' keys.
-        const KeyId key{wire::Fixed64{hash64("command", static_cast<std::uint64_t>(once))}};
+        const KeyId key = key_of_command(once);
         const InputDigest digest = digest_from(hash64(verb));
         if (shard_.keys.find(name, key) == nullptr) {
             Buffer outcome;

@@ -26,6 +26,17 @@ struct RecentCommands {
     std::uint64_t count = 0;
     std::vector<Command> latest;  // Oldest first.
 
+    // A count after which no command on the subject has come. It serves as a fence, and as the subject's version, since
+    // commands on other subjects move it only now and then.
+    [[nodiscard]] std::uint64_t version_of(wire::Fixed64 subject) const {
+        constexpr std::size_t step = most_kept / 4;
+        std::uint64_t version = count;
+        for (auto command = latest.rbegin(); command != latest.rend() && version % step != 0; ++command, --version) {
+            if (command->subject == subject) break;
+        }
+        return version;
+    }
+
     // Remembers the command if it is new.
     Verdict take(const request::Fenced& fenced, WallTime now) {
         if (!fenced.fence || now - fence_life > fenced.fence->time || fenced.fence->commands > count ||

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "base/os/file.hpp"
+#include "io/config/keys.hpp"
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli {
@@ -56,7 +57,8 @@ void rollback(Session& session, const DeployOptions& options) {
 
 void create_token(Session& session, const TokenOptions& options) {
     const json::object body{{"name", options.name}, {"role", options.role}, {"prefix", options.prefix}};
-    const rest::Response response = session.change({"POST", "/v1/tokens", json::serialize(body)});
+    const rest::Response response =
+        session.change({"POST", "/v1/tokens", json::serialize(body), {{"Tandem-Seed", make_token()}}});
     // The secret alone, so that a script can capture it.
     session.report(response, text_at(response.json(), "token"));
 }

@@ -69,7 +69,7 @@ void add_box(Session& session, const AddBoxOptions& options) {
     if (find_box(status, box.name) && std::filesystem::exists(folder.config(box.name)))
         throw std::runtime_error(fmt::format("there is already a box named {}", box.name));
     const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}, {"zone", box.zone}};
-    session.change({"POST", "/v1/boxes", json::serialize(body)});
+    const json::value added = session.change({"POST", "/v1/boxes", json::serialize(body)}).json();
     for (const Instant deadline = steady_now() + session.timeout(); !find_box(status, box.name);
          status = session.status()) {
         if (steady_now() > deadline) throw std::runtime_error("the box is not listed yet; run this command again");
@@ -86,7 +86,8 @@ void add_box(Session& session, const AddBoxOptions& options) {
         endpoints.push_back(endpoint_of(box));
     });
 
-    if (session.wants_json()) return say_json({{"status", "added"}, {"id", config.self}, {"config", file.string()}});
+    if (session.wants_json())
+        return say_json({{"status", added.at("status")}, {"id", config.self}, {"config", file.string()}});
     say("Added {}. It takes its share of the shards once it runs:", box.name);
     say("  tandem host --config {} --data PATH", file.string());
     if (is_loopback(box.address)) {

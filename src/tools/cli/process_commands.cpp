@@ -174,14 +174,14 @@ void inspect(Session& session, const std::string& process) {
 }
 
 void kill(Session& session, const std::string& process) {
-    session.report(session.ask({"DELETE", rest::process_path(process), "", {{"Idempotency-Key", fresh_key()}}}),
+    session.report(session.command({"DELETE", rest::process_path(process), "", {{"Idempotency-Key", fresh_key()}}}),
                    fmt::format("Killed {}. Its next message starts it afresh.", process));
 }
 
 void resume(Session& session, const std::string& process, bool skip) {
     const rest::Request request = resumption(rest::process_path(process) + "/resume", skip);
     session.report(
-        session.ask(request),
+        session.command(request),
         fmt::format("Resumed {}, {}.", process, skip ? "without the event that failed" : "from the event that failed"));
 }
 

@@ -78,9 +78,17 @@ rest::Response Session::ask_status() {
     return best->value();  // NOLINT(bugprone-unchecked-optional-access): it has some worth.
 }
 
+rest::Response Session::command(const rest::Request& request) {
+    rest::Response response = client_.command(request);
+    if (!response.ok()) throw std::runtime_error(response.problem());
+    return response;
+}
+
 rest::Response Session::change(const rest::Request& request) {
+    constexpr unsigned pending = 202;
     status();
-    rest::Response response = client_.call(request, std::chrono::seconds(15));
+    rest::Response response = client_.command(request, std::chrono::seconds(15));
+    if (response.status == pending) complain("pending: " + response.problem());
     if (response.ok()) return response;
     const char* const doubt = "\nAn earlier try was not confirmed, but may be what made this change.";
     throw std::runtime_error(response.problem() + (client_.was_repeated() && response.status == 409 ? doubt : ""));

@@ -26,8 +26,10 @@ public:
     // From a box that is in touch with a majority, if there is one.
     rest::Response ask_status();
     boost::json::value status() { return ask_status().json(); }
+    // For a change that is quick, and has a key.
+    rest::Response command(const rest::Request& request);
     // For a change that takes time, or that a repeat would find already made: a live box is found first, then given
-    // time to answer.
+    // time to answer. If the change is only pending, it says so and returns.
     rest::Response change(const rest::Request& request);
 
     // Prints the answer itself with --json, and otherwise the sentence.

@@ -104,7 +104,9 @@ BoxId Cluster::add_box() {
     const std::string name = fmt::format("b{}", box);
     machines_.emplace_back();
     hosts_.push_back(nullptr);
-    if (const auto refusal = change(change::AddBox{name, name, 0})) world_.fail("{} was not added: {}", name, *refusal);
+    // The new box may itself be the third disk that a pending change needs.
+    if (const auto refusal = change(change::AddBox{name, name, 0}); refusal && refusal != change_is_pending)
+        world_.fail("{} was not added: {}", name, *refusal);
     start(box);
     return box;
 }

@@ -19,7 +19,7 @@ Host::Host(const Site& site, MapStore& map_store, std::size_t known_boxes)
         lanes_.push_back(std::make_unique<LaneThread>(site_, lane, *this, agent_));
     }
     GatewayThread& first = lanes_.front()->gateway();
-    first.revive_shards([this, &first](const change::Any& change, const auto& done, const IsWanted& /*always*/) {
+    first.revive_shards([this, &first](const change::Any& change, const auto& done, const Consent& /*always*/) {
         request(change, [this, &first, done](const std::optional<std::string>& refusal) {
             first.post_soon([done, result = ChangeResult::of(refusal, agent_.newest())] { done(result); });
         });
@@ -47,7 +47,7 @@ void Host::on_stored_map(const Blob& bytes, Instant at) {
 
 void Host::request(const change::Any& change, ChangeDone done, IsWanted is_wanted) {
     post_soon([this, change, done = std::move(done), is_wanted = std::move(is_wanted)] {
-        changes_[agent_.request(change, site_.steady(), is_wanted)] = done;
+        changes_[agent_.request(change, site_.steady(), {is_wanted})] = done;
     });
 }
 

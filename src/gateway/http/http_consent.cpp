@@ -1,0 +1,65 @@
+#include "gateway/http/http_consent.hpp"
+
+#include <fmt/format.h>
+
+namespace tandem::gateway {
+namespace {
+
+constexpr std::string_view start_of_every_answer = "HTTP/1.1 ";
+// The kernel gives no notice of an acknowledgement, so the gateway looks for it, at pauses that grow from this one.
+constexpr Duration first_look = std::chrono::microseconds(200);
+constexpr Duration acknowledgement_patience = std::chrono::seconds(5);
+
+}  // namespace
+
+std::string etag_header(CommandVersion version) {
+    return fmt::format("ETag: \"{}\"\r\n", version);
+}
+
+bool names_a_version(std::string_view if_match) {
+    return !if_match.empty() && if_match != "*";
+}
+
+HttpConsent::HttpConsent(Connection& connection, std::string_view if_match)
+    : connection_(connection), client_waits_(connection.while_client_waits()), if_match_(if_match) {}
+
+Consent HttpConsent::consent() {
+    return {client_waits_, std::bind_front(&HttpConsent::confirm, shared_from_this())};
+}
+
+bool HttpConsent::allows(CommandVersion version) {
+    if (!names_a_version(if_match_) || if_match_.find(fmt::format("\"{}\"", version)) != std::string::npos) return true;
+    // After an earlier consent the new version may be of the command's own making, so its outcome is unknown.
+    if (!consented_) other_version_ = version;
+    return false;
+}
+
+void HttpConsent::confirm(CommandVersion version, const Consent::Then& then) {
+    if (!allows(version)) return then(false);
+    if (names_a_version(if_match_)) consented_ = version;
+    if (consented_ == version) return then(true);
+    if (sent_early_ == start_of_every_answer.size()) return then(false);
+    send_early_byte();
+    await_acknowledgement(version, then, {});
+}
+
+void HttpConsent::send_early_byte() {
+    connection_.output().append(start_of_every_answer.substr(sent_early_++, 1));
+}
+
+void HttpConsent::await_acknowledgement(CommandVersion version, const Consent::Then& then, Duration waited) {
+    const Duration pause = first_look + waited / 4;
+    connection_.call_after(pause, [this, self = shared_from_this(), version, then, waited = waited + pause] {
+        if (!client_waits_()) return then(false);
+        if (connection_.is_all_acknowledged()) {
+            consented_ = version;
+            return then(client_waits_());  // A reset also empties the kernel's queue.
+        }
+        if (waited > acknowledgement_patience) return then(false);
+        // Linux puts off its acknowledgement of one small segment by 40 ms, but not that of two.
+        if (sent_early_ == 1) send_early_byte();
+        await_acknowledgement(version, then, waited);
+    });
+}
+
+}  // namespace tandem::gateway

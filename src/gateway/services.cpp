@@ -1,0 +1,22 @@
+#include "gateway/services.hpp"
+
+namespace tandem::gateway {
+
+CommandVersion Services::version_for(const change::Any& change) const {
+    const MapPtr newest = control.last_known_map();
+    return newest ? tandem::version_for(*newest, change) : 0;
+}
+
+void Services::change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
+                                   const Consent& consent) {
+    const auto on_result = [this, change, done, consent](const ChangeResult& result) {
+        result.detail == change_is_overtaken ? change_with_consent(change, done, consent) : done(result);
+    };
+    const CommandVersion version = version_for(change);
+    consent.ask(version, [this, change, on_result, terms = ChangeTerms{consent.is_wanted, version}](bool is_given) {
+        if (!is_given) return on_result({ChangeResult::Kind::unknown, no_longer_wanted});
+        control.change(change, back_here<ChangeResult>(on_result), terms);
+    });
+}
+
+}  // namespace tandem::gateway
