@@ -37,3 +37,7 @@ the revoked token came back for 9 of the 10 pairs.
 
 A search for the same mistake elsewhere found that "killed", "resumed" and "forgotten" passed the gate but, unlike "saved", did not wait for
 [three complete copies](repair-holds-acknowledgements.md). They now do.
+
+**Wrong guess: that a change which cannot wait for a third disk must be confirmed from two.** A box that was "added" with one of three dead was gone after a blackout that lost both disks.
+And for tokens, "unknown" made the command line try the next box, hear that the name was taken, and lose the secret. Both came from having only two answers for three outcomes.
+A change that is made but on too few disks is now answered 202, `pending`, with the secret or the box's number. The exception for two disks is gone. `box add` takes 8 s in that state, where it took 3.

@@ -1,4 +1,4 @@
-# Open: a command that was given up still lands after a short cut
+# A command that was given up still landed after a short cut
 
 **Found by** a model testing the fix for such commands.
 
@@ -6,6 +6,6 @@
 
 **Cause.** [The fix](given-up-command-lands-later.md) asks whether the client has closed its connection. After the cut, the box gets its fence before that close arrives.
 
-**Fix.** None yet. Clients should give each command a key, as they do for `kill`.
+**Fix.** The box now needs [proof of consent](../consent-to-a-version.md).
 
-**Test.** None.
+**Test.** `GivenUp.ACommandWhoseClientsCloseHasNotArrivedDoesNothing`.

@@ -1,0 +1,42 @@
+# A command needs its client's consent to a version
+
+**Problem.** In 0.5.1 a command read the version of what it changes, checked that its client had not closed the connection, and then acted on that version.
+That check took silence for proof. After a cut of under half a second, the shards' fences reached the box before the client's close did, and a given-up `DELETE` removed a consumer that had been made again.
+A proxy can hide the close for as long as it likes. Kills, resumes and erasures had no version at all, and with no key a repeat ended two lives or dropped two events. A repeated rollback rolled forward.
+
+**The rule now** (`base/wanted.hpp`): between reading the version and acting, the gateway needs proof that the client wanted the command after that version began.
+Every command asks for it in the same way, and only the proof differs.
+
+| Client | Proof | Holds through a proxy |
+|---|---|---|
+| The command line, Python and TypeScript | It names the version in `If-Match` | Yes |
+| The binary protocol | The first `PutConsumer` is answered "busy", and the client repeats it. Released clients already do that, so no frame is new | Yes |
+| Any other HTTP client | Its machine acknowledges the first bytes of `HTTP/1.1 `, which are sent early | No, and nothing could: the late request is byte for byte a new one |
+
+## Options
+
+These were reasoned, and only the chosen ones were built.
+
+| Option | Verdict |
+|---|---|
+| An idempotency key on every command | It stops a late copy only if the same command succeeded elsewhere. An operator who interrupts `table set` and sets another value is not helped |
+| Stamp each command with the cluster's time, and let the latest win | One version for everything, and no extra round trip. But a clock would decide an answer, which nothing else in Tandem allows |
+| Draw tickets from shard 0, or from the map | A kill would then need etcd, or adding a box would need a shard |
+| A route from which to read versions | Clients would have to detect boxes of 0.5.1. With `If-Match: "unknown"` and a 412 that has the version, an old box just carries the first try out. The price is that a module or a table is sent twice |
+| An interim answer, such as 102, as the probe | Simple HTTP clients take it for the final one |
+| One version for all commands of a shard, or of the map | A run of kills or erasures would starve every other command, a revocation too. A shard now gives the count at the subject's last command, rounded up to the last multiple of 64, which needs no new state. The map keeps 64 counters |
+
+The status line has nine bytes that never vary, so a request can be probed eight times. A command that is overtaken more often gets 503.
+The proof is tied to the thing's version and not to the map's, since the map can change faster than a distant client can answer.
+
+## 428
+
+The first plan was to refuse every kill, skip and rollback that has no key, version or `to`. That breaks every script that uses them, although the first such command is harmless.
+Only one that could be a repeat is refused now. A shard remembers for 24 hours that a bare kill, skip or erasure has acted on a process. A bare rollback may only go to a module that first ran earlier.
+Erasures were not in the report, but they end a life just as a kill does.
+
+## Costs
+
+A command now waits for the fences of all its shards before it asks for consent. So while one shard is stopped, the others get a command after 10 s and not at once.
+
+**Tests.** `GivenUp.*` and `Binary.MakesAConsumerOnlyForAClientThatIsStillThereToRepeatIt` on a real cluster, `Fences.*` for shards and `Commands.*` for gateways.
