@@ -104,7 +104,10 @@ export function offerSignIn(watch: Watch): void {
         const signal = restart();
         try {
             const credentials = await beginSession(token);
-            if (signal.aborted) return await endSession(credentials);
+            if (signal.aborted) {
+                void endSession(credentials);
+                return;
+            }
             keep(credentials);
             watch(credentials, signal);
         } catch (error) {
