@@ -2,6 +2,8 @@
 
 #include <lz4.h>
 
+#include "protocol/transcript.hpp"
+
 namespace tandem {
 namespace {
 
@@ -28,6 +30,7 @@ ByteView pack_events(ByteView events, Buffer& scratch) {
 }
 
 std::optional<ByteView> unpack_events(ByteView events, Buffer& scratch) {
+    take_preface(events);
     if (!events.starts_with(packed_mark)) return events;
     wire::Reader reader(events.substr(1));
     const std::uint64_t length = reader.varint();
@@ -42,8 +45,10 @@ std::optional<ByteView> unpack_events(ByteView events, Buffer& scratch) {
 }
 
 std::optional<event::Park> park_in(const Entry& entry) {
-    if (!is_park(entry.events)) return std::nullopt;
-    return wire::decode<event::Park>(entry.events.substr(1));
+    ByteView events = entry.events;
+    take_preface(events);
+    if (!is_park(events)) return std::nullopt;
+    return wire::decode<event::Park>(events.substr(1));
 }
 
 }  // namespace tandem

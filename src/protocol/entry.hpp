@@ -22,7 +22,8 @@ struct Entry {
     Position position;
     Term previous_term{};  // Of the entry before this one. These links let recovery splice logs from several disks.
     WallTime time;         // Never below the time of the entry before.
-    ByteView events;       // Frames of event::Any, as they are or as `pack_events` left them.
+    // Frames of event::Any, as they are or as `pack_events` left them. A Preface (transcript.hpp) may come first.
+    ByteView events;
 };
 
 // Calls `handle(entry, its_bytes)` for each of the concatenated entries. False if they end in a malformed one.
@@ -148,7 +149,7 @@ using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park,
 // Compresses an entry's events, unless that gains little. The primary does it once, and every link, log and disk then
 // carries about half the bytes. The result may lie in `scratch`.
 ByteView pack_events(ByteView events, Buffer& scratch);
-// Empty if they are malformed.
+// Leaves out the preface. Empty if they are malformed.
 std::optional<ByteView> unpack_events(ByteView events, Buffer& scratch);
 
 std::optional<event::Park> park_in(const Entry& entry);

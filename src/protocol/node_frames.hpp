@@ -5,6 +5,7 @@
 #include "protocol/consumer_requests.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/shelf.hpp"
+#include "protocol/transcript.hpp"
 
 namespace tandem {
 
@@ -74,7 +75,8 @@ struct Load {
 };
 
 struct Execute {
-    ByteView entry;  // An encoded Entry: the next one of its shard.
+    ByteView entry;                      // An encoded Entry: the next one of its shard.
+    std::optional<ByteView> transcript;  // The lines to follow, if the log has them.
 };
 
 // From here on, report outputs. Answered by Leading, and then by Wake.
@@ -116,7 +118,8 @@ struct Executed {
     ShardId shard = 0;
     Generation generation = 0;
     LogIndex index{};
-    ByteView outputs;  // Frames of output::Any; empty unless leading.
+    ByteView outputs;      // Frames of output::Any; empty unless leading.
+    ByteView transcripts;  // A Transcript for each entry with events that had none to follow.
 };
 
 struct Leading {

@@ -101,6 +101,12 @@ struct Resume {
     ProducerId once{};
 };
 
+// As Resume, but the event that failed has all its effects even if it has run before. From `protocol_of_0_6` on.
+struct RunAgain {
+    ByteView process;
+    ProducerId once{};
+};
+
 // What format 2 logged in place of Check and Prepare.
 struct PrepareFormat2 {
     ModuleHash module{};
@@ -198,7 +204,7 @@ using Any =
                  WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
                  AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
                  ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded>;
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

@@ -128,6 +128,7 @@ struct LaneContext {
     Buffer to_self;
     Buffer scratch;
     Buffer packed_events;
+    Buffer prefaced_events;
     SpareBuffers spare_buffers;
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};

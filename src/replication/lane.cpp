@@ -370,7 +370,9 @@ void Lane::on_node_restarted(NodeId node) {
     for (Membership* membership : memberships_) {
         // A faulted copy would only crash the node again. It is loaded once the verdict is committed.
         Replica& replica = membership->replica;
-        if (replica.node() == node && replica.state() == Replica::State::live) replica.reload();
+        if (replica.node() != node || replica.state() != Replica::State::live) continue;
+        replica.reload();
+        if (membership->primary) membership->primary->log_transcripts();  // The sends of those entries may have left.
     }
     lane_.has_election = true;
 }

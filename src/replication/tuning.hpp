@@ -34,7 +34,7 @@ struct Tuning {
     std::size_t tail_that_stops = 32U << 20U;  // and at which messages stay with their senders.
     std::size_t window_letters = 4096;         // Logged and not yet run, at least. Further parcels wait at the primary.
     std::size_t kept_bytes = 16U << 20U;       // Of a log, in memory, for a member that is late or away.
-    std::size_t chunk_bytes = 128U << 10U;     // Of a copy.
+    std::size_t chunk_bytes = 128U << 10U;     // Of a copy, or of a long transcript.
     std::size_t copy_bytes_per_ms = 400'000;   // What a lane's copies aim at together, however long the round trip.
     std::size_t copies_at_once = 4;            // Paces repair: snapshots that one lane fetches at a time.
     std::size_t load_bytes = 512U << 10U;      // Of a log that is being loaded, how much is copied in one turn.

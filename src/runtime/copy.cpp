@@ -34,7 +34,8 @@ Buffer& Reports::begin_entry(ShardId shard, Buffer& out) {
     return outputs_;
 }
 
-void Reports::executed(Generation generation, LogIndex index) {
+void Reports::executed(Generation generation, LogIndex index, std::optional<ByteView> transcript) {
+    if (transcript) wire::put(transcripts_, Transcript{index, *transcript});
     pending_.generation = generation;
     pending_.index = index;
     whole_ = outputs_.size();
@@ -43,10 +44,12 @@ void Reports::executed(Generation generation, LogIndex index) {
 void Reports::flush(Buffer& out) {
     if (pending_.index != LogIndex{}) {
         pending_.outputs = outputs_.view().substr(0, whole_);
+        pending_.transcripts = transcripts_.view();
         wire::put_frame<from_node::Any>(out, pending_);
         pending_.index = {};
     }
     outputs_.clear();
+    transcripts_.clear_after_burst();
     whole_ = 0;
 }
 
@@ -62,14 +65,14 @@ Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, R
     }
 }
 
-std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
+std::uint32_t Copy::execute(const Entry& entry, std::optional<ByteView> transcript, Buffer& out) {
     if (stopped_) return 0;
     if (entry.position.index != state_.position.index + 1) {
         stop_damaged("an entry came out of order", out);
         return 0;
     }
     Buffer& outputs = reports_.begin_entry(state_.id, out);
-    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_};
+    Turn turn{state_, workspace_, leading_ ? &outputs : nullptr, parks_, transcript};
     workspace_.activity.shard = state_.id;
     workspace_.activity.generation = generation_;
     try {
@@ -82,7 +85,9 @@ std::uint32_t Copy::execute(const Entry& entry, Buffer& out) {
         stop_damaged(error.what(), out);
     }
     if (stopped_) return turn.steps;
-    reports_.executed(generation_, entry.position.index);
+    // An entry that only carries transcripts needs none itself, or there would be no end of them.
+    reports_.executed(generation_, entry.position.index,
+                      turn.has_events ? workspace_.transcriber.written() : std::nullopt);
     if (!parks_.empty()) [[unlikely]] {
         std::erase_if(parks_, [&](const event::Park& park) { return park.step.index <= entry.position.index; });
     }

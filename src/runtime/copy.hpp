@@ -12,7 +12,7 @@ class Reports {
 public:
     // Where the next entry's outputs go. They are reported only if `executed` follows.
     Buffer& begin_entry(ShardId shard, Buffer& out);
-    void executed(Generation generation, LogIndex index);
+    void executed(Generation generation, LogIndex index, std::optional<ByteView> transcript);
     void flush(Buffer& out);
 
     template <class Frame>
@@ -24,6 +24,7 @@ public:
 private:
     from_node::Executed pending_;  // Nothing is pending while its index is zero.
     Buffer outputs_;
+    Buffer transcripts_;
     std::size_t whole_ = 0;  // How much of `outputs_` is from entries that ran to their end.
 };
 
@@ -32,7 +33,7 @@ public:
     Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out);
 
     // Returns how many steps the entry took.
-    std::uint32_t execute(const Entry& entry, Buffer& out);
+    std::uint32_t execute(const Entry& entry, std::optional<ByteView> transcript, Buffer& out);
     void lead(Generation generation, Buffer& out);
     void expect(const event::Park& park) { parks_.push_back(park); }
     void follow() { leading_ = false; }

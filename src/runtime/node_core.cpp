@@ -81,7 +81,8 @@ private:
     void prefetch_short_entries(ByteView frames) {
         constexpr std::size_t most_bytes = 2048;
         const auto aim = [&](const to_node::Execute& execute) {
-            const auto entry = wire::Reader(execute.entry).get<Entry>();
+            auto entry = wire::Reader(execute.entry).get<Entry>();
+            take_preface(entry.events);
             const auto slot = slots_.find(entry.shard);
             if (slot == slots_.end() || !slot->second.copy) return;
             slot->second.copy->prefetch_head();
@@ -125,7 +126,8 @@ private:
         slot.copy->prefetch_head();
         const Instant began = now();
         // A malformed entry decodes as index zero, which the copy reports as out of order.
-        slot.share_left -= 1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), out);
+        slot.share_left -=
+            1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), execute.transcript, out);
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         const Duration work = now() - began;

@@ -17,42 +17,6 @@ TEST_F(KnownBugRuntime, ADifferentInputUnderAnOldNumberIsRefused) {
     EXPECT_TRUE(is<answer::Reused>(submit(2, 8)));
 }
 
-TEST_F(KnownBugRuntime, AFailureThatComesOnlyOnReplayRepeatsNoSend) {
-    whim() = 1;
-    rig.run(a, {{follow_whim, 0, b}});
-    whim() = -1;
-    rig.restart(0);
-    whim() = 1;
-    rig.ask(request::Resume{a, false, rig.fresh_key()});
-    EXPECT_THAT(rig.records(b), SizeIs(1));
-}
-
-TEST_F(KnownBugRuntime, AFickleHandlerMovesNoNeighboursRecordInAConsumersStream) {
-    const auto last_stamp = [&] {
-        const auto page =
-            std::get<answer::Backlog>(rig.ask(0, request::ReadBacklog{.consumer = "all", .page_bytes = 10'000}));
-        KeptRecord last;
-        for (wire::Reader records(page.records); !records.done();) records.read(last);
-        return last.position().stamp;
-    };
-    rig.ask(0, request::PutConsumer{{.name = "all", .prefix = "w/", .quota_bytes = 1'000'000}});
-    whim() = 3;
-    rig.run(beside_a, {{after, 10}, {send_whim, 0, beside_a}, {emit, 1}});
-    rig.run(a, {{after, 20}, {emit, 1}});
-    rig.pass(20ms);
-    const Stamp first_run = last_stamp();
-    whim() = 5;
-    rig.restart(0);
-    EXPECT_EQ(last_stamp(), first_run);
-}
-
-TEST_F(KnownBugRuntime, AFickleHandlersReleasedRecordStands) {
-    rig.run(a, {{emit_unsteady}});
-    const std::vector<Report> released = rig.records(a);
-    rig.fail_over();
-    EXPECT_EQ(rig.records(a), released);
-}
-
 TEST_F(KnownBugRuntime, AStateThatCannotBeLoadedParksItsProcessAtOnce) {
     rig.run(a, {{keep_odd}});
     rig.pass(1s);

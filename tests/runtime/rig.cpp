@@ -97,6 +97,10 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [&](const from_node::Executed& executed) {
             TANDEM_CHECK(from_primary || executed.outputs.empty());
             take_outputs(executed.shard, executed.outputs);
+            for (wire::Reader made(executed.transcripts); from_primary && !made.done();) {
+                const auto [of, lines] = made.get<Transcript>();
+                shards[executed.shard].transcripts.emplace(of, lines);
+            }
         },
         [&](const from_node::Leading& leading) {
             Shard& shard = shards[leading.shard];
@@ -159,12 +163,21 @@ void Rig::take_outputs(ShardId from, ByteView outputs) {
     TANDEM_CHECK(wire::for_each_frame<output::Any>(outputs, on_output).empty());
 }
 
+void Rig::execute(NodeCore& node, ByteView entry) {
+    const auto head = wire::Reader(entry).get<Entry>();
+    const auto& transcripts = shards[head.shard].transcripts;
+    to_node::Execute next{entry};
+    if (const auto logged = transcripts.find(head.position.index); logged != transcripts.end())
+        next.transcript = logged->second;
+    order(node, next);
+}
+
 void Rig::append(ShardId id, ByteView events) {
     Shard& shard = shards[id];
     shard.position.index = shard.position.index + 1;
     shard.entries.push_back(wire::encode(Entry{id, shard.position, shard.position.term, now, events}));
-    order(*primary_, to_node::Execute{shard.entries.back()});
-    order(*backup_, to_node::Execute{shard.entries.back()});
+    execute(*primary_, shard.entries.back());
+    execute(*backup_, shard.entries.back());
     keep_saving(id);
     park_after_faults(id);
 }
@@ -190,7 +203,7 @@ void Rig::replay(ShardId id) {
     for (NodeCore* const node : {primary_.get(), backup_.get()}) {
         order(*node,
               to_node::Load{id, 0, shard.snapshot_position, shelf_.shelve(shard.snapshot)->contents(), shard.parks});
-        for (const std::string& entry : shard.entries) order(*node, to_node::Execute{entry});
+        for (const std::string& entry : shard.entries) execute(*node, entry);
     }
     order(*primary_, to_node::Lead{id, 0});
 }
@@ -320,6 +333,7 @@ void Rig::reload_backup(ShardId id) {
     shard.snapshot = snapshot_of(id, false);
     shard.snapshot_position = shard.position;
     shard.entries.clear();
+    shard.transcripts.clear();
     shard.parks.clear();
     saved_[id] = {shard.position, shard.snapshot};
     order(*backup_, to_node::Load{id, 0, shard.position, shelf_.shelve(shard.snapshot)->contents(), {}});
@@ -329,6 +343,7 @@ void Rig::go_back_to(ShardId id, LogIndex index) {
     Shard& shard = shards[id];
     shard.entries.resize(index - shard.snapshot_position.index);
     shard.position.index = index;
+    shard.transcripts.erase(shard.transcripts.upper_bound(index), shard.transcripts.end());
     replay(id);
     begin_epoch(id);
 }

@@ -28,7 +28,8 @@ public:
         Position position;
         Position snapshot_position;
         std::string snapshot;
-        std::vector<std::string> entries;  // Since the snapshot.
+        std::vector<std::string> entries;             // Since the snapshot.
+        std::map<LogIndex, std::string> transcripts;  // Of those entries, as soon as the primary has run them.
         std::vector<event::Park> parks;
         std::optional<WallTime> wake;
         std::string agenda;
@@ -144,6 +145,7 @@ private:
     void hear(ByteView reports, bool from_primary);
     void take_outputs(ShardId from, ByteView outputs);
     void append(ShardId id, ByteView events);
+    void execute(NodeCore& node, ByteView entry);
     void begin_epoch(ShardId shard);
     void replay(ShardId id);
     void park_after_faults(ShardId id);

@@ -17,6 +17,7 @@ using testing::IsEmpty;
 
 // Counts down over all copies. The run that takes it to zero goes wrong.
 int runs_until_mishap = 0;
+bool is_broken = false;
 
 enum class Deed : std::uint8_t {
     count,
@@ -25,7 +26,8 @@ enum class Deed : std::uint8_t {
     throw_always,
     differ_always,
     set_timer,
-    flood
+    flood,
+    send_unless_broken
 };
 
 struct Do {
@@ -49,6 +51,8 @@ struct Doer {
         }
         events += mishap && order.deed == Deed::differ_by_mishap ? 2 : 1;
         if (order.deed == Deed::differ_always) events += static_cast<std::uint64_t>(-runs_until_mishap);
+        if (order.deed == Deed::send_unless_broken && is_broken) throw std::runtime_error("broken");
+        if (order.deed == Deed::send_unless_broken) ctx.send("doer/sink", Do{});
         if (order.deed == Deed::set_timer) ctx.after(9s, Do{});
         if (order.deed == Deed::flood) ctx.send("doer/sink", Do{.load = std::string(std::size_t{1} << 20U, 'x')});
         if (order.deed == Deed::flood && events < 70) ctx.send(ctx.self(), order);
@@ -82,6 +86,7 @@ protected:
 
     void SetUp() override {
         runs_until_mishap = 0;
+        is_broken = false;
         client.follow(name, [&](RecordNumber /*number*/, ByteView message) {
             counts.push_back(decode_message<Count>(message).value_or(Count{}).events);
         });
@@ -128,6 +133,14 @@ protected:
         }
         EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
         return longest;
+    }
+    std::vector<std::uint64_t> counts_for_new_reader(BoxId box) {
+        auto seen = std::make_shared<std::vector<std::uint64_t>>();
+        cluster.add_client("new reader", box).follow(name, [seen](RecordNumber /*number*/, ByteView message) {
+            seen->push_back(decode_message<Count>(message).value_or(Count{}).events);
+        });
+        cluster.run_for(3s);
+        return *seen;
     }
     void step_clocks(Duration step) {
         for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).clock_error += step;
@@ -198,6 +211,50 @@ TEST_F(OneProcess, APrimaryThatAllTheBackupsContradictTakesTheirStateAndTheProce
     ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     EXPECT_EQ(events(), 2);
     EXPECT_THAT(cluster.alerts(), testing::Contains(HasSubstr("is fetched again")).Times(1));
+    EXPECT_EQ(counts_for_new_reader(0), counts);
+}
+
+TEST_F(OneProcess, ARecordThatNoCopyWouldMakeAgainOutlastsABlackoutAtTheMomentOfItsRelease) {
+    const ExpectRarePath rare_path("a copy differs");
+    client.send(name, encode_message(Do{Deed::differ_always}));
+    while (counts.size() < 2) cluster.run_for(50us);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.power_off(box);
+    cluster.end_faults();
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    EXPECT_EQ(counts_for_new_reader(1), counts);
+}
+
+TEST_F(OneProcess, ABackupThatOvertookAStuckPrimaryGivesUpItsOwnRecord) {
+    const ExpectRarePath rare_path("a copy has made other records than the log has");
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    const BoxId primary = cluster.primary_of(name).value();
+    LaneThread& lane = cluster.host(primary)->lane(cluster.map().lane_of(cluster.shard_of(name)));
+    for (NodeId node = 0; node < cluster.options().nodes_per_lane; ++node)
+        lane.node(node).pause_until(cluster.world().now() + 300ms);
+    order(Deed::differ_always);
+    EXPECT_THAT(counts, testing::SizeIs(2));
+    cluster.power_off(primary);
+    EXPECT_EQ(counts_for_new_reader((primary + 1) % cluster.box_count()), counts);
+}
+
+TEST_F(OneProcess, AnEventThatFailsOnEveryReplayKeepsItsRecordAndAResumeRepeatsNothing) {
+    const ExpectRarePath rare_path("a copy adopts a record that it has not made");
+    std::size_t arrived = 0;
+    client.follow("doer/sink", [&](RecordNumber /*number*/, ByteView /*message*/) { ++arrived; });
+    order(Deed::send_unless_broken);
+    is_broken = true;
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.power_off(box);
+    cluster.end_faults();
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    cluster.run_for(5s);
+    EXPECT_THAT(why_parked(), HasSubstr("had run before"));
+    EXPECT_THAT(counts_for_new_reader(1), ElementsAre(1, 2));
+
+    is_broken = false;
+    call(name, request::Resume{name, false, ProducerId{1}});
+    EXPECT_EQ(events(), 2);
+    EXPECT_THAT(counts, ElementsAre(1, 2));
+    EXPECT_EQ(arrived, 1);
 }
 
 TEST_F(OneProcess, ABackupThatAloneDiffersIsRepairedAndThenLeadsWithoutContradiction) {

@@ -1,6 +1,7 @@
 #include "gateway/dispatch/erase.hpp"
 
 #include "gateway/dispatch/commands.hpp"
+#include "gateway/dispatch/fan_out.hpp"
 
 namespace tandem::gateway {
 
@@ -27,6 +28,16 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
         if (!silent.empty() && result->outcome != Outcome::withdrawn) result->outcome = Outcome::unanswered;
         report(*result);
     };
+    // The process's last records may be logged only after its erasure (protocol/transcript.hpp). A shard's first answer
+    // has waited for them, so the position in its second lies beyond them.
+    const auto ask_again = [=, &calls, name = std::string(erase.name),
+                            once = erase.once](const std::vector<ShardId>& silent) {
+        if (!silent.empty() || result->outcome != Outcome::done || change->purge.erasures.empty())
+            return on_end(silent);
+        std::vector<ShardId> shards;
+        for (const Erasure& erasure : std::exchange(change->purge.erasures, {})) shards.push_back(erasure.shard);
+        ask_shards(calls, shards, request::Erase{name, once}, on_answer, on_end);
+    };
     const auto confirm = [result, consent](CommandVersion version, const Consent::Then& then) {
         consent.ask(version, [result, then](bool is_given) {
             if (!is_given) result->outcome = Outcome::withdrawn;
@@ -34,7 +45,7 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
         });
     };
     command_process(calls, {erase.name, is_bare}, {.request = erase, .consent = {.confirm = confirm}}, on_answer,
-                    on_end);
+                    ask_again);
 }
 
 void ErasureQueue::add(Item item) {

@@ -1,5 +1,6 @@
 // The one way out of a shard. Whatever reveals its state waits here until the entry behind it is committed.
-// An acknowledgement also waits until that entry is saved, in three unbroken logs, without holding up the rest.
+// An answer also waits until the records and replies so far are committed (protocol/transcript.hpp), and an
+// acknowledgement until its entry is saved, in three unbroken logs. Neither holds up the rest.
 #pragma once
 
 #include "base/check.hpp"
@@ -17,12 +18,14 @@ public:
         SendNumber number = 0;
     };
 
-    void hold(LogIndex cause, ByteView outputs) {
-        if (outputs.empty()) return;
-        TANDEM_CHECK(runs_.empty() || runs_.back().cause <= cause);
-        outputs_.append(outputs);
-        runs_.push_back({cause, outputs.size()});
-    }
+    // How far each kind of output may leave.
+    struct Limits {
+        LogIndex committed{};
+        LogIndex tellable{};
+        LogIndex saved{};
+    };
+
+    void hold(LogIndex cause, ByteView outputs) { uncommitted_.add(cause, outputs); }
 
     void hold(LogIndex cause, Confirmation confirmation) {
         const bool supersedes = !confirmations_.empty() && confirmations_.back().cause == cause &&
@@ -33,51 +36,81 @@ public:
 
     // Calls `let_out` with each output and Confirmation that may leave, in the order they came.
     template <class Exit>
-    void release_through(LogIndex committed, LogIndex saved, Exit&& let_out) {
-        for (; !unsaved_.empty() && unsaved_.front().cause <= saved; unsaved_.pop_front()) {
-            wire::for_each_frame<output::Any>(acknowledgements_.view().substr(0, unsaved_.front().size), let_out);
-            acknowledgements_shrinker_.consume(acknowledgements_, unsaved_.front().size);
-        }
-        std::size_t size = 0;
-        for (; !runs_.empty() && runs_.front().cause <= committed; runs_.pop_front()) {
-            const Run run = runs_.front();
-            const std::size_t held = acknowledgements_.size();
-            const auto pass_answer = [&](const output::Answer& answer) {
-                if (run.cause <= saved || !answer.acknowledges) return let_out(answer);
-                wire::put_frame<output::Any>(acknowledgements_, answer);
-            };
-            wire::for_each_frame<output::Any>(
-                outputs_.view().substr(size, run.size),
-                wire::Overloaded{[&](const auto& other) { let_out(other); }, pass_answer});
-            if (acknowledgements_.size() > held) unsaved_.push_back({run.cause, acknowledgements_.size() - held});
-            size += run.size;
-        }
-        shrinker_.consume(outputs_, size);
-        for (; !confirmations_.empty() && confirmations_.front().cause <= committed; confirmations_.pop_front()) {
+    void release_through(const Limits& limits, Exit&& let_out) {
+        const auto when_saved = [&](LogIndex cause, const output::Answer& answer) {
+            cause <= limits.saved || !answer.acknowledges ? let_out(answer) : unsaved_.add(cause, answer);
+        };
+        const auto when_tellable = [&](LogIndex cause, const output::Answer& answer) {
+            cause <= limits.tellable ? when_saved(cause, answer) : untellable_.add(cause, answer);
+        };
+        unsaved_.release_through(limits.saved, when_saved, let_out);
+        untellable_.release_through(limits.tellable, when_saved, let_out);
+        uncommitted_.release_through(limits.committed, when_tellable, let_out);
+        for (; !confirmations_.empty() && confirmations_.front().cause <= limits.committed;
+             confirmations_.pop_front()) {
             let_out(confirmations_.front().confirmation);
         }
     }
 
     // The primary stops taking inputs when this is large, which is what bounds the gate.
-    [[nodiscard]] std::size_t bytes() const { return outputs_.size() + acknowledgements_.size(); }
+    [[nodiscard]] std::size_t bytes() const { return uncommitted_.bytes() + untellable_.bytes() + unsaved_.bytes(); }
 
 private:
-    struct Run {
-        LogIndex cause{};
-        std::size_t size = 0;
+    // Outputs that wait for one of the limits.
+    class Queue {
+    public:
+        void add(LogIndex cause, ByteView outputs) {
+            frames_.append(outputs);
+            count(cause, outputs.size());
+        }
+        void add(LogIndex cause, const output::Answer& answer) {
+            const std::size_t before = frames_.size();
+            wire::put_frame<output::Any>(frames_, answer);
+            count(cause, frames_.size() - before);
+        }
+
+        void release_through(LogIndex limit, const auto& on_answer, const auto& on_other) {
+            std::size_t size = 0;
+            for (; !runs_.empty() && runs_.front().cause <= limit; runs_.pop_front()) {
+                const Run run = runs_.front();
+                wire::for_each_frame<output::Any>(
+                    frames_.view().substr(size, run.size),
+                    wire::Overloaded{[&](const auto& other) { on_other(other); },
+                                     [&](const output::Answer& answer) { on_answer(run.cause, answer); }});
+                size += run.size;
+            }
+            shrinker_.consume(frames_, size);
+        }
+
+        [[nodiscard]] std::size_t bytes() const { return frames_.size(); }
+
+    private:
+        struct Run {
+            LogIndex cause{};
+            std::size_t size = 0;
+        };
+
+        void count(LogIndex cause, std::size_t size) {
+            if (size == 0) return;
+            TANDEM_CHECK(runs_.empty() || runs_.back().cause <= cause);
+            if (runs_.empty() || runs_.back().cause != cause) runs_.push_back({cause, 0});
+            runs_.back().size += size;
+        }
+
+        Buffer frames_;
+        Shrinker shrinker_;
+        Fifo<Run> runs_;
     };
+
     struct HeldConfirmation {
         LogIndex cause{};
         Confirmation confirmation;
     };
 
-    Buffer outputs_;
-    Shrinker shrinker_;
-    Fifo<Run> runs_;
+    Queue uncommitted_;
+    Queue untellable_;
+    Queue unsaved_;
     Fifo<HeldConfirmation> confirmations_;
-    Buffer acknowledgements_;
-    Shrinker acknowledgements_shrinker_;
-    Fifo<Run> unsaved_;
 };
 
 }  // namespace tandem

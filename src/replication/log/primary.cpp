@@ -28,7 +28,8 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
 
 }  // namespace
 
-Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica) {
+Primary::Primary(LaneContext& lane, Replica& replica)
+    : lane_(lane), replica_(replica), inherited_(replica.log().last()) {
     replica_.execute_ahead(true);
 }
 
@@ -44,6 +45,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
 void Primary::resign(const peer::Resign& resign) {
     release();
     seal();
+    log_transcripts();
     replicator_->ship();
     for (const Replicator::Follower& follower : replicator_->followers()) lane_.send(follower.box, resign);
 }
@@ -79,22 +81,38 @@ void Primary::log(const Event& event) {
 }
 
 void Primary::seal() {
-    if (events_.empty()) return;
+    if (!events_.empty()) append_entries();
+}
+
+void Primary::log_transcripts() {
+    if (replica_.transcripts().has_unlogged()) append_entries();
+}
+
+// The open events go into the first. There are more only if the transcripts are long.
+void Primary::append_entries() {
     const Log& log = replica_.log();
-    const Entry entry{.shard = replica_.shard(),
-                      .position = {term(), log.last() + 1},
-                      .previous_term = log.term_at(log.last()),
-                      .time = replica_.time(),
-                      .events = pack_events(events_.view(), lane_.packed_events)};
-    if (std::exchange(has_open_request_, false)) uncommitted_requests_.push_back({entry.position.index, entry.time});
-    lane_.scratch.clear();
-    wire::put(lane_.scratch, entry);
-    replica_.append(entry, lane_.scratch.view());
-    events_.clear();
+    std::size_t transcribed_bytes = 0;
+    do {
+        Buffer& events = lane_.prefaced_events;
+        events.clear_after_burst();
+        replica_.transcripts().put_preface(log.last() + 1, lane_.tuning.chunk_bytes, transcribed_bytes, events);
+        events.append(pack_events(events_.view(), lane_.packed_events));
+        events_.clear();
+        const Entry entry{.shard = replica_.shard(),
+                          .position = {term(), log.last() + 1},
+                          .previous_term = log.term_at(log.last()),
+                          .time = replica_.time(),
+                          .events = events.view()};
+        lane_.scratch.clear();
+        wire::put(lane_.scratch, entry);
+        replica_.append(entry, lane_.scratch.view());
+    } while (replica_.transcripts().has_unlogged_lines());
 }
 
 void Primary::close_entry() {
     seal();
+    // Nobody else waits for an empty transcript, so that goes with the next entry.
+    if (replica_.transcripts().has_unlogged_lines() || replica_.is_snapshot_unlogged()) append_entries();
     replicator_->ship();
     if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live) {
         service_.reset();
@@ -282,7 +300,9 @@ void Primary::on(Endpoint from, const peer::Request& request) {
         return lane_.send(from, peer::Answer{request.id, held.view()});
     }
     log(event::Request{from, request.id, *payload});
-    has_open_request_ = true;
+    const LogIndex entry = replica_.log().last() + 1;
+    if (!uncommitted_requests_.empty() && uncommitted_requests_.back().first == entry) uncommitted_requests_.pop_back();
+    uncommitted_requests_.push_back({entry, replica_.time()});
 }
 
 void Primary::on(const from_node::Executed& executed) {
@@ -347,7 +367,7 @@ void Primary::release() {
     const LogIndex committed = replica_.log().committed() + (TANDEM_PLANTED("output-one-entry-early") ? 1 : 0);
     const LogIndex safe = std::min(committed, replica_.executed());
     serving->gate.release_through(
-        safe, replicator_->saved(),
+        {safe, replica_.transcripts().tellable_through(), replicator_->saved()},
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
                          [&](const output::Recall& recall) { serving->channels.recall(recall.to); },
                          [&](const output::Answer& answer) { lane_.answer(answer); },
@@ -390,6 +410,7 @@ void Primary::log_outages() {
 
 void Primary::sweep() {
     replicator_->sweep();
+    if (std::exchange(last_at_sweep_, replica_.log().last()) == replica_.log().last()) log_transcripts();
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);
     if (replica_.time() > lane_.wall) aim_alarm();
@@ -440,8 +461,14 @@ void Primary::judge_own_fault() {
     if (verdict != Verdict::park || park_logged_ == fault->step || replica_.retry_what_ran_before()) return;
     TANDEM_RARE("process parked");
     park_logged_ = fault->step;
+    event::Park park = *fault;
+    if (park.step.index <= inherited_ && park.step.index > replica_.transcripts().logged_through()) {
+        park.reason +=
+            "\nThe shard's primary changed just then. If the handler is not deterministic, the event may have run "
+            "there, and a resume would send its messages again.";
+    }
     seal();
-    log(*fault);
+    log(park);
     seal();
 }
 

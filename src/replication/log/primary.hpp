@@ -49,6 +49,8 @@ public:
     // After any of the above: lets out what is committed, then closes this turn's entry and ships it.
     void release();
     void close_entry();
+    // Logs what the node has run, without waiting for an event that it could go with.
+    void log_transcripts();
     void sweep();
     // For the map: what is committed of this shard's birth, and its wish to split.
     void add_to(Petition& petition) const;
@@ -79,6 +81,7 @@ private:
     void take(Service& service, const peer::Message& message);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
+    void append_entries();
     void follow_protocol();
     void log_outages();
     void reseed_child();
@@ -96,9 +99,9 @@ private:
 
     LaneContext& lane_;
     Replica& replica_;
-    Buffer events_;  // Of the entry that is still open.
-    bool has_open_request_ = false;
-    Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
+    Buffer events_;       // Of the entry that is still open.
+    LogIndex inherited_;  // An earlier primary may have run the log up to here.
+    LogIndex last_at_sweep_{};
     Generation lead_generation_ = 0;
     LogIndex led_from_{};
     Instant lead_ordered_at_;
@@ -108,6 +111,7 @@ private:
     // Messages and requests that came before the service began, and messages and probes that wait for the window. Each
     // is behind its sender.
     Buffer deferred_;
+    Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
     WallTime wake_at_ = WallTime::max();
     std::string agenda_;
     WallTime alarm_at_ = WallTime::max();

@@ -11,6 +11,7 @@ namespace tandem {
 namespace {
 
 constexpr unsigned most_retries = 16;
+constexpr std::chrono::milliseconds longest_retrying{1500};  // The whole shard waits meanwhile.
 constexpr std::chrono::milliseconds longest_run{25};
 
 }  // namespace
@@ -79,6 +80,7 @@ void Replica::append(const Entry& entry, ByteView bytes) {
 void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     log_.append(entry, bytes, write);
     advance_clock_to(entry.time);
+    if (has_state()) transcripts_.read(entry);
     if (auto park = park_in(entry)) uncommitted_parks_.push_back({entry.position.index, std::move(*park)});
 }
 
@@ -100,6 +102,7 @@ void Replica::adopt(const Chain& chain) {
 void Replica::cut_after(LogIndex index) {
     TANDEM_RARE("log cut");
     log_.cut_after(index);
+    transcripts_.cut_after(index);
     std::erase_if(uncommitted_parks_, [&](const PendingPark& pending) { return pending.logged_at > index; });
     if (fed_ > index) {
         TANDEM_RARE("former primary discards its state");
@@ -109,7 +112,8 @@ void Replica::cut_after(LogIndex index) {
 
 void Replica::commit_through(LogIndex index) {
     log_.commit_through(index);
-    save_committed_increment();
+    transcripts_.commit_through(index);
+    settle_transcripts();
     bool must_reload = false;
     while (!uncommitted_parks_.empty() && uncommitted_parks_.front().logged_at <= index) {
         PendingPark& pending = uncommitted_parks_.front();
@@ -120,6 +124,13 @@ void Replica::commit_through(LogIndex index) {
     }
     if (must_reload) reload();
     catch_up();
+}
+
+void Replica::settle_transcripts() {
+    if (state_ != State::live && state_ != State::faulted) return;
+    if (transcripts_.settle()) return save_committed_increment();
+    TANDEM_RARE("a copy has made other records than the log has");
+    reload();
 }
 
 bool Replica::give_to_node(PendingPark& pending) {
@@ -168,7 +179,13 @@ void Replica::execute_ahead(bool ahead) {
     catch_up();
 }
 
-void Replica::load(Position position, const BinPtr& snapshot) {
+void Replica::load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored) {
+    transcripts_ = Transcripts(position.index);
+    const auto read = [&](const Entry& entry, ByteView /*bytes*/) { transcripts_.read(entry); };
+    for (const ByteView entry : stored) for_each_entry(entry, read);
+    for_each_entry(log_.between(log_.base().index, log_.last()), read);
+    transcripts_.commit_through(log_.committed());
+
     state_ = State::live;
     trusts_own_snapshot_ = true;
     load_generation_ = ++lane_.last_generation;
@@ -206,9 +223,14 @@ void Replica::feed() {
 }
 
 void Replica::give_due(std::size_t most_bytes) {
+    // A primary is about to commit all that its log has.
+    const LogIndex transcribed = ahead_ ? transcripts_.logged_through() : transcripts_.committed_through();
+    Buffer scratch;
     for (std::size_t bytes = 0; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
         const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
-        lane_.order(node_, to_node::Execute{entry});
+        to_node::Execute execute{entry};
+        if (fed_ < transcribed) execute.transcript = transcripts_.logged(fed_ + 1, scratch);
+        lane_.order(node_, execute);
         bytes += entry.size();
         if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();
     }
@@ -247,6 +269,7 @@ void Replica::reload() {
 
 void Replica::drop_state() {
     state_ = State::empty;
+    transcripts_ = Transcripts();
     forget_node();
     installing_.reset();
     snapshot_needed_from_ = log_.base().index;
@@ -254,7 +277,9 @@ void Replica::drop_state() {
 }
 
 bool Replica::retry_what_ran_before() {
-    if (!fault_ || fault_->step.index > ran_before_ || ++retries_[fault_->step] > most_retries) return false;
+    if (!fault_ || fault_->step.index > std::max(ran_before_, transcripts_.logged_through())) return false;
+    auto& [count, since] = retries_.try_emplace(fault_->step, Retries{0, lane_.now}).first->second;
+    if (++count > most_retries || lane_.now - since > longest_retrying) return false;
     lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
     reload();
     return true;
@@ -269,7 +294,7 @@ void Replica::on_read(std::uint64_t ticket, Holdings holdings) {
     auto chain = chain_to({&held, 1}, snapshot_reaches_log ? held.snapshot_position : log_.base());
     if (!chain || chain->end.index > log_.committed()) return mark_damaged("its snapshot or journal is damaged");
     const BinPtr snapshot = std::move(held.bin);
-    load(chain->start, chain->snapshot.empty() ? nullptr : snapshot);
+    load(chain->start, chain->snapshot.empty() ? nullptr : snapshot, chain->entries);
     due_ = chain->end.index;
     stored->chain = std::move(*chain);
     if (fed_ < due_) stored_ = std::move(stored);
@@ -289,6 +314,9 @@ void Replica::mark_damaged(std::string_view why) {
 
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
+    transcripts_.on_executed(executed.index, executed.transcripts);
+    settle_transcripts();
+    if (state_ != State::live) return;
     lane_.has_loading |= is_replaying_;
     const Duration took = lag();
     while (!awaited_.empty() && awaited_.front().through <= executed_) awaited_.pop_front();
@@ -303,7 +331,7 @@ void Replica::on(const from_node::Faulted& faulted) {
     state_ = State::faulted;
     fault_ = event::Park{faulted.step, std::string(faulted.reason)};
     difference_ = Difference{faulted.step.index, {}, std::string(faulted.process)};
-    if (faulted.in_saving) retries_[faulted.step] = most_retries;  // That it ran before shows nothing.
+    if (faulted.in_saving) retries_[faulted.step].count = most_retries;  // That it ran before shows nothing.
 }
 
 peer::SnapshotFrom Replica::snapshot_needed_from() const {

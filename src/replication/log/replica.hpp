@@ -6,11 +6,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "replication/context.hpp"
 #include "replication/log/log.hpp"
 #include "replication/log/shard_clock.hpp"
+#include "replication/log/transcripts.hpp"
 #include "replication/repair/chain.hpp"
 
 namespace tandem {
@@ -50,6 +52,7 @@ public:
     // What would give it state again.
     [[nodiscard]] peer::SnapshotFrom snapshot_needed_from() const;
     [[nodiscard]] const Log& log() const { return log_; }
+    [[nodiscard]] const Transcripts& transcripts() const { return transcripts_; }
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
     [[nodiscard]] const std::optional<event::Park>& fault() const { return fault_; }
@@ -109,8 +112,11 @@ public:
     void on_snapshot_saved(Position position);
     // For the disk, or else as a copy for another box, for which `extends` is as in peer::SnapshotFrom.
     void request_snapshot(bool to_save, Position extends = {});
-    // Hands over a requested snapshot, once its last entry is committed.
+    // Hands over a requested snapshot, once its entries and their transcripts are committed.
     [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !is_taken_own_increment(); }
+    [[nodiscard]] bool is_snapshot_unlogged() const {
+        return taken_ && taken_->position.index > transcripts_.logged_through() && transcripts_.has_unlogged();
+    }
     ShardSnapshot take_snapshot();
 
     // Erasing. Call the first until it is true: then neither the latest snapshot nor the log in memory has anything
@@ -122,14 +128,19 @@ public:
         return oldest_stored_ && *oldest_stored_ <= position;
     }
 
-    // A handler that is not deterministic can fail on being replayed. Parking it then would take back sends that have
-    // left, so this loads the shard again, a few times at most. False if the fault must stand.
+    // A handler that is not deterministic can fail on being replayed. Parking it then would take back a state whose
+    // sends have left, so this loads the shard again, for a short while. False if the fault must stand.
     bool retry_what_ran_before();
 
 private:
     // Entries that fell due at about the same time.
     struct Awaited {
         LogIndex through{};
+        Instant since;
+    };
+
+    struct Retries {
+        unsigned count = 0;
         Instant since;
     };
 
@@ -154,13 +165,17 @@ private:
     void forget_node();
     void trim(LogIndex unwanted_through = {});
     void note_stored(Position position) { oldest_stored_ = std::min(oldest_stored_.value_or(position), position); }
-    void load(Position position, const BinPtr& snapshot);
+    // `stored` is the entries that lie between the snapshot and the log.
+    void load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored = {});
+    void settle_transcripts();
     void feed();
     void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
     // The node needs nothing from the log up to here.
     [[nodiscard]] LogIndex supplied() const { return stored_ ? stored_->chain.end.index : fed_; }
     void save(const ShardSnapshot& snapshot);
-    [[nodiscard]] bool is_taken_committed() const { return taken_ && taken_->position.index <= log_.committed(); }
+    [[nodiscard]] bool is_taken_committed() const {
+        return taken_ && taken_->position.index <= std::min(log_.committed(), transcripts_.settled_through());
+    }
     [[nodiscard]] bool is_taken_own_increment() const {
         return taken_ && taken_->extends != Position{} && !is_copy_ordered_;
     }
@@ -178,6 +193,7 @@ private:
     bool trusts_own_snapshot_ = false;  // It has been loaded, and no doubt has fallen on it since.
     Generation load_generation_ = 0;
     Log log_;
+    Transcripts transcripts_;
     ShardClock clock_;
     WriteNumber last_write_ = 0;
     LogIndex loaded_at_{};
@@ -186,7 +202,7 @@ private:
     LogIndex fed_{};
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
-    std::map<Step, unsigned> retries_;
+    std::map<Step, Retries> retries_;
     std::unique_ptr<Stored> stored_;  // What has yet to go into the log when opening, or else to the node.
     bool is_replaying_ = false;       // From a load until the node is near the log's end.
     std::size_t logged_since_piece_ = 0;

@@ -156,7 +156,10 @@ void Replicator::choose_vanguard() {
 
 // Entries of earlier terms are not held back, or after a blackout most copies would replay at the pace of the probes.
 LogIndex Replicator::replayable_by(const Follower& follower) const {
-    const LogIndex committed = replica_.log().committed();
+    LogIndex committed = replica_.log().committed();
+    // A backup that ran ahead of the transcripts would be loaded again if it then differed. It may, if none are coming.
+    if (replica_.state() == Replica::State::live && replica_.lag() < lane_.tuning.lag_of_many)
+        committed = std::min({committed, replica_.executed(), replica_.transcripts().settled_through()});
     if (follower.box == vanguard_) return committed;
     LogIndex survived = std::max(replica_.executed(), first_of_term_);
     for (const Follower& other : followers_) survived = std::max(survived, other.executed);

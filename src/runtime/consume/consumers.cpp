@@ -72,11 +72,11 @@ void note_read(Turn& turn, Consumer& consumer, const request::ReadBacklog& read)
     if (consumer.spec.is_transient) consumer.backlog.drop_through(block_site(turn), read.delivered);
 }
 
-bool wants(const ConsumerSpec& spec, const Process& process, ByteView message) {
+bool wants(const ShardState& shard, const ConsumerSpec& spec, const Process& process, ByteView message) {
     if (!process.name.starts_with(spec.prefix)) return false;
     if (spec.types.empty()) return true;
-    const schema::Message* const type =
-        process.instance.type().program->schema().find_message(schema::fingerprint_in(message));
+    const Program& program = process.instance ? *process.instance.type().program : *shard.program;
+    const schema::Message* const type = program.schema().find_message(schema::fingerprint_in(message));
     return type != nullptr && std::ranges::binary_search(spec.types, type->name);
 }
 
@@ -129,7 +129,7 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         return consumer.spec.is_transient && consumer.backlog.bytes() > transient_backlog_bytes;
     };
     for (auto& [name, consumer] : shard.consumers->by_name) {
-        if (!wants(consumer.spec, process, message)) continue;
+        if (!wants(shard, consumer.spec, process, message)) continue;
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
         consumer.backlog.append(block_site(turn), {wire::Fixed64{consumer.latest}, process.name, number, message});
         has_laggard |= lags(consumer);

@@ -35,6 +35,7 @@ abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
 
 abi::Refusal Call::turn_down(ByteView why) {
     why = why.substr(0, limits::refusal_bytes);
+    if (event_.cause == Cause::message && cannot_omit_send(event_.sender)) return rerun_is_unsafe;
     if (const abi::Refusal refusal = admit(Effect::refused, why)) return refusal;
     // A client's answer is no effect until the event is over, and a later reply replaces it.
     event_.cause == Cause::input ? do_turn_down(why) : perform<&Call::do_turn_down>(why);
@@ -73,11 +74,14 @@ abi::Refusal Call::answer(ByteView to, std::uint64_t asked, ByteView message) {
 }
 
 void Call::do_reply_later(Claim claim, ByteView message) {
-    keep_deferred_reply(turn_, process_, claim, message);
+    if (turn_.rerun != nullptr) return;
+    const auto reply = turn_.workspace.transcriber.pass(turn_, process_, line::DeferredReply{claim, message});
+    if (reply) keep_deferred_reply(turn_, process_, reply->claim, reply->message);
     observe(Effect::replied, "", message);
 }
 
 void Call::do_turn_down(ByteView why) {
+    if (turn_.rerun != nullptr) return;
     runtime::turn_down(turn_, process_, event_, why);
     observe(Effect::refused, why, {});
 }

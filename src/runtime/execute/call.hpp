@@ -11,6 +11,7 @@
 #include "runtime/all/broadcasts.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/handler.hpp"
+#include "runtime/execute/records.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -61,6 +62,7 @@ public:
                 prefix.substr(0, 2 * limits::key_bytes)));
         }
         if (type->find_accepted(message) == nullptr) return refuse_unaccepted("broadcast to", prefix, *type, message);
+        if (cannot_omit_send(process_.name)) return rerun_is_unsafe;  // It is for the sender's own group too.
         handled_.effect_bytes +=
             turn_.layout().size() * weight_of(letter::Broadcast{{}, process_.name, {}, prefix, message});
         if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
@@ -110,6 +112,8 @@ public:
         if (type.find_accepted(message) == nullptr) {
             return refuse_unaccepted("set a timer for", process_.name, type, message);
         }
+        if (turn_.rerun != nullptr && turn_.rerun->outlasted(delay)) [[unlikely]]
+            return rerun_is_unsafe;
         look_at_timers();
         if (timer_count_ >= limits::timers_per_process) {
             return refuse(fmt::format("a process may have at most {} timers", limits::timers_per_process));
@@ -180,6 +184,8 @@ private:
     }
 
     [[gnu::always_inline]] void do_send(ByteView to, ByteView message) {
+        if (turn_.rerun != nullptr) [[unlikely]]
+            return;
         if (later_) [[unlikely]]
             watch_before_sending(to);
         send_letter(turn_, process_, letter::Message{to, process_.name, message});
@@ -212,24 +218,13 @@ private:
     }
 
     void do_emit(ByteView message) {
-        auto& [log, subscribers] = shard_.output_of(process_);
-        const Retention& retention = process_.instance.type().retention;
-        const Era began = log.enter(shard_.era) ? shard_.era : 0;
-        const ByteView record = log.append(message, shard_.served(), retention);
-        shard_.has_expiring |= log.has_expiring(retention);
-        ++shard_.tallies[process_.tally].records;
-        if (turn_.outputs != nullptr && !has_reminded_) push(subscribers, {log.latest(), record, began});
-        if (shard_.consumers && keep_for_consumers(turn_, process_, log.latest(), message)) [[unlikely]]
+        if (turn_.rerun != nullptr) return;
+        const auto record = turn_.workspace.transcriber.pass(turn_, process_, line::Record{message});
+        if (!record) return;
+        publisher_.publish(&process_.instance.type(), record->message);
+        if (publisher_.has_filled_backlog()) [[unlikely]]
             handled_.filled_backlog = handled_.fed_congestion = true;
-        observe(Effect::emitted, log.latest(), message);
-    }
-
-    // A burst is not copied for each gateway. Told that it is behind, each fetches the rest at its readers' pace.
-    void push(const std::vector<Subscriber>& subscribers, const answer::Records& records) {
-        has_reminded_ = turn_.outputs->size() > limits::burst_bytes;
-        for (const Subscriber& to : subscribers) {
-            has_reminded_ ? turn_.answer(to, answer::Reminder{records.first}) : turn_.answer(to, records);
-        }
+        observe(Effect::emitted, process_.latest_record(), record->message);
     }
 
     void do_schedule(TimerKey key, ByteView message) {
@@ -278,10 +273,17 @@ private:
         return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
     }
 
+    // Letters within a group are in no log, so their receivers have been set back with their sender.
+    [[nodiscard]] bool cannot_omit_send(ByteView to) const {
+        return turn_.rerun != nullptr && (!turn_.rerun->is_delivered || stays_in_group(to, process_.name));
+    }
+
     [[gnu::always_inline]] abi::Refusal admit_send(ByteView to, ByteView message) {
         const ProcessType* const type = shard_.type_of(to);
         if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
         if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
+        if (cannot_omit_send(to)) [[unlikely]]
+            return rerun_is_unsafe;
         if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
         digest(to);
         return nullptr;
@@ -343,7 +345,7 @@ private:
     std::size_t timer_count_ = 0;
     std::uint64_t last_timer_ = 0;
     std::optional<std::uint64_t> stream_;
-    bool has_reminded_ = false;
+    Publisher publisher_{turn_, process_};
     std::unique_ptr<Later> later_;
 };
 

@@ -25,6 +25,10 @@ namespace {
 
 [[gnu::cold]] void park_on(Turn& turn, Process& process, const Event& event, std::string reason) {
     TANDEM_RARE("parked on an event");
+    if (!turn.workspace.transcriber.pass(turn, process, line::Failure{reason})) {
+        note_earlier_run(turn.shard, process);
+        reason += event_has_run;
+    }
     park(turn, process, Parked::Why::event, std::move(reason));
     keep_mail(turn, process, event, MailEnd::front);
     raise_caution(turn.shard, *process.ties);
@@ -59,7 +63,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     }
     const RunningStep step(turn, process.name, "starting");
     if (const schema::Problem problem = process.instance.start(*type)) {
-        if (turn.shard.in_format_2) step.fail("threw: " + *problem);
+        if (turn.shard.in_format_2 || turn.workspace.transcriber.has_run_well()) step.fail("threw: " + *problem);
         park_on(turn, process, event, step.explain("threw: " + *problem));  // There is nothing to undo.
         return false;
     }
@@ -72,6 +76,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     turn.shard.digests.keep_name(process.name);
     turn.shard.timers.remove(process);
     forget_deadlines(turn.shard, process);
+    forget_earlier_run(turn.shard, process.name);
     process.timers.reset();
     turn.shard.has_expiring |= process.output != nullptr || process.has_log();
     if (turn.shard.protocol < protocol_of_true_answers) process.producers.drop_replies(/*keeps_notices=*/true);
@@ -153,9 +158,17 @@ bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType
     }
     const bool timed = turn.outputs != nullptr && turn.workspace.stopwatch.is_due(process, turn.shard.now);
     const bool is_saved = turn.shard.caution.is_raised(turn.shard.now) && save_in_case(turn, process, original);
+    if (const auto failure = turn.workspace.transcriber.logged_failure()) [[unlikely]] {
+        turn.take_step();
+        park_on(turn, process, original, std::string(failure->reason));
+        return true;
+    }
     const Handled handled = timed ? run_timed(turn, process, event, accepted.name, is_saved)
                                   : run_handler(turn, process, event, accepted.name, is_saved);
     if (handled.undone) [[unlikely]] {
+        // The event's sends may have left, so one copy must not undo it by itself.
+        if (turn.workspace.transcriber.has_run_well())
+            throw Fault(turn.workspace.activity.step, process.name, turn.workspace.refusal);
         park_on(turn, process, original, std::move(turn.workspace.refusal));
         return true;
     }
@@ -241,6 +254,22 @@ bool run(Turn& turn, Process& process, const Event& event) {
 void run_or_park(Turn& turn, Process& process, const Event& event) {
     if (!run(turn, process, event) && !may_discard(turn, event))
         park_on(turn, process, event, "the message cannot be decoded");
+}
+
+// For a timer or a piece of mail.
+void run_kept(Turn& turn, Process& process, const Event& event) {
+    turn.workspace.transcriber.begin_event(turn, process);
+    run_or_park(turn, process, event);
+    turn.workspace.transcriber.end_event(turn, process, event.cause);
+}
+
+[[gnu::cold]] void rebuild_state(Turn& turn, Process& process, const Event& event, EarlierRun earlier) {
+    turn.rerun = &earlier;
+    run_kept(turn, process, event);
+    turn.rerun = nullptr;
+    turn.workspace.reply.clear();
+    const bool has_failed = process.is_parked() && process.ties->parked->why == Parked::Why::event;
+    if (!has_failed) forget_earlier_run(turn.shard, process.name);
 }
 
 // False if it is malformed, and then it has no effect.
@@ -346,14 +375,17 @@ bool receive_lone_message(Turn& turn) {
 bool deliver(Turn& turn, Process& process, const Event& event) {
     if (process.rate.begins_surge(turn.shard.now)) [[unlikely]]
         begin_trial(turn, process);
+    turn.workspace.transcriber.begin_event(turn, process);
+    bool is_well_formed = true;
     if (process.must_keep(event.cause, turn.shard.protocol)) [[unlikely]] {
         keep_mail(turn, process, event, MailEnd::back);
     } else if (event.cause == Cause::input) {
-        return run_input(turn, process, event);
+        is_well_formed = run_input(turn, process, event);
     } else {
         run_or_park(turn, process, event);
     }
-    return true;
+    turn.workspace.transcriber.end_event(turn, process, event.cause);
+    return is_well_formed;
 }
 
 bool will_keep(Turn& turn, Process& process, Cause cause) {
@@ -409,14 +441,18 @@ void fire_earliest_timer(Turn& turn, Process& process) {
         timers.add({key.due + ((turn.shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
         timers.skip_ids_to(last_id);
     }
-    run_or_park(turn, process, {Cause::timer, process.name, repeat ? repeat->message : message});
+    run_kept(turn, process, {Cause::timer, process.name, repeat ? repeat->message : message});
     turn.shard.timers.enqueue(process);
 }
 
 void handle_first_mail(Turn& turn, Process& process) {
     Mail mail = take_mail(process);
     turn.workspace.reply.clear();
-    if (admit_mail(turn, process, mail)) run_or_park(turn, process, mail.view());
+    if (const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name)) [[unlikely]] {
+        rebuild_state(turn, process, mail.view(), *earlier);
+    } else if (admit_mail(turn, process, mail)) {
+        run_kept(turn, process, mail.view());
+    }
     // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
     const ByteView reply = turn.workspace.reply.view();
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.producer, mail.seq, reply);

@@ -45,6 +45,7 @@ public:
     }
 
     void operator()(const event::Request& request) {
+        turn_.workspace.transcriber.catch_up(turn_, turn_.logged_runs);  // It may read records, or erase them.
         begin_logged_run(turn_, request.payload.size());
         serve(turn_, request);
         finish_run(turn_, addressee_of(request.payload));
@@ -59,6 +60,7 @@ public:
 
     void operator()(const event::Confirmed& confirmed) {
         apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill));
+        update_earlier_runs(shard_, confirmed);
         if (shard_.splitting) hand_over(turn_, confirmed);
     }
 
@@ -72,7 +74,7 @@ public:
 
     void operator()(const event::NewSplits& news) { on_new_splits(turn_, news); }
 
-    void operator()(const event::Park& /*park*/) {}
+    void operator()(const event::Park& park) { update_earlier_runs(shard_, park); }
 
     void operator()(const event::Divergence& divergence) {
         Process* const process = shard_.processes.find(divergence.process);
@@ -227,6 +229,8 @@ void execute(Turn& turn, Entry entry) {
     if (entry.position.term != shard.position.term && shard.protocol >= protocol_of_0_6) [[unlikely]]
         note_pause(shard.later.since_9.pauses, {shard.now, entry.time});
     shard.position = entry.position;
+    turn.has_events = !entry.events.empty();
+    turn.workspace.transcriber.begin_entry(turn);
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
     if (shard.hold) begin_held_entry(shard, entry);
@@ -243,6 +247,7 @@ void execute(Turn& turn, Entry entry) {
     const std::size_t known = shard.processes.size();
     turn.workspace.prefetcher.begin(shard, entry.events);
     if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) throw malformed();
+    turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (shard.in_format_2) format_2::end_entry(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);
     close_entry(turn);

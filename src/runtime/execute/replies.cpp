@@ -69,7 +69,13 @@ void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t
         if (process.instance && !is_bare_number(notice->seq))
             ensure(process.ties).claims.insert({producer, notice->seq});
     }
-    if (seq == 0) return turn.shard.keys.set_reply(process.name, producer, reply);
+    if (seq == 0) {
+        // An input that has run before can be in the mail again (reruns.hpp), and its first reply stands.
+        const bool stands =
+            turn.shard.protocol >= protocol_of_0_6 && !turn.shard.keys.reply(process.name, producer).empty();
+        if (!stands) turn.shard.keys.set_reply(process.name, producer, reply);
+        return;
+    }
     process.producers.keep_reply(producer, seq, reply, turn.shard.served(), turn.shard.protocol);
     turn.shard.has_expiring = true;
 }

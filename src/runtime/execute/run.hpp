@@ -12,6 +12,7 @@ inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::siz
     if (turn.shard.in_format_2) [[unlikely]]
         return;
     turn.ordinal = static_cast<std::uint32_t>(id) * 0x9E3779B1U;  // Far apart, since a deploy is one long run.
+    turn.workspace.transcriber.begin_run(id);
     turn.budget = steps;
     turn.allowance = bytes;
 }

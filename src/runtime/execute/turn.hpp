@@ -16,13 +16,16 @@ struct Turn {
     Workspace& workspace;
     Buffer* outputs = nullptr;  // Null unless leading.
     std::span<const event::Park> parks;
-    std::uint32_t steps = 0;    // Taken so far in this entry.
-    std::uint32_t ordinal = 0;  // Of the next step.
+    std::optional<ByteView> transcript;  // The lines to follow, if the log has them.
+    const EarlierRun* rerun = nullptr;   // Set while an event runs only to rebuild its state.
+    std::uint32_t steps = 0;             // Taken so far in this entry.
+    std::uint32_t ordinal = 0;           // Of the next step.
     std::uint32_t logged_runs = 0;
     std::int64_t budget = 0;  // How many more timers, pieces of mail and letters within the group this run may handle.
     std::size_t allowance = ~std::size_t{0};  // How many more bytes it may send through the log.
     std::size_t allowance_per_byte = 1;
     std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
+    bool has_events = false;
     bool ticked = false;
     bool killed = false;
     bool has_inherited = false;

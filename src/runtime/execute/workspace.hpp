@@ -4,6 +4,7 @@
 #include "runtime/all/table_values.hpp"
 #include "runtime/execute/observer.hpp"
 #include "runtime/execute/prefetcher.hpp"
+#include "runtime/execute/transcriber.hpp"
 #include "runtime/flow/pacing.hpp"
 #include "runtime/serve/held_state.hpp"
 
@@ -33,6 +34,7 @@ struct Workspace {
     Activity activity;
     Chores chores;
     Prefetcher prefetcher;
+    Transcriber transcriber;
     Buffer events;                 // Of the running entry, if they came compressed.
     Buffer encoded;                // An answer on its way out.
     Buffer reply;                  // The running handler's, to a client.

@@ -97,18 +97,14 @@ public:
     void operator()(const request::Erase& erase) { serve_erase(turn_, client_, erase); }
 
     void operator()(const request::Resume& resume) {
-        command(resume.process, resume.once, resume.skip ? "skip" : "resume", [&](Process& process) -> schema::Problem {
-            const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
-            if (!parked) return "the process is not parked";
-            if (parked->why == Parked::Why::quota) return parked->reason;
-            if (process.instance) {
-                if (schema::Problem problem = upgrade(turn_, process)) return problem;
-            }
-            if (resume.skip && parked->why == Parked::Why::event)
-                note_dropped(turn_, process, take_mail(process).view());
-            unpark(turn_, process);
-            return std::nullopt;
+        command(resume.process, resume.once, resume.skip ? "skip" : "resume", [&](Process& process) {
+            return resume_process(process, resume.skip ? FailedEvent::skip : FailedEvent::run_once);
         });
+    }
+
+    void operator()(const request::RunAgain& again) {
+        command(again.process, again.once, "again",
+                [&](Process& process) { return resume_process(process, FailedEvent::run_again); });
     }
 
     void operator()(const request::Check& check) {
@@ -184,11 +180,30 @@ public:
     void refuse(std::string_view detail) { answer(answer::Refused{detail}); }
 
 private:
+    enum class FailedEvent : std::uint8_t { run_once, run_again, skip };
+
     void answer(const auto& answer) { turn_.answer(client_, answer); }
 
     void serve_inner(ByteView command) {
         wire::Reader reader(command);
         if (!wire::read_frame<request::Any>(reader, *this)) refuse("the request is malformed");
+    }
+
+    schema::Problem resume_process(Process& process, FailedEvent failed) {
+        const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
+        if (!parked) return "the process is not parked";
+        if (parked->why == Parked::Why::quota) return parked->reason;
+        const EarlierRun* const earlier = find_earlier_run(shard_, process.name);
+        if (failed == FailedEvent::run_once && earlier != nullptr && (!earlier->ended || earlier->went_further))
+            return rerun_is_unsafe;
+        if (process.instance) {
+            if (schema::Problem problem = upgrade(turn_, process)) return problem;
+        }
+        if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
+        if (failed == FailedEvent::skip && parked->why == Parked::Why::event)
+            note_dropped(turn_, process, take_mail(process).view());
+        unpark(turn_, process);
+        return std::nullopt;
     }
 
     // For an answer that may be large. False if this copy sends none, or has answered Busy.

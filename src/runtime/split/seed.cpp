@@ -17,6 +17,7 @@ void forget_process(ShardState& shard, const std::string& name) {
     shard.digests.keep_name(process->name);
     shard.timers.remove(*process);
     forget_deadlines(shard, *process);
+    forget_earlier_run(shard, name);
     shard.parked.erase(name);
     shard.awaiting_tick.erase(name);
     process->instance.reset();

@@ -10,6 +10,7 @@
 #include "runtime/cut/cuts.hpp"
 #include "runtime/cut/hold.hpp"
 #include "runtime/deploy/deploys.hpp"
+#include "runtime/execute/reruns.hpp"
 #include "runtime/snapshot/digests.hpp"
 #include "runtime/split/splitting.hpp"
 #include "runtime/state/caution.hpp"
@@ -39,6 +40,7 @@ struct StateOfProtocol9 {
     ErasureMark latest_erasure;
     std::vector<LogPause> pauses;
     bool was_set_back = false;  // It, or an ancestor, has had its tables replaced after a recovery.
+    std::vector<EarlierRun> earlier_runs;
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 

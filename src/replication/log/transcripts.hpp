@@ -1,0 +1,75 @@
+// One copy's transcripts (protocol/transcript.hpp): those that its log has, for the node to follow, and those that the
+// node has made itself, of entries that it ran with none to follow. What a node has made is only a proposal until the
+// committed log has the same. Until then no answer may reveal it, and no snapshot may hold it.
+#pragma once
+
+#include <deque>
+#include <limits>
+
+#include "base/fifo.hpp"
+#include "protocol/entry.hpp"
+#include "protocol/transcript.hpp"
+
+namespace tandem {
+
+class Transcripts {
+public:
+    // For a node that has been loaded with the state after that entry.
+    explicit Transcripts(LogIndex loaded_at = {}) : committed_through_(loaded_at), executed_(loaded_at) {}
+
+    // The log, from the entry after the load on.
+    void read(const Entry& entry);
+    void cut_after(LogIndex index);
+    void commit_through(LogIndex index);
+    // The log has the transcripts of all entries up to here.
+    [[nodiscard]] LogIndex logged_through() const {
+        return uncommitted_.empty() ? committed_through_ : uncommitted_.back().through;
+    }
+    [[nodiscard]] LogIndex committed_through() const { return committed_through_; }
+    // For an entry up to `logged_through` that the node has not run. The result may lie in `scratch`.
+    ByteView logged(LogIndex of, Buffer& scratch) const;
+
+    // The node. `made` is as in from_node::Executed.
+    void on_executed(LogIndex index, ByteView made);
+    // Compares what the node has made with what is committed. If they differ, the node must be loaded again.
+    [[nodiscard]] bool settle();
+    // Up to here, the node's records and replies are those of the committed log.
+    [[nodiscard]] LogIndex settled_through() const { return unsettled_.empty() ? all : unsettled_.front() - 1; }
+    // Up to here, the committed log has every record and reply that the node has.
+    [[nodiscard]] LogIndex tellable_through() const { return made_.empty() ? all : made_.front().of - 1; }
+
+    // For a primary, which logs what its node has made.
+    [[nodiscard]] bool has_unlogged() const { return !unsettled_.empty() && unsettled_.back() > logged_through(); }
+    [[nodiscard]] bool has_unlogged_lines() const { return !made_.empty() && made_.back().of > logged_through(); }
+    // Appends the preface of the next entry, if it needs one. `sent` counts the bytes of a transcript that earlier
+    // entries have. Start it at zero, and append entries until there are no unlogged lines.
+    void put_preface(LogIndex entry, std::size_t most_bytes, std::size_t& sent, Buffer& out) const;
+
+private:
+    static constexpr LogIndex all{std::numeric_limits<std::uint64_t>::max()};
+
+    struct Piece {
+        LogIndex logged_at{};
+        LogIndex of{};
+        bool is_first = true;
+        bool is_last = true;
+        std::string lines;
+    };
+    struct Reach {
+        LogIndex logged_at{};
+        LogIndex through{};
+    };
+    struct Made {
+        LogIndex of{};
+        std::string lines;
+    };
+
+    std::deque<Piece> pieces_;  // In the order of the log, in which `of` never falls.
+    Fifo<Reach> uncommitted_;
+    LogIndex committed_through_;
+    LogIndex executed_;
+    Fifo<LogIndex> unsettled_;  // The entries whose transcripts the node has made,
+    std::deque<Made> made_;     // and those of them that are not empty.
+};
+
+}  // namespace tandem

@@ -1,0 +1,100 @@
+#include "runtime/execute/transcriber.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "base/rare.hpp"
+#include "runtime/execute/records.hpp"
+#include "runtime/execute/replies.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// For lines that the process's handler has not asked for on this copy. Returns the reply among them.
+ByteView adopt_lines(Turn& turn, Process& process, ByteView lines) {
+    ByteView reply;
+    Publisher publisher(turn, process);
+    const wire::Overloaded adopt{
+        [&](const line::Record& record) {
+            TANDEM_RARE("a copy adopts a record that it has not made");
+            publisher.publish(turn.shard.type_of(process.name), record.message);
+            turn.shard.has_expiring = true;  // The process may not be running here.
+        },
+        [&](const line::DeferredReply& later) { keep_deferred_reply(turn, process, later.claim, later.message); },
+        [&](const line::Reply& logged) { reply = logged.reply; },
+        [](const auto& /*other*/) {},
+    };
+    wire::for_each_frame<line::Any>(lines, adopt);
+    if (publisher.has_filled_backlog()) reconsider(turn, process);
+    return reply;
+}
+
+}  // namespace
+
+void Transcriber::begin_entry(const Turn& turn) {
+    written_.clear_after_burst();
+    script_.clear();
+    lines_ = {};
+    next_ = 0;
+    if (turn.shard.protocol < protocol_of_0_6) {
+        mode_ = Mode::off;
+    } else if (turn.transcript) {
+        mode_ = Mode::following;
+        read_script(*turn.transcript);
+    } else {
+        mode_ = Mode::writing;
+    }
+}
+
+void Transcriber::read_script(ByteView transcript) {
+    by_place_.clear();
+    for (wire::Reader reader(transcript); !reader.done();) {
+        const auto begin_part = [&](const line::Heading& heading) {
+            by_place_.emplace_back(heading.place, script_.size());
+            script_.push_back({heading, reader.rest()});
+        };
+        if (!wire::read_frame<line::Any>(reader, wire::Overloaded{begin_part, [](const auto&) {}}) || script_.empty())
+            throw std::runtime_error("a transcript is malformed");
+        ByteView& lines = script_.back().lines;
+        lines = {lines.data(), reader.rest().data()};
+    }
+    std::ranges::sort(by_place_);
+}
+
+void Transcriber::write_heading(const Turn& turn, const Process& process) {
+    wire::put_frame<line::Any>(written_, line::Heading{turn.logged_runs, place_, process.name});
+}
+
+// The parts before it go first, because a consumer's ids follow from the order of all the shard's records.
+void Transcriber::find_lines(Turn& turn, const Process& process) {
+    const auto found = std::ranges::lower_bound(by_place_, std::pair(place_, next_));
+    if (found == by_place_.end() || found->first != place_ || script_[found->second].heading.process != process.name)
+        return;
+    while (next_ < found->second) adopt_next(turn);
+    lines_ = script_[next_++].lines;
+}
+
+void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
+    Buffer& reply = turn.workspace.reply;
+    if (mode_ != Mode::following) {
+        if (!reply.empty()) pass(turn, process, line::Reply{reply.view()});
+        return;
+    }
+    const ByteView logged = lines_.empty() ? ByteView{} : adopt_lines(turn, process, std::exchange(lines_, {}));
+    if (cause != Cause::input) return;
+    reply.clear();
+    reply.append(logged);
+}
+
+void Transcriber::adopt_next(Turn& turn) {
+    const auto& [heading, lines] = script_[next_++];
+    ProcessTable& processes = turn.shard.processes;
+    // A caller may be holding the process, so only one that is made here may be tidied away.
+    const bool is_known = processes.find(heading.process) != nullptr;
+    Process& process = processes.find_or_add(heading.process);
+    adopt_lines(turn, process, lines);
+    if (!is_known) processes.tidy(process);
+}
+
+}  // namespace tandem::runtime

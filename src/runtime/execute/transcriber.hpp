@@ -1,0 +1,131 @@
+// Writes the running entry's transcript (protocol/transcript.hpp), or follows the one that the log has. A copy that
+// follows keeps the logged records and replies, in their logged order, whatever its own handlers do. Its digests still
+// cover what they did, so a handler that differs is found all the same.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "runtime/state/process.hpp"
+
+namespace tandem::runtime {
+
+struct Turn;
+
+// A transcript is frames of this family.
+namespace line {
+
+// Names one event that was given to a process, in a way that no other group's handlers can change (execute/run.hpp).
+struct Place {
+    std::uint64_t run = 0;
+    std::uint32_t nth = 0;
+    friend auto operator<=>(const Place&, const Place&) = default;
+};
+
+// The lines up to the next heading are of this event.
+struct Heading {
+    std::uint32_t logged_runs = 0;
+    Place place;
+    ByteView process;
+};
+
+struct Record {
+    ByteView message;
+};
+
+struct DeferredReply {
+    Claim claim;
+    ByteView message;
+};
+
+// To the event's own input. It comes last.
+struct Reply {
+    ByteView reply;
+};
+
+// The process parked on the event, which has no other line.
+struct Failure {
+    ByteView reason;
+};
+
+using Any = std::variant<Heading, Record, DeferredReply, Reply, Failure>;
+
+}  // namespace line
+
+class Transcriber {
+public:
+    void begin_entry(const Turn& turn);
+    // Empty unless this run of the entry has written a transcript. Valid until the next entry.
+    [[nodiscard]] std::optional<ByteView> written() const {
+        return mode_ == Mode::writing ? std::optional(written_.view()) : std::nullopt;
+    }
+    // Adopts the lines of the events that have not come about on this copy, though they were due by that logged run.
+    void catch_up(Turn& turn, std::uint32_t logged_runs) {
+        while (next_ < script_.size() && script_[next_].heading.logged_runs <= logged_runs) adopt_next(turn);
+    }
+
+    void begin_run(std::uint64_t id) { place_ = {id, 0}; }
+
+    // These two enclose all that comes of giving an event to a process.
+    [[gnu::always_inline]] void begin_event(Turn& turn, const Process& process) {
+        ++place_.nth;
+        has_heading_ = false;
+        if (next_ < script_.size()) find_lines(turn, process);
+    }
+    [[gnu::always_inline]] void end_event(Turn& turn, Process& process, Cause cause) {
+        if (cause == Cause::input || !lines_.empty()) finish_lines(turn, process, cause);
+    }
+
+    // Returns the line that takes effect in place of this one, if any does.
+    template <class Line>
+    std::optional<Line> pass(const Turn& turn, const Process& process, const Line& own) {
+        if (mode_ == Mode::following) return take<Line>(lines_);
+        if (mode_ == Mode::writing) {
+            if (!std::exchange(has_heading_, true)) write_heading(turn, process);
+            wire::put_frame<line::Any>(written_, own);
+        }
+        return own;
+    }
+
+    // How the present event failed when the primary ran it.
+    [[nodiscard]] std::optional<line::Failure> logged_failure() const {
+        ByteView lines = lines_;
+        return take<line::Failure>(lines);
+    }
+    // Whether the log shows that a primary has been through the present event with no failure.
+    [[nodiscard]] bool has_run_well() const { return mode_ == Mode::following && !logged_failure(); }
+
+private:
+    enum class Mode : std::uint8_t { off, writing, following };
+
+    struct Part {
+        line::Heading heading;
+        ByteView lines;
+    };
+
+    template <class Line>
+    static std::optional<Line> take(ByteView& lines) {
+        if (!lines.starts_with(static_cast<char>(wire::tag_of<line::Any, Line>))) return std::nullopt;
+        wire::Reader reader(lines.substr(1));
+        const auto taken = reader.get<Line>();
+        lines = reader.rest();
+        return taken;
+    }
+
+    void read_script(ByteView transcript);
+    void write_heading(const Turn& turn, const Process& process);
+    void find_lines(Turn& turn, const Process& process);
+    void finish_lines(Turn& turn, Process& process, Cause cause);
+    void adopt_next(Turn& turn);
+
+    Mode mode_ = Mode::off;
+    bool has_heading_ = false;
+    line::Place place_;
+    ByteView lines_;  // What is left of the present event's, when following.
+    std::size_t next_ = 0;
+    std::vector<Part> script_;
+    std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
+    Buffer written_;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,98 @@
+#include "replication/log/transcripts.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tandem {
+namespace {
+
+// A primary's transcripts, and the entries that it logs them in.
+struct Transcribing {
+    void run(std::uint64_t index, ByteView lines) {
+        own.on_executed(LogIndex{index}, wire::encode(Transcript{LogIndex{index}, lines}));
+    }
+
+    void log(std::size_t most_bytes) {
+        for (std::size_t sent = 0; own.has_unlogged();) {
+            Buffer events;
+            own.put_preface(last = last + 1, most_bytes, sent, events);
+            entries.push_back({.position = {Term{1}, last}, .events = prefaces.emplace_back(events.view())});
+            own.read(entries.back());
+        }
+    }
+
+    LogIndex last{10};
+    Transcripts own;
+    std::deque<std::string> prefaces;
+    std::vector<Entry> entries;
+};
+
+TEST(LoggedTranscripts, AnswersWaitOnlyForThoseThatAreNotEmptyAndSnapshotsForAll) {
+    Transcribing primary;
+    primary.run(1, "");
+    primary.run(2, "record");
+    primary.log(100);
+    EXPECT_TRUE(primary.own.settle());
+    EXPECT_EQ(primary.own.tellable_through(), LogIndex{1});
+    EXPECT_EQ(primary.own.settled_through(), LogIndex{0});
+
+    primary.own.commit_through(primary.last);
+    EXPECT_TRUE(primary.own.settle());
+    EXPECT_GT(primary.own.tellable_through(), primary.last);
+    EXPECT_GT(primary.own.settled_through(), primary.last);
+}
+
+TEST(LoggedTranscripts, LongOnesArriveWholeThroughSmallEntries) {
+    const std::string lines = std::string(95, 'x') + "end";
+    Transcribing primary;
+    primary.run(1, "short");
+    primary.run(2, lines);
+    primary.run(3, "");
+    primary.run(4, lines);
+    primary.log(10);
+    Transcripts backup;
+    for (const Entry& entry : primary.entries) {
+        EXPECT_LT(entry.events.size(), 30);
+        backup.read(entry);
+    }
+    Buffer scratch;
+    EXPECT_EQ(backup.logged_through(), LogIndex{4});
+    EXPECT_EQ(backup.logged(LogIndex{1}, scratch), "short");
+    EXPECT_EQ(backup.logged(LogIndex{2}, scratch), lines);
+    EXPECT_EQ(backup.logged(LogIndex{3}, scratch), "");
+    EXPECT_EQ(backup.logged(LogIndex{4}, scratch), lines);
+}
+
+TEST(LoggedTranscripts, ThePiecesOfOneThatItsTermLeftUnfinishedDoNotCount) {
+    for (const std::string& of_successor : {std::string(), std::string("new"), std::string(25, 'n')}) {
+        Transcribing first;
+        first.run(1, std::string(50, 'o'));
+        first.log(10);
+        Transcribing second;
+        for (const Entry& entry : first.entries) second.own.read(entry);
+        second.own.cut_after(second.last = first.entries[1].position.index);
+        second.run(1, of_successor);
+        second.log(10);
+
+        Buffer scratch;
+        EXPECT_EQ(second.own.logged(LogIndex{1}, scratch), of_successor);
+        second.own.commit_through(second.last);
+        EXPECT_TRUE(second.own.settle());
+    }
+}
+
+TEST(LoggedTranscripts, ACopyThatRanAheadAndMadeOtherLinesIsFound) {
+    for (const auto& [logged, made] : {std::pair("a", "b"), {"a", ""}, {"", "b"}}) {
+        Transcribing primary;
+        Transcribing backup;
+        primary.run(1, logged);
+        backup.run(1, made);
+        primary.log(100);
+        backup.own.read(primary.entries.front());
+        EXPECT_TRUE(backup.own.settle());
+        backup.own.commit_through(primary.last);
+        EXPECT_FALSE(backup.own.settle());
+    }
+}
+
+}  // namespace
+}  // namespace tandem

@@ -1,0 +1,187 @@
+// What clients have seen stands, whatever a handler that is not deterministic does on another copy or on a replay.
+#include "protocol/notice.hpp"
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class Transcripts : public Story {
+protected:
+    Transcripts() { rig.drops_notes = true; }
+    void TearDown() override {}  // The copies are meant to differ.
+
+    void replay_with(std::int64_t other_whim) {
+        whim() = other_whim;
+        rig.restart(0);
+    }
+    void add_consumer() { rig.ask(0, request::PutConsumer{{.name = "all", .prefix = "w/", .quota_bytes = 1'000'000}}); }
+    // With each record's stamp, process and number.
+    std::string backlog() {
+        const request::ReadBacklog read{.consumer = "all", .page_bytes = 10'000};
+        return std::string(std::get<answer::Backlog>(rig.ask(0, read)).records);
+    }
+    std::string reply_to(std::uint64_t seq, std::vector<Action> actions) {
+        const std::string message = encode_message(Script{std::move(actions)});
+        return std::string(reply_in(rig.ask(request::Input{a, producer_id(seq == 0 ? "key" : "p"), seq, message})));
+    }
+};
+
+TEST_F(Transcripts, AFickleHandlersReleasedRecordStands) {
+    rig.run(a, {{emit_unsteady}});
+    const std::vector<Report> released = rig.records(a);
+    ASSERT_THAT(released, SizeIs(1));
+    rig.fail_over();
+    EXPECT_EQ(rig.records(a), released);
+    rig.restart(0);
+    EXPECT_EQ(rig.records(a), released);
+}
+
+TEST_F(Transcripts, ARepeatGetsTheReplyThatWasReleased) {
+    for (const std::uint64_t seq : {0, 1}) {
+        const std::string released = reply_to(seq, {{keep_unsteady}, {reply}});
+        ASSERT_NE(released, "");
+        rig.fail_over();
+        EXPECT_EQ(reply_to(seq, {{keep_unsteady}, {reply}}), released);
+    }
+}
+
+TEST_F(Transcripts, AFickleHandlerMovesNoNeighboursRecordInAConsumersStream) {
+    add_consumer();
+    whim() = 3;
+    rig.run(beside_a, {{after, 10}, {send_whim, 0, beside_a}, {emit, 1}});
+    rig.run(a, {{after, 20}, {emit, 1}});
+    rig.pass(20ms);
+    ASSERT_THAT(rig.records(beside_a), SizeIs(3));
+    const std::string first_run = backlog();
+    for (const std::int64_t other : {5, 0, 2}) {
+        replay_with(other);
+        EXPECT_EQ(backlog(), first_run) << other;
+    }
+}
+
+TEST_F(Transcripts, RecordsOfAProcessThatTheReplayNeverStartsStand) {
+    const std::string first = "w/{" + a + "}1";
+    const std::string second = "w/{" + a + "}2";
+    whim() = 2;
+    rig.run(first, {{send_whim, 0, second}, {emit, 2, "kept"}});
+    whim() = 0;
+    rig.restart(first_shard_of(first, shard_count));
+    EXPECT_THAT(rig.records(second), SizeIs(4));
+}
+
+TEST_F(Transcripts, AFailureThatThePrimaryUndidOnTheSpotStands) {
+    rig.run(beside_a, {{fail}});  // The shard is now cautious.
+    whim() = -1;
+    rig.run(a, {{add, 1}, {follow_whim, 0, b}});
+    ASSERT_THAT(rig.faults, SizeIs(1));
+    replay_with(1);
+    EXPECT_NE(rig.summary(a).parked, std::nullopt);
+    EXPECT_THAT(rig.records(b), IsEmpty());
+}
+
+class Reruns : public Transcripts {
+protected:
+    Reruns() { whim() = 1; }
+
+    // As a primary does when no copy can run the event any more.
+    void park_on_replay() {
+        replay_with(-1);
+        rig.log(0, event::Park(rig.shards[0].parks.back()));
+        whim() = 1;
+        EXPECT_THAT(why_parked(), HasSubstr("had run before"));
+    }
+    std::string why_parked() { return rig.summary(a).parked.value_or(Parking{}).reason; }
+    answer::Any resume() { return rig.ask(request::Resume{a, false, rig.fresh_key()}); }
+
+    const std::vector<Action> fickle{{add, 1}, {emit, 1}, {follow_whim, 0, b}, {reply}};
+};
+
+TEST_F(Reruns, AFailureThatComesOnlyOnReplayRepeatsNoSend) {
+    rig.run(a, {{follow_whim, 0, b}});
+    replay_with(-1);
+    whim() = 1;
+    resume();
+    EXPECT_THAT(rig.records(b), SizeIs(1));
+}
+
+TEST_F(Reruns, AResumeRebuildsTheStateAndRepeatsNothing) {
+    const std::string released = reply_to(0, fickle);
+    rig.pass(200ms);
+    park_on_replay();
+    EXPECT_THAT(rig.records(a), SizeIs(1));
+    EXPECT_EQ(reply_to(0, fickle), released);
+
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Done>(resume()));
+    EXPECT_EQ(rig.state(a).total, 1);
+    EXPECT_THAT(rig.records(a), SizeIs(1));
+    EXPECT_THAT(rig.records(b), SizeIs(1));
+    EXPECT_EQ(reply_to(0, fickle), released);
+
+    rig.run(a, fickle);
+    EXPECT_THAT(rig.records(a), SizeIs(2));
+    EXPECT_THAT(rig.records(b), SizeIs(2));
+}
+
+TEST_F(Reruns, ACautiousShardDoesNotUndoAnEventThatHasRun) {
+    rig.run(beside_a, {{fail}});
+    rig.run(a, fickle);
+    rig.pass(200ms);
+    park_on_replay();
+    EXPECT_THAT(rig.faults, SizeIs(2));
+    resume();
+    EXPECT_EQ(rig.state(a).total, 1);
+    EXPECT_THAT(rig.records(b), SizeIs(1));
+}
+
+TEST_F(Reruns, TheOperatorChoosesIfAMessageMayNotHaveArrived) {
+    rig.stopped = {1};
+    rig.run(a, fickle);
+    rig.pass(200ms);
+    park_on_replay();
+    rig.stopped.clear();
+    rig.pass(200ms);
+    resume();
+    EXPECT_THAT(why_parked(), HasSubstr("--again"));
+    EXPECT_THAT(rig.records(b), IsEmpty());
+
+    EXPECT_TRUE(is<answer::Done>(rig.ask(request::RunAgain{a, rig.fresh_key()})));
+    EXPECT_EQ(rig.state(a).total, 1);
+    EXPECT_THAT(rig.records(b), SizeIs(1));
+}
+
+TEST_F(Reruns, TheOperatorChoosesIfLaterEventsHadRunToo) {
+    rig.run(a, fickle);
+    const std::string released = reply_to(0, {{keep_unsteady}, {reply}, {emit, 1}});
+    rig.pass(200ms);
+    park_on_replay();
+    EXPECT_THAT(rig.records(a), SizeIs(2));
+    EXPECT_THAT(refusal(resume()), HasSubstr("--again"));
+    rig.ask(request::RunAgain{a, rig.fresh_key()});
+    EXPECT_EQ(reply_to(0, {{keep_unsteady}, {reply}, {emit, 1}}), released);
+}
+
+TEST_F(Reruns, TheOperatorChoosesIfTheEventsTimerHadFired) {
+    rig.run(a, {{follow_whim, 0, b}, {after, 10}, {send, 0, c}, {add, 1}});
+    rig.pass(200ms);
+    park_on_replay();
+    resume();
+    rig.pass(200ms);
+    EXPECT_THAT(why_parked(), HasSubstr("--again"));
+    EXPECT_EQ(rig.state(c).total, 1);
+}
+
+TEST_F(Reruns, TheNextLifeOfAKilledProcessSendsAsUsual) {
+    rig.run(a, fickle);
+    rig.pass(200ms);
+    park_on_replay();
+    rig.ask(request::Kill{a, rig.fresh_key()});
+    whim() = -1;
+    rig.run(a, fickle);
+    whim() = 1;
+    resume();
+    EXPECT_THAT(rig.records(b), SizeIs(2));
+}
+
+}  // namespace
+}  // namespace tandem::rig
