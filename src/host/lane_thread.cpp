@@ -90,7 +90,7 @@ void LaneThread::run(const std::stop_token& stop) {
 }
 
 void LaneThread::cycle_freely() {
-    turn(await_input(), Lane::Entries::close);
+    turn(await_input(), Lane::Entries::run_first);
     store_.flush();
     flush_links();
     flush_nodes();

@@ -1,6 +1,6 @@
 // An entry's *transcript* is what its handlers told clients when the primary ran it: records, replies and failures.
-// It is logged in a later entry, no client hears any of it before that is committed, and every other run of the entry
-// follows it. So not even a handler that is not deterministic can take back what a client has seen.
+// It is logged with that entry or a later one, no client hears any of it before it is committed, and every other run
+// of the entry follows it. So not even a handler that is not deterministic can take back what a client has seen.
 // Only the runtime looks into a transcript (runtime/execute/transcriber.hpp). From `protocol_of_0_6` on.
 #pragma once
 
@@ -16,9 +16,9 @@ struct Transcript {
 
 // A long transcript is logged in several pieces, in consecutive entries. It counts only once its last piece is there.
 struct TranscriptPiece {
+    enum class Part : std::uint8_t { whole, first, middle, last };
     std::uint64_t entries_back = 0;  // From the entry that has the piece to the one that it is of.
-    bool is_first = true;
-    bool is_last = true;
+    Part part = Part::whole;
     ByteView lines;
 };
 

@@ -98,7 +98,7 @@ void Lane::end_turn(Entries entries) {
         if (membership != nullptr && membership->primary) membership->primary->on_alarm();
     }
     finish_touched();
-    if (entries == Entries::close) close_entries();
+    if (entries != Entries::leave_open) close_entries(entries);
     for (const Endpoint to : lane_.peers.owed_a_packet(lane_.now))
         lane_.add_heartbeat(to, lane_.ports.peer_outbox(to, Traffic::log));
     expected_at_ = std::max(lane_.now, next_turn());
@@ -130,12 +130,23 @@ void Lane::finish_touched() {
     touched_.clear();
 }
 
-void Lane::close_entries() {
+void Lane::close_entries(Entries entries) {
+    for (const ShardId shard : drafting_) {
+        Membership* membership = find(shard);
+        if (membership != nullptr && !std::exchange(membership->open, true)) open_.push_back(shard);
+    }
+    drafting_.clear();
+    drafts_due_ = Instant::max();
     for (const ShardId shard : open_) {
         Membership* membership = find(shard);
         if (membership == nullptr) continue;
         membership->open = false;
-        if (membership->primary) membership->primary->close_entry();
+        if (!membership->primary) continue;
+        entries == Entries::run_first ? membership->primary->draft_entry() : membership->primary->close_entry();
+        if (const std::optional<Instant> due = membership->primary->draft_due()) {
+            drafting_.push_back(shard);
+            drafts_due_ = std::min(drafts_due_, *due);
+        }
     }
     open_.clear();
 }
@@ -153,7 +164,7 @@ Membership* Lane::touch(ShardId shard) {
 
 Instant Lane::next_turn() const {
     if (!lane_.to_self.empty() || !open_.empty() || lane_.has_election || lane_.has_loading) return lane_.now;
-    const Instant due = std::min({sweep_at_, tend_at_, lane_.peers.next_due(lane_.now)});
+    const Instant due = std::min({sweep_at_, tend_at_, drafts_due_, lane_.peers.next_due(lane_.now)});
     if (lane_.alarms.empty()) return due;
     return lane_.now + std::min(due - lane_.now, lane_.alarms.top().first - lane_.wall);
 }

@@ -22,7 +22,8 @@ public:
 
     void begin_turn(Instant now, WallTime wall);
     // Entries that stay open take the next turn's events too, and reach no disk, backup or node until they are closed.
-    enum class Entries : std::uint8_t { close, leave_open };
+    // With `run_first` they go to the node alone at first, so that each can be logged together with its transcript.
+    enum class Entries : std::uint8_t { close, run_first, leave_open };
     void end_turn(Entries entries = Entries::close);
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
@@ -77,7 +78,7 @@ private:
     void tend_roles();
     void follow_routes();
     void finish_touched();
-    void close_entries();
+    void close_entries(Entries entries);
     void start_fetches();
 
     LaneContext lane_;
@@ -89,6 +90,8 @@ private:
     std::vector<bool> may_have_files_;
     std::vector<ShardId> touched_;
     std::vector<ShardId> open_;
+    std::vector<ShardId> drafting_;  // Their primaries wait for their nodes, until `drafts_due_` at least.
+    Instant drafts_due_ = Instant::max();
     std::map<Endpoint, Buffer> awaiting_map_;  // Frames of terms whose epochs the map has yet to show.
     Buffer from_self_;
     Instant expected_at_;  // When the shell was asked for the next turn.

@@ -252,6 +252,7 @@ void Membership::resign(std::optional<BoxId> successor) {
 void Membership::step_down() {
     if (!primary) return;
     TANDEM_RARE("primary becomes a backup");
+    primary->log_draft();
     primary.reset();
     replica.execute_ahead(false);
     lane_.order(replica.node(), to_node::Follow{replica.shard()});

@@ -80,6 +80,14 @@ TEST(LoggedTranscripts, ThePiecesOfOneThatItsTermLeftUnfinishedDoNotCount) {
     }
 }
 
+TEST(LoggedTranscripts, ThoseOfEntriesThatWereCutAreNeverLogged) {
+    Transcribing former_primary;
+    former_primary.run(5, "of an abandoned branch");
+    former_primary.own.cut_after(LogIndex{4});
+    EXPECT_FALSE(former_primary.own.has_unlogged());
+    EXPECT_FALSE(former_primary.own.has_unlogged_lines());
+}
+
 TEST(LoggedTranscripts, ACopyThatRanAheadAndMadeOtherLinesIsFound) {
     for (const auto& [logged, made] : {std::pair("a", "b"), {"a", ""}, {"", "b"}}) {
         Transcribing primary;

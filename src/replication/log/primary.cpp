@@ -44,7 +44,6 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
 
 void Primary::resign(const peer::Resign& resign) {
     release();
-    seal();
     log_transcripts();
     replicator_->ship();
     for (const Replicator::Follower& follower : replicator_->followers()) lane_.send(follower.box, resign);
@@ -62,7 +61,7 @@ Primary::Service* Primary::service() {
 bool Primary::overloaded(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
     // The open entry counts, or one turn's inputs could fill the room that is kept for messages.
-    const std::size_t tail = replica_.log().unsettled_bytes() + events_.size();
+    const std::size_t tail = replica_.log().unsettled_bytes() + draft_.size() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
     return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
            replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind() || lane_.is_overworked;
@@ -80,39 +79,65 @@ void Primary::log(const Event& event) {
     ++lane_.figures.events_logged;
 }
 
+void Primary::log_draft() {
+    if (!draft_.empty()) append(draft_, draft_time_);
+}
+
 void Primary::seal() {
-    if (!events_.empty()) append_entries();
+    log_draft();
+    if (!events_.empty()) append(events_, replica_.time());
 }
 
 void Primary::log_transcripts() {
-    if (replica_.transcripts().has_unlogged()) append_entries();
+    seal();
+    if (replica_.transcripts().has_unlogged()) append(events_, replica_.time());
 }
 
-// The open events go into the first. There are more only if the transcripts are long.
-void Primary::append_entries() {
+Entry Primary::next_entry(WallTime time, ByteView events) const {
     const Log& log = replica_.log();
+    return {replica_.shard(), {term(), log.last() + 1}, log.term_at(log.last()), time, events};
+}
+
+// Long transcripts need further entries. The open events go into the first of those, since the gate has their index.
+void Primary::append(Buffer& events, WallTime time) {
     std::size_t transcribed_bytes = 0;
-    do {
-        Buffer& events = lane_.prefaced_events;
-        events.clear_after_burst();
-        replica_.transcripts().put_preface(log.last() + 1, lane_.tuning.chunk_bytes, transcribed_bytes, events);
-        events.append(pack_events(events_.view(), lane_.packed_events));
-        events_.clear();
-        const Entry entry{.shard = replica_.shard(),
-                          .position = {term(), log.last() + 1},
-                          .previous_term = log.term_at(log.last()),
-                          .time = replica_.time(),
-                          .events = events.view()};
+    const auto append_one = [&](Buffer& plain, WallTime at) {
+        Buffer& whole = lane_.prefaced_events;
+        whole.clear_after_burst();
+        replica_.transcripts().put_preface(replica_.log().last() + 1, lane_.tuning.chunk_bytes, transcribed_bytes,
+                                           whole);
+        whole.append(pack_events(plain.view(), lane_.packed_events));
+        plain.clear();
+        const Entry entry = next_entry(at, whole.view());
         lane_.scratch.clear();
         wire::put(lane_.scratch, entry);
         replica_.append(entry, lane_.scratch.view());
-    } while (replica_.transcripts().has_unlogged_lines());
+    };
+    append_one(events, time);
+    while (replica_.transcripts().has_unlogged_lines()) append_one(events_, replica_.time());
 }
 
 void Primary::close_entry() {
     seal();
+    ship();
+}
+
+void Primary::draft_entry() {
+    if (lane_.now >= draft_due_) log_draft();
+    if (draft_.empty() && !events_.empty()) {
+        draft_time_ = replica_.time();
+        draft_due_ = lane_.now + lane_.tuning.wait_for_node;
+        const bool is_running = service() != nullptr && replica_.run_draft(next_entry(draft_time_, events_.view()));
+        is_running ? draft_.swap(events_) : seal();
+    }
+    ship();
+}
+
+void Primary::ship() {
     // Nobody else waits for an empty transcript, so that goes with the next entry.
-    if (replica_.transcripts().has_unlogged_lines() || replica_.is_snapshot_unlogged()) append_entries();
+    if (draft_.empty() && (replica_.transcripts().has_unlogged_lines() || replica_.is_snapshot_unlogged()))
+        log_transcripts();
+    if (service() == nullptr) log_draft();
     replicator_->ship();
     if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live) {
         service_.reset();
@@ -248,16 +273,16 @@ void Primary::take(Service& service, const peer::Message& message) {
     }
     highest = message.number;
     log(event::Message{message.from, message.number, message.payload});
-    const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : replica_.log().last() + 1;
+    const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : open_index();
     service.gate.hold(cause, Gate::Confirmation{message.from, message.number});
     const std::uint64_t letters = parcel.count;
-    service.window.on_logged(replica_.log().last() + 1, letters);
+    service.window.on_logged(open_index(), letters);
     lane_.figures.messages_taken += letters;
     lane_.figures.events_logged += letters - 1;
 }
 
 void Primary::confirm_highest(Service& service, ShardId sender) {
-    const LogIndex latest = replica_.log().last() + (events_.empty() ? 0 : 1);
+    const LogIndex latest = open_index() - (events_.empty() ? 1 : 0);
     service.gate.hold(latest, Gate::Confirmation{sender, service.highest_taken[sender]});
 }
 
@@ -300,12 +325,13 @@ void Primary::on(Endpoint from, const peer::Request& request) {
         return lane_.send(from, peer::Answer{request.id, held.view()});
     }
     log(event::Request{from, request.id, *payload});
-    const LogIndex entry = replica_.log().last() + 1;
+    const LogIndex entry = open_index();
     if (!uncommitted_requests_.empty() && uncommitted_requests_.back().first == entry) uncommitted_requests_.pop_back();
     uncommitted_requests_.push_back({entry, replica_.time()});
 }
 
 void Primary::on(const from_node::Executed& executed) {
+    if (executed.index > replica_.log().last()) log_draft();
     Service* serving = service();
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
@@ -410,7 +436,6 @@ void Primary::log_outages() {
 
 void Primary::sweep() {
     replicator_->sweep();
-    if (std::exchange(last_at_sweep_, replica_.log().last()) == replica_.log().last()) log_transcripts();
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);
     if (replica_.time() > lane_.wall) aim_alarm();
@@ -418,6 +443,8 @@ void Primary::sweep() {
     judge_differences();
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
+    const bool is_quiet = std::exchange(last_at_trim_, replica_.log().last()) == replica_.log().last();
+    if (is_quiet && replica_.transcripts().has_unlogged()) log_transcripts();
     reseed_child();
     Service* serving = service();
     if (serving == nullptr) return;

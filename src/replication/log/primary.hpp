@@ -49,6 +49,14 @@ public:
     // After any of the above: lets out what is committed, then closes this turn's entry and ships it.
     void release();
     void close_entry();
+    // In place of `close_entry`. The entry goes to the node alone, as a *draft*, and is logged and shipped once the
+    // node has run it or it is due. Its answers then need no further commit.
+    void draft_entry();
+    [[nodiscard]] std::optional<Instant> draft_due() const {
+        return draft_.empty() ? std::nullopt : std::optional(draft_due_);
+    }
+    // Before this primary ends, since its node has run what the log lacks.
+    void log_draft();
     // Logs what the node has run, without waiting for an event that it could go with.
     void log_transcripts();
     void sweep();
@@ -81,7 +89,10 @@ private:
     void take(Service& service, const peer::Message& message);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
-    void append_entries();
+    void append(Buffer& events, WallTime time);
+    void ship();
+    [[nodiscard]] Entry next_entry(WallTime time, ByteView events) const;
+    [[nodiscard]] LogIndex open_index() const { return replica_.log().last() + (draft_.empty() ? 1 : 2); }
     void follow_protocol();
     void log_outages();
     void reseed_child();
@@ -99,9 +110,11 @@ private:
 
     LaneContext& lane_;
     Replica& replica_;
-    Buffer events_;       // Of the entry that is still open.
+    Buffer events_;  // Of the entry that is still open.
+    Buffer draft_;   // The events of the entry before it, if that is a draft.
+    WallTime draft_time_;
+    Instant draft_due_;
     LogIndex inherited_;  // An earlier primary may have run the log up to here.
-    LogIndex last_at_sweep_{};
     Generation lead_generation_ = 0;
     LogIndex led_from_{};
     Instant lead_ordered_at_;
@@ -116,6 +129,7 @@ private:
     std::string agenda_;
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
+    LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `awaited_since_`.
     Instant awaited_since_;
     bool in_outage_ = false;                      // As the log has it.

@@ -179,6 +179,15 @@ void Replica::execute_ahead(bool ahead) {
     catch_up();
 }
 
+bool Replica::run_draft(const Entry& entry) {
+    if (state_ != State::live || executed_ != log_.last()) return false;
+    lane_.scratch.clear();
+    wire::put(lane_.scratch, entry);
+    lane_.order(node_, to_node::Execute{lane_.scratch.view()});
+    fed_ = entry.position.index;
+    return true;
+}
+
 void Replica::load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored) {
     transcripts_ = Transcripts(position.index);
     const auto read = [&](const Entry& entry, ByteView /*bytes*/) { transcripts_.read(entry); };

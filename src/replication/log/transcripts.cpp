@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace tandem {
+namespace {
+
+using PiecePart = TranscriptPiece::Part;
+
+bool is_first(PiecePart part) {
+    return part == PiecePart::whole || part == PiecePart::first;
+}
+
+bool is_last(PiecePart part) {
+    return part == PiecePart::whole || part == PiecePart::last;
+}
+
+PiecePart part_of(bool begins, bool ends) {
+    if (begins) return ends ? PiecePart::whole : PiecePart::first;
+    return ends ? PiecePart::last : PiecePart::middle;
+}
+
+}  // namespace
 
 void Transcripts::read(const Entry& entry) {
     ByteView events = entry.events;
@@ -12,7 +30,7 @@ void Transcripts::read(const Entry& entry) {
     for (wire::Reader pieces(preface->pieces); !pieces.done();) {
         const auto piece = pieces.get<TranscriptPiece>();
         if (const LogIndex of = index - piece.entries_back; of > logged_through())
-            pieces_.push_back({index, of, piece.is_first, piece.is_last, std::string(piece.lines)});
+            pieces_.push_back({index, of, piece.part, std::string(piece.lines)});
     }
     if (const LogIndex through = index - preface->entries_back; through > logged_through())
         uncommitted_.push_back({index, through});
@@ -21,6 +39,8 @@ void Transcripts::read(const Entry& entry) {
 void Transcripts::cut_after(LogIndex index) {
     while (!pieces_.empty() && pieces_.back().logged_at > index) pieces_.pop_back();
     while (!uncommitted_.empty() && uncommitted_.back().logged_at > index) uncommitted_.pop_back();
+    while (!unsettled_.empty() && unsettled_.back() > index) unsettled_.pop_back();
+    while (!made_.empty() && made_.back().of > index) made_.pop_back();
 }
 
 void Transcripts::commit_through(LogIndex index) {
@@ -31,10 +51,10 @@ void Transcripts::commit_through(LogIndex index) {
 // A term can end amid a transcript's pieces. The next primary then logs its own from the start, or none if it is empty.
 ByteView Transcripts::logged(LogIndex of, Buffer& scratch) const {
     const auto [begin, end] = std::ranges::equal_range(pieces_, of, {}, &Piece::of);
-    if (begin == end || !std::prev(end)->is_last) return {};
+    if (begin == end || !is_last(std::prev(end)->part)) return {};
     auto piece = std::prev(end);
-    if (piece->is_first) return piece->lines;
-    while (!piece->is_first && piece != begin) --piece;
+    if (is_first(piece->part)) return piece->lines;
+    while (!is_first(piece->part) && piece != begin) --piece;
     scratch.clear();
     for (; piece != end; ++piece) scratch.append(piece->lines);
     return scratch.view();
@@ -67,10 +87,10 @@ void Transcripts::put_preface(LogIndex entry, std::size_t most_bytes, std::size_
     auto made = std::ranges::upper_bound(made_, logged_through(), {}, &Made::of);
     while (made != made_.end() && pieces.size() < most_bytes) {
         const ByteView lines = ByteView(made->lines).substr(sent, most_bytes);
-        const bool is_last = sent + lines.size() == made->lines.size();
-        wire::put(pieces, TranscriptPiece{entry - made->of, sent == 0, is_last, lines});
-        sent = is_last ? 0 : sent + lines.size();
-        if (is_last) ++made;
+        const bool ends = sent + lines.size() == made->lines.size();
+        wire::put(pieces, TranscriptPiece{entry - made->of, part_of(sent == 0, ends), lines});
+        sent = ends ? 0 : sent + lines.size();
+        if (ends) ++made;
     }
     const LogIndex through = made == made_.end() ? unsettled_.back() : made->of - 1;
     wire::put(out, preface_mark, Preface{entry - through, pieces.view()});

@@ -51,8 +51,7 @@ private:
     struct Piece {
         LogIndex logged_at{};
         LogIndex of{};
-        bool is_first = true;
-        bool is_last = true;
+        TranscriptPiece::Part part{};
         std::string lines;
     };
     struct Reach {

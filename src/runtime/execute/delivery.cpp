@@ -407,7 +407,7 @@ void receive_parcel(Turn& turn, ByteView parcel) {
         read_letter(letters, [&](const auto& letter) {
             if (turn.shard.broadcasts) [[unlikely]]
                 catch_up_on_broadcasts(turn, letter.from, letter.to);
-            begin_logged_run(turn, weight_of(letter));
+            begin_logged_run(turn, letter.to, weight_of(letter));
             receive(turn, letter);
             finish_run(turn, letter.to);
         });

@@ -45,10 +45,10 @@ public:
     }
 
     void operator()(const event::Request& request) {
-        turn_.workspace.transcriber.catch_up(turn_, turn_.logged_runs);  // It may read records, or erase them.
-        begin_logged_run(turn_, request.payload.size());
+        const ByteView addressee = addressee_of(request.payload);
+        begin_logged_run(turn_, addressee, request.payload.size());
         serve(turn_, request);
-        finish_run(turn_, addressee_of(request.payload));
+        finish_run(turn_, addressee);
     }
 
     void operator()(const event::Tick& tick) {

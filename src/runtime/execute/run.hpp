@@ -18,9 +18,10 @@ inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::siz
 }
 
 // For a letter or request that takes up this many of the entry's bytes.
-inline void begin_logged_run(Turn& turn, std::size_t bytes) {
+inline void begin_logged_run(Turn& turn, ByteView addressee, std::size_t bytes) {
     turn.workspace.prefetcher.advance(turn.shard.processes);
     begin_run(turn, turn.logged_runs++, limits::steps_per_event, bytes * turn.allowance_per_byte);
+    turn.workspace.transcriber.address_run(turn, addressee);
 }
 
 [[gnu::always_inline]] inline bool stays_in_group(std::string_view to, std::string_view from) {

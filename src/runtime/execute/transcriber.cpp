@@ -54,7 +54,11 @@ void Transcriber::read_script(ByteView transcript) {
             by_place_.emplace_back(heading.place, script_.size());
             script_.push_back({heading, reader.rest()});
         };
-        if (!wire::read_frame<line::Any>(reader, wire::Overloaded{begin_part, [](const auto&) {}}) || script_.empty())
+        const auto begin_nameless_part = [&](const line::AtAddressee& at) {
+            begin_part({static_cast<std::uint32_t>(at.place.run + 1), at.place});
+        };
+        const wire::Overloaded read{begin_part, begin_nameless_part, [](const auto& /*other*/) {}};
+        if (!wire::read_frame<line::Any>(reader, read) || script_.empty())
             throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
@@ -62,7 +66,15 @@ void Transcriber::read_script(ByteView transcript) {
     std::ranges::sort(by_place_);
 }
 
+void Transcriber::name_addressee(Turn& turn) {
+    catch_up(turn, turn.logged_runs - 1);
+    for (std::size_t at = next_; at < script_.size() && script_[at].heading.logged_runs == turn.logged_runs; ++at) {
+        if (script_[at].heading.process.empty()) script_[at].heading.process = addressee_;
+    }
+}
+
 void Transcriber::write_heading(const Turn& turn, const Process& process) {
+    if (process.name == addressee_) return wire::put_frame<line::Any>(written_, line::AtAddressee{place_});
     wire::put_frame<line::Any>(written_, line::Heading{turn.logged_runs, place_, process.name});
 }
 

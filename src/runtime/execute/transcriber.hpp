@@ -29,6 +29,11 @@ struct Heading {
     ByteView process;
 };
 
+// Short for the heading of an event of the process that a logged letter or request is addressed to.
+struct AtAddressee {
+    Place place;
+};
+
 struct Record {
     ByteView message;
 };
@@ -48,7 +53,7 @@ struct Failure {
     ByteView reason;
 };
 
-using Any = std::variant<Heading, Record, DeferredReply, Reply, Failure>;
+using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure>;
 
 }  // namespace line
 
@@ -64,7 +69,15 @@ public:
         while (next_ < script_.size() && script_[next_].heading.logged_runs <= logged_runs) adopt_next(turn);
     }
 
-    void begin_run(std::uint64_t id) { place_ = {id, 0}; }
+    void begin_run(std::uint64_t id) {
+        place_ = {id, 0};
+        addressee_ = {};
+    }
+    // After `begin_run`, if the run is that of a letter or request. Those come about on every copy.
+    void address_run(Turn& turn, ByteView addressee) {
+        addressee_ = addressee;
+        if (next_ < script_.size()) name_addressee(turn);
+    }
 
     // These two enclose all that comes of giving an event to a process.
     [[gnu::always_inline]] void begin_event(Turn& turn, const Process& process) {
@@ -113,6 +126,7 @@ private:
     }
 
     void read_script(ByteView transcript);
+    void name_addressee(Turn& turn);
     void write_heading(const Turn& turn, const Process& process);
     void find_lines(Turn& turn, const Process& process);
     void finish_lines(Turn& turn, Process& process, Cause cause);
@@ -121,6 +135,7 @@ private:
     Mode mode_ = Mode::off;
     bool has_heading_ = false;
     line::Place place_;
+    ByteView addressee_;
     ByteView lines_;  // What is left of the present event's, when following.
     std::size_t next_ = 0;
     std::vector<Part> script_;
