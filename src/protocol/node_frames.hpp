@@ -133,6 +133,7 @@ struct Leading {
     ByteView outputs;  // Every send not known to be confirmed, in order, and a reminder for each subscriber.
     WallTime time;     // The shard's, which a snapshot may hold though no entry after it does.
     Ownership ownership;
+    SendNumber last_sent = 0;
 };
 
 // Only while leading: this child has its seed, or may send more than before.

@@ -116,7 +116,7 @@ void Copy::lead(Generation generation, Buffer& out) {
     state_.outbox.append_unconfirmed(outputs);
     state_.subscriptions.append_reminders(outputs);
     reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view(), state_.now,
-                                         ownership_of(state_, workspace_)});
+                                         ownership_of(state_, workspace_), state_.outbox.last_number()});
     state_.digests.propose_again();
     wake_ = proposal_due_ = never;
     census_due_ = state_.now;

@@ -117,6 +117,29 @@ TEST(Splits, AChildServesWhileItsParentOwesAStoppedShard) {
     EXPECT_EQ(cluster.map().shard_count(), 12);
 }
 
+// The parent's next primary has only the old sends that it owes, and the parent never sends another.
+TEST(Splits, AChildIsLetGoByAQuietParentWhosePrimaryChangedWhileItOwedAStoppedShard) {
+    Options options = with_boxes(12);
+    options.shards = 6;
+    Story story(options, busy);
+    story.promise_no_pause();
+    Cluster& cluster = story.cluster;
+    ask_for(story, 12);
+    for (std::size_t turn = 0; cluster.map().splits.empty(); ++turn) {
+        story.workload.send(story.workload.client(turn), cell_name(turn % busy.cells), 1);
+        cluster.run_for(50us);
+    }
+    const Members stopped = cluster.map().shards[0].members();
+    for (const Member& member : stopped) cluster.pause(member.box, 4s);
+    cluster.run_for(2s);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        if (std::ranges::count(stopped, box, &Member::box) != 0) continue;
+        for (NodeId node = 0; node < options.nodes_per_lane; ++node) cluster.host(box)->lane(0).kill_node(node);
+    }
+    cluster.run_for(3s);
+    come_to_rest(story);
+}
+
 // The log tells the new primary's node of the child, while its box has yet to hear that there is such a shard.
 TEST(Splits, APrimaryWhoseMapLagsKeepsWhatItSendsToTheChild) {
     const ExpectRarePath rare_path("a send waits for the map that has its receiver");

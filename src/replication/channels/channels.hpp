@@ -18,6 +18,9 @@ public:
     Channels(LaneContext& lane, ShardId shard) : lane_(lane), shard_(shard) {}
 
     void send(const output::Send& send);
+    // The sends up to this number that it has not been given were confirmed to an earlier primary. A split's child
+    // waits for a Confirmed that covers a certain number, so those must not go back.
+    void count_from(SendNumber number) { last_number_ = std::max(last_number_, number); }
     void recall(ShardId to) { channels_.erase(to); }
     // Replaces the last call. What is held waits as if its receiver were silent.
     void hold(HeldSends held);

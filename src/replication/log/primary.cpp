@@ -167,6 +167,7 @@ void Primary::on(const from_node::Leading& leading) {
     if (TANDEM_PLANTED("channels-forgotten")) service.highest_taken.clear();
     // The previous primary may or may not have let these out. Receivers drop the repeats.
     service.gate.hold(led_from_, leading.outputs);
+    service.last_sent_before = leading.last_sent;
     // Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
     if (std::exchange(has_served_, true)) lane_.announce({replica_.shard(), term(), true});
 
@@ -402,6 +403,7 @@ void Primary::release() {
                                  confirmation.sender,
                                  peer::Confirm{confirmation.sender, replica_.shard(), confirmation.number});
                          }});
+    if (safe >= led_from_) serving->channels.count_from(serving->last_sent_before);
     if (serving->split_at && *serving->split_at <= safe) {
         serving->split_at.reset();
         if (std::exchange(serving->has_forked, false)) serving->child_awaits = serving->channels.last_number();

@@ -76,6 +76,7 @@ private:
         boost::unordered_flat_map<ShardId, SendNumber> highest_taken;
         Ownership ownership;  // As of the last entry.
         LogIndex inherited_by{};
+        SendNumber last_sent_before = 0;
         // Until this entry's outputs have left the gate, the channels are not those of the node's outbox.
         std::optional<LogIndex> split_at;
         bool has_forked = false;

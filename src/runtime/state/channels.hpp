@@ -34,6 +34,7 @@ public:
 
     // What the running entry's last parcel for any shard will bear, unless the entry sends very much.
     [[nodiscard]] SendNumber closing_number() const;
+    [[nodiscard]] SendNumber last_number() const { return last_number_; }
 
     // Loose letters refer to the layout of their entry, so call the first before that changes. The second then divides
     // each kept parcel for a shard that has split, and appends the output::Recall and Send frames for that to `sends`.
