@@ -8,6 +8,7 @@
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/process_json.hpp"
+#include "gateway/http/resumption.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 #include "module/schema/json.hpp"
@@ -129,9 +130,7 @@ void kill_process(Exchange& exchange) {
 
 void resume_process(Exchange& exchange) {
     const std::string process = exchange.process();
-    bool skip = false;
-    read_json_fields(exchange.body, {{"skip", &skip, false}});
-    command(exchange, process, request::Resume{process, skip, once_for(exchange)}, "resumed");
+    command(exchange, process, Resumption(exchange).request_for(process), "resumed");
 }
 
 }  // namespace tandem::gateway

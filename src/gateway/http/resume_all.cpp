@@ -6,7 +6,7 @@
 #include <map>
 
 #include "gateway/dispatch/commands.hpp"
-#include "gateway/http/json_fields.hpp"
+#include "gateway/http/resumption.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 
@@ -17,12 +17,11 @@ constexpr std::uint32_t page_size = 100;
 
 class Resumer final : public Caller, public std::enable_shared_from_this<Resumer> {
 public:
-    Resumer(const Exchange& exchange, bool skip)
+    explicit Resumer(const Exchange& exchange)
         : calls_(exchange.services.calls()),
           reply_(exchange.reply),
           prefix_(exchange.prefix()),
-          skip_(skip),
-          once_(once_for(exchange)),
+          resumption_(exchange),
           is_bare_(is_bare(exchange)) {}
 
     void start() {
@@ -76,7 +75,7 @@ private:
 
     void resume(ShardId shard, const answer::Processes& page) {
         for (const ProcessSummary& process : page.processes) {
-            const request::Any plain = request::Resume{process.name, skip_, once_};
+            const request::Any plain = resumption_.request_for(process.name);
             const std::string encoded = encode_request(plain);
             const request::Guarded guarded{process.name, is_bare_, fenced_at_[shard], encoded};
             call(shard, calls_.speaks(protocol_of_0_6) ? guarded : plain);
@@ -96,8 +95,7 @@ private:
     Calls& calls_;
     Reply reply_;
     std::string prefix_;
-    bool skip_;
-    ProducerId once_;
+    Resumption resumption_;
     bool is_bare_;
     std::map<ShardId, WallTime> fenced_at_;  // By each shard's own clock.
     std::size_t waiting_ = 0;
@@ -110,9 +108,7 @@ private:
 }  // namespace
 
 void resume_all(Exchange& exchange) {
-    bool skip = false;
-    read_json_fields(exchange.body, {{"skip", &skip, false}});
-    std::make_shared<Resumer>(exchange, skip)->start();
+    std::make_shared<Resumer>(exchange)->start();
 }
 
 }  // namespace tandem::gateway

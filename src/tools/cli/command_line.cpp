@@ -296,11 +296,14 @@ private:
                          name_);
         CLI::App& resume = remote(app_, "resume", "Let a parked process go on", [this](Session& session) {
             if (!all_ && name_.empty()) throw std::runtime_error("name a process, or give --all");
-            all_ ? resume_all(session, name_, skip_) : cli::resume(session, name_, skip_);
+            all_ ? resume_all(session, name_, failed_event_) : cli::resume(session, name_, failed_event_);
         });
         resume.add_option("NAME", name_, "The process, such as meter/17. With --all, the start of their names");
         resume.add_flag("--all", all_, "Every parked process");
-        resume.add_flag("--skip", skip_, "Drop the event that failed, and do not run it again");
+        CLI::Option* const skip =
+            resume.add_flag("--skip", failed_event_.skip, "Drop the event that failed, and do not run it again");
+        resume.add_flag("--again", failed_event_.again, "Let the event send and emit even if it has done so before")
+            ->excludes(skip);
     }
 
     void add_admin_commands() {
@@ -475,7 +478,7 @@ private:
     bool wait_ = false;
     bool no_wait_ = false;
     std::uint32_t split_to_ = 0;
-    bool skip_ = false;
+    FailedEvent failed_event_;
     bool follow_ = false;
     bool all_ = false;
     bool confirmed_ = false;

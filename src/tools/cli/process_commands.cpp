@@ -93,9 +93,10 @@ void print_parking(const std::string& process, const json::value& parked) {
     say("`tandem resume {}` runs that event again, after a deploy perhaps; --skip drops it.", process);
 }
 
-rest::Request resumption(std::string target, bool skip) {
-    return {
-        "POST", std::move(target), json::serialize(json::object{{"skip", skip}}), {{"Idempotency-Key", fresh_key()}}};
+rest::Request resumption(std::string target, FailedEvent failed) {
+    json::object body{{"skip", failed.skip}};
+    if (failed.again) body["again"] = true;  // A box of 0.5.1 knows no such field.
+    return {"POST", std::move(target), json::serialize(body), {{"Idempotency-Key", fresh_key()}}};
 }
 
 }  // namespace
@@ -178,16 +179,16 @@ void kill(Session& session, const std::string& process) {
                    fmt::format("Killed {}. Its next message starts it afresh.", process));
 }
 
-void resume(Session& session, const std::string& process, bool skip) {
-    const rest::Request request = resumption(rest::process_path(process) + "/resume", skip);
-    session.report(
-        session.command(request),
-        fmt::format("Resumed {}, {}.", process, skip ? "without the event that failed" : "from the event that failed"));
+void resume(Session& session, const std::string& process, FailedEvent failed) {
+    const rest::Request request = resumption(rest::process_path(process) + "/resume", failed);
+    session.report(session.command(request),
+                   fmt::format("Resumed {}, {}.", process,
+                               failed.skip ? "without the event that failed" : "from the event that failed"));
 }
 
-void resume_all(Session& session, const std::string& prefix, bool skip) {
+void resume_all(Session& session, const std::string& prefix, FailedEvent failed) {
     const rest::Response response =
-        session.change(resumption("/v1/resume?prefix=" + rest::percent_encode(prefix), skip));
+        session.change(resumption("/v1/resume?prefix=" + rest::percent_encode(prefix), failed));
     const json::value answer = response.json();
     const std::uint64_t resumed = count_at(answer, "resumed");
     session.report(response, fmt::format("Resumed {} {}.", grouped(resumed), resumed == 1 ? "process" : "processes"));

@@ -37,8 +37,12 @@ void logs(Session& session, const std::string& process, bool follow);
 void kill(Session& session, const std::string& process);
 // Returns once every running box has done it.
 void erase(Session& session, const std::string& process);
-void resume(Session& session, const std::string& process, bool skip);
+struct FailedEvent {
+    bool skip = false;
+    bool again = false;
+};
+void resume(Session& session, const std::string& process, FailedEvent failed);
 // Throws if any stays parked.
-void resume_all(Session& session, const std::string& prefix, bool skip);
+void resume_all(Session& session, const std::string& prefix, FailedEvent failed);
 
 }  // namespace tandem::cli

@@ -1,0 +1,29 @@
+// What a request to resume asks to be done with the event that failed.
+#pragma once
+
+#include "gateway/http/json_fields.hpp"
+#include "gateway/http/routes.hpp"
+
+namespace tandem::gateway {
+
+class Resumption {
+public:
+    explicit Resumption(const Exchange& exchange) : once_(once_for(exchange)) {
+        read_json_fields(exchange.body, {{"skip", &skip_, false}, {"again", &again_, false}});
+        if (skip_ && again_) throw Refusal("an event cannot be both skipped and run again");
+        // Before that protocol, every resume runs the event with all its effects.
+        again_ = again_ && exchange.services.calls().speaks(protocol_of_0_6);
+    }
+
+    [[nodiscard]] request::Any request_for(ByteView process) const {
+        if (again_) return request::RunAgain{process, once_};
+        return request::Resume{process, skip_, once_};
+    }
+
+private:
+    ProducerId once_;
+    bool skip_ = false;
+    bool again_ = false;
+};
+
+}  // namespace tandem::gateway
