@@ -50,3 +50,17 @@ When the two sides meet, nothing that a removed box says is believed. Before, it
 has founded etcd twice, and the recovery would have been undone (read in the code). The removed box sees from its own map whether it went on without
 the others, and since when, and both statuses say so. They give a time, and the command that lists the inputs from then on. The list itself can be as long as a journal, so it is not in the status.
 `tandem inputs` reads the entries without running them, which reaches back past the snapshots, but cannot tell which inputs were refused.
+
+## A new cluster, from protocol 9 on
+
+Shutting the majority out made its acknowledgements false. Nothing can stop it, so now nothing tries to: the rest become a new cluster, and the majority is never shown the map that removed it.
+
+| Question | Choice, and why |
+|---|---|
+| Change `Map::origin`? | No. Boxes drop frames of another origin, so a survivor that had missed the founding could never fetch the map. A second origin serves backups and readers' ids, and one test on maps keeps the sides apart, even through a box that was absent and belongs to both |
+| Which shards fork? | All. The majority may go on with a shard that is whole here, so its readers' ids mean nothing here either |
+| New tokens? | No, for the reason above. A running client of the former cluster gets 410 by its [mark](clients-as-witnesses.md), and needs only a restart |
+| Always held until `tandem release`? | Only if three or more boxes are left. Fewer commit nothing until the operator adds one, which is a deliberate step too. The released procedure for five boxes, `recover` and then `box add`, thus still works |
+| An operator's etcd? | It has one key for the map, so there the majority is still shut out. A key for each origin was not tried |
+
+A fresh client that is given the endpoints of both clusters may still reach either.

@@ -18,3 +18,23 @@ The newest copy thus knows that the others are older than it saw them. Two old d
 The cluster goes on, because stopping would bring nothing back.
 
 **Where it ends.** Copies less than about 0.2 s apart may pass for one moment. The alert lasts until the box that raised it restarts.
+
+## Starts that age a disk
+
+Each start writes a mark, so an old disk whose box started four times alone had passed the age that its witnesses knew, and [counted as sound](bugs/old-disk-ages-by-restarts.md).
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Keep the age at the start until every witness has answered | One dead witness keeps it for good. The others are told later ages meanwhile, and the next start takes those for a loss |
+| An age that names its run | It changes the heartbeat, and a witness cannot tell a later run from one of another branch |
+| **Keep, for each witness, the greatest age that it may have been told** | Chosen. A witness is told nothing until the disk has recorded that it will be |
+
+## Whose word a vote waits for
+
+A disk that might be the third bad one voted after 2 s, answered or not. Waiting for the other voters is not enough: with `--spares 0` those may be the two empty disks, which have seen nothing.
+So it also waits for every witness that the map has as serving, and for those that are down for as long as no answer has come from a disk that knew it. Waiting for all would let one dead box stop shards that it is no member of.
+
+## Drained boxes
+
+Old disks could found etcd without a box that was drained in their time, and that alone had the latest map. An absent drained box now counts as a down one does. The price is that a blackout of five boxes waits for a
+drained one, unless it was removed. A box that has never been started is still not awaited.

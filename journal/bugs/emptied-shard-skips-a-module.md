@@ -1,4 +1,4 @@
-# Open: a shard that is emptied during a deploy skips the modules between
+# A shard that was emptied during a deploy skipped the modules between
 
 **Found by** a model testing the fixes of `recover`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The reviver waits for a deploy that is under way, and that deploy switches the shard first.
 
-**Fix.** None yet.
+**Fix.** From protocol 9 on the deploy waits for the reviver ([set-back-shards.md](../set-back-shards.md)).
 
-**Test.** None.
+**Test.** `Recovering.AShardThatIsEmptiedDuringADeploySkipsNoModule`.

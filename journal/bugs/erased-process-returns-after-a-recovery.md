@@ -1,4 +1,4 @@
-# Open: an erased process comes back if `tandem recover` goes on from a box that was away
+# An erased process came back if `tandem recover` went on from a box that was away
 
 **Found by** a model testing backups and erasures.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The erasure is an entry of the shard's log, which the recovery loses with all else after that copy. The map has only its position, and a snapshot of a later term passes for proof that it has run.
 
-**What a fix needs.** None was tried, for lack of time. The map would keep each erased name and its key until no absent box holds an older copy, and a recovered shard would run them again before it serves. Holding `erased_through` back instead would make every later `tandem erase` wait for ever.
+**Fix.** From protocol 9 on the map keeps hashes of erased names, and the shard repeats those erasures before it serves ([set-back-shards.md](../set-back-shards.md)).
 
-**Test.** `KnownBugErasures.OutlastARecoveryFromABoxThatWasAway`, which is expected to fail.
+**Test.** `ErasuresAndRecoveries.*`.

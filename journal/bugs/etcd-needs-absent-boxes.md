@@ -6,7 +6,6 @@ disks can found etcd without a box that was drained in their time and has the la
 **Cause.** Seats never restart from their disks, and a founding must choose between waiting for absent boxes and trusting those present. See
 [etcd-over-the-links.md](../etcd-over-the-links.md) and [refounding-etcd.md](../refounding-etcd.md).
 
-**Fix.** None was tried. Each takes three faults or more.
+**Fix.** A founding now waits for a drained box as for one that is down ([old-disks.md](../old-disks.md)). None was tried for the restart, which takes three faults.
 
-**Test.** `KnownBugSeats.ARestartBesideTwoSilentBoxesKeepsTheQuorum` and `OldDisksFoundNoEtcdWithoutABoxThatWasDrainedThen`, which are expected to
-fail.
+**Test.** `OldDisks.FoundNoEtcdWithoutABoxThatWasDrainedThen`, and `KnownBugSeats.ARestartBesideTwoSilentBoxesKeepsTheQuorum`, which is expected to fail.

@@ -1,4 +1,4 @@
-# Open: an old disk that is restarted often passes for a sound one
+# An old disk that was restarted often passed for a sound one
 
 **Found by** a model testing the fix for old disks.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A disk's age is a bare counter, and each start raises it, so it overtakes what the other boxes have seen.
 
-**Fix.** None has been tried. An age that names its run would tell the two histories apart.
+**Fix.** From protocol 9 on the disk remembers what each witness may have been told ([old-disks.md](../old-disks.md)).
 
-**Test.** `KnownBugOldDisks.OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard`.
+**Test.** `OldDisks.OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard`.

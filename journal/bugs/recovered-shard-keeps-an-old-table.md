@@ -1,4 +1,4 @@
-# Open: a recovered shard can keep a table's old value
+# A recovered shard kept a table's old value
 
 **Found by** a model testing the fixes of `recover`.
 
@@ -7,6 +7,6 @@ with `--drop` of a table kept that table. A `table set` that had waited for shar
 
 **Cause.** The reviver copies only current values of a higher version, and deletes none. A shard that is set back holds off inputs, and not changes of tables.
 
-**Fix.** None has been tried. The reviver cannot just wait for the change to end, since that waits for the shard.
+**Fix.** From protocol 9 on such a shard takes only the reviver's requests, and the reviver replaces its tables with their coming value ([set-back-shards.md](../set-back-shards.md)).
 
-**Test.** `KnownBugRecovering.AShardThatIsLostWhileATableSpreadsGetsTheNewValue` shows the first case.
+**Test.** `Recovering.AShardThatIsLostWhileATableSpreadsGetsTheNewValue`, and the three after it.

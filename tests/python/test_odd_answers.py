@@ -100,6 +100,12 @@ class OddAnswers(unittest.TestCase):
             client.inspect("a/b")
         self.assertEqual(self.histories, [None, "5", "5"])
 
+    def test_gives_up_at_once_on_a_cluster_that_went_back(self) -> None:
+        client = self.connect(lambda _: answer(b"", 410))
+        with self.assertRaises(tandem.TandemError) as raised:
+            client.send("a/b", "Add", {})
+        self.assertEqual((raised.exception.kind, raised.exception.status, len(self.histories)), ("denied", 410, 1))
+
     def test_resumes_after_the_last_whole_record(self) -> None:
         requests = []
 

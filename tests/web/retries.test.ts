@@ -126,6 +126,12 @@ test("each request names the highest history that any answer has had", async () 
     assert.deepEqual(named, [undefined, "12", "12", "12"]);
 });
 
+test("an input is given up at once if the cluster went back", async () => {
+    await against([[410, ""]], (client) =>
+        assert.rejects(client.send("tally/a", "Add", {}), { kind: "denied", status: 410 }),
+    );
+});
+
 test("a stream resumes after its last whole record, and counts those no longer kept", async () => {
     const answers: [number, string][] = [
         [200, record(1) + record(2).slice(0, -5)],

@@ -82,7 +82,7 @@ class Boxes:
         self._lock = threading.Lock()
         self._order = random.sample(endpoints, len(endpoints))  # From the box in use to the one that was left last.
         self._idle: dict[Endpoint, list[Connection]] = {endpoint: [] for endpoint in endpoints}
-        # Boxes that `tandem recover` has removed may run on as a second cluster. This makes them turn the client away.
+        # How much the client has seen. A cluster that lacks some of that turns the client away.
         self._history = 0
 
     @property

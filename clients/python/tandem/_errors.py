@@ -8,7 +8,7 @@ class TandemError(Exception):
     """`kind` is one of these:
 
     - refused: the request is invalid.
-    - denied: the token is unknown, or does not allow this.
+    - denied: the token is unknown, or does not allow this, or the cluster has gone back since this client saw it.
     - unavailable: no box served the call in time, or the client is closed.
     - unknown: an input was given up on after it had left. Only this kind may have been applied.
     """
@@ -39,7 +39,7 @@ class SendManyError(TandemError):
 
 
 def error_of_status(status: int, detail: str) -> TandemError:
-    if status in (401, 403):
+    if status in (401, 403, 410):  # The last: the cluster has lost what this client saw.
         return TandemError("denied", detail, status)
     may_pass = status in (408, 429) or status >= 500
     return TandemError("unavailable" if may_pass else "refused", detail, status)

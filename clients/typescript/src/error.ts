@@ -1,6 +1,6 @@
 /**
  * - `refused`: the request is invalid.
- * - `denied`: the token is unknown, or does not allow this.
+ * - `denied`: the token is unknown, or does not allow this, or the cluster has gone back since this client saw it.
  * - `unavailable`: no box served it in time, the window is full, or the client is closed.
  * - `unknown`: an input was given up on after it had left. Only this kind may have been applied.
  */
@@ -19,7 +19,8 @@ export class TandemError extends Error {
 }
 
 export function errorOfStatus(status: number, detail: string): TandemError {
-    if (status === 401 || status === 403) return new TandemError("denied", detail, status);
+    // 410: the cluster has lost what this client saw.
+    if (status === 401 || status === 403 || status === 410) return new TandemError("denied", detail, status);
     const mayPass = status === 408 || status === 429 || status >= 500;
     return new TandemError(mayPass ? "unavailable" : "refused", detail, status);
 }

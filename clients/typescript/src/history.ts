@@ -1,5 +1,5 @@
-// Boxes that `tandem recover` has removed may run on as a second cluster. Once a client has seen the recovered one, it
-// says so in each request, and those boxes turn it away.
+// Each request says how much of the cluster's history the client has seen. Boxes that `tandem recover` has removed, or
+// whose disks have all gone back, then turn it away.
 
 const header = "Tandem-History";
 

@@ -54,7 +54,7 @@ std::string keep_former_cluster_file(const Session& session, std::size_t boxes_l
     const std::string former = file.string() + ".former";
     save_cluster_file(load_cluster_file(file), former);
     return fmt::format(
-        "This is now a new cluster. Start its clients again with {}; {} is for the former one.\n"
+        "This is now a new cluster. Start its clients again with {}; {} is for the former one. "
         "Once you are sure that the named boxes are off, {}.",
         file.string(), former,
         boxes_left < 3 ? "add boxes until there are three: it then runs" : "let it run with `tandem release`");
@@ -91,8 +91,7 @@ void recover(Session& session, const std::vector<std::string>& gone, bool confir
     const rest::Response response =
         session.change({"POST", "/v1/recover", json::serialize(json::object{{"gone", json::value_from(gone)}})});
     std::string outcome = "Recovering. `tandem status --wait` returns when the cluster is healthy.";
-    if (makes_new_cluster)
-        outcome += "\n" + keep_former_cluster_file(session, members_of(status).size() - boxes.size());
+    if (makes_new_cluster) outcome += " " + keep_former_cluster_file(session, members_of(status).size() - boxes.size());
     for (const BoxAddress& box : boxes) forget_box(session, box);
     session.report(response, outcome);
 }

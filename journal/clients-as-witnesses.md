@@ -1,0 +1,29 @@
+# Clients as witnesses of a history that has gone back
+
+**Problem.** Every data folder was put back from one moment. A client that had been told a total of 101 then read 1, from a healthy cluster with no alert. Those disks are the disks of a blackout, so only someone outside can know.
+Clients already sent back the highest `Tandem-History` that they had seen. The hard part is never to cry wolf: after a blackout, a failover or a stepped clock, "the cluster went back" would be a new wrong answer.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| The header has the gateway's clock, and each box writes down every 250 ms that it is alive | It needs slack against false alarms, and misses whatever falls within that |
+| The header has a committed time, and each founding of etcd records the gap since the last entry on any disk | This was the plan. But a founding comes before any lane has read its disk, the founder's clock is not the shards' clock, and a cluster with an operator's etcd has no founding |
+| The header has a shard and a position | Exact, but positions of different shards have no highest one |
+| **The header has a committed time, and each shard remembers the pauses in its own log** | Chosen |
+
+A log's times never fall. So the shard that has the client's entry has no pause around its time, whatever the clocks did, and a false alarm would need that entry to be lost. If every shard has such a pause, it is.
+A gateway asks the shards once in each run, because disks cannot go back while it runs. One answer without such a pause settles a mark, so a stopped shard holds up only a client for which no other shard can vouch.
+Letting that client through after a timeout was rejected: shards that load slowly after a real loss look the same.
+
+## Details that mattered
+
+- **It stays a number that rises, below 2^63,** so the Python and TypeScript clients of 0.5.1 are witnesses too. It has 42 bits of milliseconds, 9 of the cluster's origin, and 6 each for forks and recoveries.
+  With a count of foundings on top, a mark from a cluster that was since restored would never have been replaced.
+- **A restore or an accepted loss turns nobody away.** The origin or the forks then differ. That test fails for one restore in 512 and one recovery in 64, and a client is then told of a loss that did happen.
+- **The refusal lasts.** It carries no header, and nor does the status for such a client. Otherwise a reconnecting stream could use up the news in the background, and the next read would be silently old.
+- **Only entries with requests give their time.** A new primary logs `Begin` before its node has told it the shard's clock, so after a step back that entry's time could lie in an old pause.
+- **A C++ client of 0.5.1 leaves a box whose history is lower than another's,** so it cannot be sent marks. A newer one asks for them with a second `History` frame, which an old gateway takes without harm.
+- **Streams did not check the header at all,** because they are served while a box is out of touch. They do now.
+
+**Cost.** A lane sends each gateway one frame of about 9 bytes for each millisecond in which it answers it. It was not measured.
+
+**Tests.** `ClientsAsWitnesses.*` notices the loss of one input that came 2 ms after the copies, and steps the clocks by hours across four blackouts. `WitnessesOfFaults` takes a mark every 7 ms amid random faults, and judges each after a blackout.
