@@ -204,6 +204,30 @@ TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryFromABoxThatWasAway) {
     EXPECT_FALSE(holds(cluster.machine(away).disk, secret_of(0)));
 }
 
+TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryOfAShardThatIsSplitting) {
+    for (std::size_t customer = 0; customer < customers; ++customer) start(customer, secret_of(customer));
+    const BoxId keeper = story.member(1);
+    const Disk::Files earlier = cluster.machine(keeper).disk.shards.at(0);
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    ASSERT_EQ(cluster.change(change::SplitShards{2}), std::nullopt);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().shard_count() == 2; }));
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.power_off(box);
+        cluster.machine(box).disk.shards.erase(0);
+    }
+    cluster.machine(keeper).disk.shards[0] = earlier;
+    cluster.end_faults();
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    cluster.run_for(30s);
+    EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    EXPECT_EQ(cluster.map().shards.at(1).birth, Birth::whole);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        for (std::size_t customer = 0; customer < customers; ++customer)
+            EXPECT_FALSE(holds(cluster.machine(box).disk, secret_of(customer))) << box << ' ' << customer;
+    }
+}
+
 TEST_F(ErasuresAndRecoveries, ALifeThatBeganAfterAnErasureIsKept) {
     start(0, secret_of(0));
     erase(0);
