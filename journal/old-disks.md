@@ -34,6 +34,9 @@ Each start writes a mark, so an old disk whose box started four times alone had 
 A disk that might be the third bad one voted after 2 s, answered or not. Waiting for the other voters is not enough: with `--spares 0` those may be the two empty disks, which have seen nothing.
 So it also waits for every witness that the map has as serving, and for those that are down for as long as no answer has come from a disk that knew it. Waiting for all would let one dead box stop shards that it is no member of.
 
+The first test of this cut the old disk off from its witnesses, and passed under the old rule too, because the cut also held up the founding. With the witnesses' lanes paused for 8 s instead, the old rule
+serves on without an acknowledged input (`OldDisks.OneBesideTwoEmptyOnesWaitsForWitnessesThatStartLate`).
+
 ## Drained boxes
 
 Old disks could found etcd without a box that was drained in their time, and that alone had the latest map. An absent drained box now counts as a down one does. The price is that a blackout of five boxes waits for a

@@ -64,7 +64,7 @@ TEST(OldDisks, OneThatStartsOftenBeforeItsWitnessesStillStopsTheShard) {
     EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
 }
 
-TEST(OldDisks, OneBesideTwoEmptyOnesWaitsForAWitnessThatItCannotReach) {
+TEST(OldDisks, OneBesideTwoEmptyOnesWaitsForWitnessesThatStartLate) {
     Story story(with_spares(0, with_boxes(5)));
     Cluster& cluster = story.cluster;
     story.expect_loss();
@@ -78,10 +78,8 @@ TEST(OldDisks, OneBesideTwoEmptyOnesWaitsForAWitnessThatItCannotReach) {
     for (const auto& [box, disk] : put_back) cluster.machine(box).disk = disk;
     for (const BoxId box : box_ids(5)) {
         cluster.start(box);
-        if (!put_back.contains(box)) cluster.network().cut(box, old);
+        if (!put_back.contains(box)) cluster.host(box)->lane(0).pause_until(cluster.world().now() + 8s);
     }
-    cluster.run_for(10s);
-    cluster.end_faults();
     cluster.run_for(40s);
     EXPECT_EQ(cluster.plan_of(story.cell).led, led);
     EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
