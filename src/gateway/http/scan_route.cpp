@@ -6,6 +6,7 @@
 #include <map>
 
 #include "gateway/dispatch/cut_taker.hpp"
+#include "gateway/http/accept.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/scan_lines.hpp"
 #include "gateway/http/text.hpp"
@@ -193,7 +194,7 @@ void get_states(Exchange& exchange) {
         if (!exchange.passes([&] { require_field(exchange.services.catalog.current(), contents.prefix, field); }))
             return;
     }
-    const bool is_encoded = exchange.header("Accept") == "application/x-ndjson;values=encoded";
+    const bool is_encoded = accepts_lines_with(exchange.headers, "values", "encoded");
     std::make_shared<Scan>(exchange.reply.take_over(), exchange)->start(std::move(contents), is_encoded);
 }
 

@@ -1,0 +1,32 @@
+#include "gateway/http/accept.hpp"
+
+#include <boost/beast/http/rfc7230.hpp>
+
+#include "gateway/http/text.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+bool is_range_of_lines_with(std::string_view range, std::string_view parameter, std::string_view value) {
+    using boost::beast::iequals;
+    range.remove_prefix(std::min(range.find_first_not_of(" \t"), range.size()));
+    const std::string_view type = range.substr(0, range.find_first_of("; \t"));
+    if (!iequals(type, "application/x-ndjson")) return false;
+    for (const auto& [name, given] : boost::beast::http::param_list(range.substr(type.size()))) {
+        if (iequals(name, parameter) && iequals(given, value)) return true;
+    }
+    return false;
+}
+
+}  // namespace
+
+bool accepts_lines_with(const boost::beast::http::fields& headers, std::string_view parameter, std::string_view value) {
+    for (auto [header, end] = headers.equal_range("Accept"); header != end; ++header) {
+        for (std::string_view ranges = header->value(); !ranges.empty();) {
+            if (is_range_of_lines_with(take_until(ranges, ','), parameter, value)) return true;
+        }
+    }
+    return false;
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,12 @@
+// Reads the parameters of the media ranges in a request's Accept headers.
+#pragma once
+
+#include <boost/beast/http/fields.hpp>
+#include <string_view>
+
+namespace tandem::gateway {
+
+// Whether the client asks for JSON Lines with that parameter, in any spelling that HTTP allows.
+bool accepts_lines_with(const boost::beast::http::fields& headers, std::string_view parameter, std::string_view value);
+
+}  // namespace tandem::gateway
