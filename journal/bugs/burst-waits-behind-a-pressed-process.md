@@ -1,4 +1,4 @@
-# Open: a burst of inputs waits behind the retries for a pressed process
+# A burst of inputs waits behind the retries for a pressed process
 
 **Found by** a model testing the pacing of slow processes.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A shard now turns the rest of a burst away until it knows that the process is quick. A gateway retries only a shard's 64 oldest calls while any is turned away.
 
-**Fix.** None yet. The pacing stays, since the stops of 9 to 20 s that it cured were worse. Each process needs its own window of retries.
+**Fix.** A series whose first input has been turned away three times in a row is *stuck*. Stuck series share one window of retries, and all others a second. A window for each process
+would multiply the retries by the number of pressed processes. Thousands of newly pressed processes still fill the second window, until each has had its three tries.
 
-**Test.** `KnownBugCalls.RetriesForAPressedProcessDoNotCrowdOutThoseForAnother`.
+**Test.** `Retries.RetriesForAPressedProcessDoNotCrowdOutThoseForAnother`.
