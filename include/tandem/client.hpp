@@ -121,8 +121,8 @@ struct Outcome {
     enum class Status : std::uint8_t {
         saved,    // Applied once, and on three disks.
         refused,  // Not applied, or turned down by the handler. Later inputs carry on.
-        // The cluster's numbers for this client are no longer the client's own, so this input may or may not have been
-        // applied. All later ones to that process are turned down. A new Client starts afresh.
+        // The cluster no longer knows whether this input was applied. If that is because its numbers for this client
+        // are no longer the client's own, all later ones to that process are turned down. A new Client starts afresh.
         abandoned,
     };
     Status status = Status::saved;
@@ -270,7 +270,7 @@ public:
     [[nodiscard]] int descriptor() const;
     [[nodiscard]] std::size_t endpoint() const;  // The place in Access::endpoints of the box in use.
     [[nodiscard]] std::uint64_t moves() const;   // How often it has left a box that had been serving it.
-    // Random for each Client. The cluster remembers its numbers until DELETE /v1/producers/NAME.
+    // The name under which the cluster remembers this client's numbers. It is replaced when it expires, after a week.
     [[nodiscard]] const std::string& producer() const;
 
 private:

@@ -1,4 +1,4 @@
-# Open: a different input under an old number is taken for a repeat
+# A different input under an old number was taken for a repeat
 
 The model that wrote [the check](../reused-numbers.md) recorded it. A client that gives a used number to another input, against the rules, gets `duplicate`, and that input is dropped.
 
@@ -6,4 +6,4 @@ The model that wrote [the check](../reused-numbers.md) recorded it. A client tha
 `Inputs.ARecentNumberIsToldByTheWholeDigest` shows it.
 
 **No fix exists for older numbers.** To tell any old number's input from another, a shard must keep some bits for every input ever taken, without bound. Refusing every repeat that it cannot check would tell an honest
-client that an applied input was not applied, which is worse. `KnownBugRuntime.ADifferentInputUnderAnOldNumberIsRefused` in `tests/runtime` shows it.
+client that an applied input was not applied, which is worse. From protocol 9 the answer says that nothing was compared, and a client can ask for [an exact check](../what-is-forgotten.md).

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 
+#include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 
 namespace tandem::client {
@@ -18,6 +20,16 @@ constexpr std::size_t smallest_released_reply = 256;  // A smaller one is not wo
 constexpr const char* numbers_lost =
     "the cluster no longer knows this client's earlier inputs to the process, so this one may or may not be applied";
 
+constexpr const char* outcome_lost =
+    "the cluster no longer knows what became of this input, so it may or may not be applied";
+
+std::string new_producer(WallTime now) {
+    std::random_device entropy;
+    return fmt::format("{}{}-{:08x}{:08x}{:08x}", expiring_producer_prefix,
+                       (now + producer_lifetime).time_since_epoch() / std::chrono::seconds(1), entropy(), entropy(),
+                       entropy());
+}
+
 std::string_view explain(const Notice& notice) {
     if (notice.kind == Notice::Kind::deferred) return "its handler has not yet replied";
     return notice.kind == Notice::Kind::forgotten ? "any reply is no longer kept" : notice.text;
@@ -25,8 +37,12 @@ std::string_view explain(const Notice& notice) {
 
 }  // namespace
 
+Inputs::Inputs(Catalogue& catalogue, Failures& failures)
+    : catalogue_(catalogue), failures_(failures), producers_{new_producer(rough_wall_time())} {}
+
 bool Inputs::has_sent_any() const {
-    return std::ranges::any_of(calls_, [](const Call& call) { return call.to != nullptr && call.was_sent; });
+    return std::ranges::any_of(calls_,
+                               [](const Call& call) { return call.to != nullptr && call.first_sent != WallTime{}; });
 }
 
 Inputs::Process& Inputs::process_named(std::string_view name) {
@@ -41,11 +57,14 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
     Call& call = *free_.back();
     free_.pop_back();
     Process& to = process_named(process);
+    if (to.first == nullptr && to.producer != &latest_producer()) change_producer(to);
     call.to = &to;
     call.seq = ++to.numbered;
     call.next = nullptr;
     call.status.reset();
-    call.is_blank = call.was_sent = false;
+    call.is_uncompared = call.was_overtaken = false;
+    call.refusal.reset();
+    call.first_sent = {};
     call.bytes = message;
     call.done = std::move(done);
     bytes_ += message.size();
@@ -58,18 +77,25 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
 }
 
 void Inputs::transmit(Process& process, std::size_t most) {
-    if (outbox_ == nullptr || process.abandoned) return;
+    if (outbox_ == nullptr || process.abandoned || process.has_expired) return;
     for (; process.unsent != nullptr && most > 0; process.unsent = process.unsent->next, --most) {
         Call& call = *process.unsent;
         if (call.status) continue;
-        outbox_->put(from_client::Input{call.id, process.name, call.seq, call.is_blank ? ByteView{} : call.bytes});
+        name_producer_of(process);
+        outbox_->put(from_client::Input{call.id, process.name, call.seq, call.refusal ? ByteView{} : call.bytes});
         call.sent_first = &call == process.first;
-        call.was_sent = true;
+        if (call.first_sent == WallTime{}) call.first_sent = rough_wall_time();
         ++call.copies;
     }
 }
 
+void Inputs::name_producer_of(const Process& process) {
+    if (std::exchange(named_producer_, process.producer) != process.producer)
+        outbox_->put(from_client::Producer{*process.producer});
+}
+
 void Inputs::attach(Outbox& outbox) {
+    named_producer_ = &first_producer();
     outbox_ = &outbox;
     for (const Call& call : calls_) {
         if (call.to != nullptr && call.to->first == &call) transmit(*call.to, everything);
@@ -98,12 +124,66 @@ Inputs::Call* Inputs::take_answered(CallId id) {
 void Inputs::on_saved(CallId id, ByteView reply) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
-    if (call->is_blank) {
-        call->status = Status::refused;
+    if (!call->status && (call->refusal ? call->is_uncompared : reply == perhaps_refused_notice())) {
+        conclude(*call, Status::abandoned, outcome_lost);
+    } else if (!call->status && call->refusal) {
+        conclude(*call, Status::refused, *call->refusal);
     } else if (!call->status || (call->status == Status::saved && !reply.empty())) {
         conclude(*call, Status::saved, reply);
     }
     settle(*call->to);
+}
+
+void Inputs::on(const to_client::Uncompared& frame) {
+    if (frame.id >= calls_.size() || calls_[frame.id].copies == 0) return;
+    Call& call = calls_[frame.id];
+    call.is_uncompared = true;
+    if (frame.next <= call.to->numbered + 1 || call.status) return;
+    // Numbers have been used that this client never gave out, as when its machine was put back to a snapshot.
+    call.to->abandoned = true;
+    conclude(call, Status::abandoned, numbers_lost);
+}
+
+void Inputs::on(const to_client::Expired& frame) {
+    Call* const call = take_answered(frame.id);
+    if (call == nullptr) return;
+    Process& process = *call->to;
+    if (call->copies == 0 && !call->status) {
+        go_back(*call);
+        // Behind another input it is sent again, since that one's outcome must be found under the old producer.
+        process.has_expired |= call == process.first;
+        if (process.producer == &latest_producer()) producers_.push_back(new_producer(frame.now));
+    }
+    // Whatever was applied is remembered for the whole grace. Half of it is left for the clocks' errors.
+    const auto is_in_doubt = [&, now = rough_wall_time()](const Call& open) {
+        return open.first_sent != WallTime{} && std::chrono::abs(now - open.first_sent) > expired_producer_grace / 2;
+    };
+    if (frame.is_forgotten && call == process.first && !call->status) {
+        for (Call* open = call; open != nullptr; open = open->next) {
+            if (!open->status && is_in_doubt(*open)) conclude(*open, Status::abandoned, outcome_lost);
+        }
+    }
+    settle(process);
+}
+
+// Does nothing while the answer to an old copy could be taken for that to a new one.
+void Inputs::change_producer(Process& process) {
+    for (const Call* call = process.first; call != nullptr; call = call->next) {
+        if (call->copies != 0) return;
+    }
+    process.producer = &latest_producer();
+    process.has_expired = false;
+    process.numbered = 0;
+    process.unsent = process.first;
+    for (Call* call = process.first; call != nullptr; call = call->next) {
+        // One that has its outcome is not sent again, so it must leave no gap.
+        call->seq = call->status ? process.numbered + 1 : ++process.numbered;
+        call->first_sent = {};
+    }
+}
+
+bool Inputs::will_be_sent(const Call& call) {
+    return call.to->unsent != nullptr && call.to->unsent->seq <= call.seq;
 }
 
 // Only the answer to a call's last copy decides what to do next: the earlier ones have been acted on already.
@@ -111,8 +191,7 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
     Process& process = *call->to;
-    const bool is_news = process.unsent == nullptr || call->seq < process.unsent->seq;
-    if (call->copies == 0 && !call->status && is_news) {
+    if (call->copies == 0 && !call->status && !will_be_sent(*call)) {
         if (call->sent_first) process.abandoned = true;
         Call* from = process.first;
         while (from != call && from->seq < expected) from = from->next;
@@ -131,25 +210,41 @@ void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
         if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
             go_back(*call);
         } else if (fault == to_client::Fault::reused) {
-            // Earlier copies of those behind it may have been applied, and so may the input that a blank stands for.
-            call->kind = kind_of(fault);
-            if (!std::exchange(call->to->abandoned, true) && !call->is_blank) conclude(*call, Status::refused, detail);
-        } else if (!std::exchange(call->is_blank, true)) {
-            call->kind = kind_of(fault);
-            keep(*call, detail);
-            go_back(*call);
+            on_reused(*call, detail);
         } else {
-            call->status =
-                Status::refused;  // The name or the token is at fault, so no input will ever need the number.
+            on_refused(*call, fault, detail);
         }
     }
     settle(*call->to);
 }
 
+void Inputs::on_reused(Call& call, ByteView detail) {
+    // A gateway gives this answer to all that are behind a reused number too.
+    if (&call != call.to->first || will_be_sent(call) || call.to->abandoned) return go_back(call);
+    if (call.refusal) {  // A repeat of the input gets the answer of the stray copy.
+        call.refusal.reset();
+        call.was_overtaken = true;
+        return go_back(call);
+    }
+    // Earlier copies of those behind it may have been applied.
+    call.to->abandoned = true;
+    call.kind = kind_of(to_client::Fault::reused);
+    if (!call.was_overtaken) conclude(call, Status::refused, detail);
+}
+
+void Inputs::on_refused(Call& call, to_client::Fault fault, ByteView detail) {
+    if (call.was_overtaken) return conclude(call, Status::abandoned, outcome_lost);
+    // If even the blank is refused, the name or the token is at fault, and no input will ever need the number.
+    if (call.refusal) return conclude(call, Status::refused, *call.refusal);
+    call.kind = kind_of(fault);
+    call.refusal = std::make_unique<std::string>(detail);
+    go_back(call);
+}
+
 // All behind a call that was not taken will meet a gap, so they are sent again with it.
 void Inputs::go_back(Call& call) {
     Process& process = *call.to;
-    if (process.unsent != nullptr && process.unsent->seq <= call.seq) return;
+    if (will_be_sent(call)) return;
     process.unsent = &call;
     retry_soon(process);
 }
@@ -165,6 +260,7 @@ void Inputs::retry() {
     for (std::size_t turns = retrying_.size(); turns > 0; --turns) {
         Process& process = *retrying_.front();
         settle(process);
+        if (process.has_expired) change_producer(process);
         transmit(process, process.burst);
         retrying_.pop_front();
         process.burst = process.unsent == nullptr ? 0 : std::min(2 * process.burst, largest_burst);
@@ -172,14 +268,10 @@ void Inputs::retry() {
     }
 }
 
-void Inputs::keep(Call& call, ByteView bytes) {
-    bytes_ = bytes_ - call.bytes.size() + bytes.size();
-    call.bytes = bytes;
-}
-
 void Inputs::conclude(Call& call, Status status, ByteView bytes) {
     call.status = status;
-    keep(call, bytes);
+    bytes_ = bytes_ - call.bytes.size() + bytes.size();
+    call.bytes = bytes;
 }
 
 void Inputs::settle(Process& process) {
@@ -207,6 +299,7 @@ void Inputs::report_first(Process& process) {
 
     const bool saved = status == Status::saved;
     if (saved && reported_.size() >= smallest_released_reply && outbox_ != nullptr) {
+        name_producer_of(process);
         outbox_->put(from_client::Received{process.name, call.seq});
     }
     if (done) {

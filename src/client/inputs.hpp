@@ -2,12 +2,14 @@
 //
 // The cluster applies a number once, so sending again is always safe. Changing an input's number is not: an old copy
 // that turned up later would be applied a second time. Yet a refused input uses up no number, and those behind it need
-// that. So a blank input takes its place, and no input is ever renumbered.
+// that. So a blank input takes its place. Inputs are renumbered only under a new producer, once the shard has said that
+// the old one has expired and can apply nothing more.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <limits>
+#include <memory>
 
 #include "client/catalogue.hpp"
 #include "client/failures.hpp"
@@ -16,7 +18,11 @@ namespace tandem::client {
 
 class Inputs {
 public:
-    Inputs(Catalogue& catalogue, Failures& failures) : catalogue_(catalogue), failures_(failures) {}
+    Inputs(Catalogue& catalogue, Failures& failures);
+
+    // Every Hello must name this one.
+    [[nodiscard]] const std::string& first_producer() const { return producers_.front(); }
+    [[nodiscard]] const std::string& latest_producer() const { return producers_.back(); }
 
     [[nodiscard]] std::size_t size() const { return calls_.size() - free_.size(); }
     [[nodiscard]] std::size_t bytes() const { return bytes_; }
@@ -34,6 +40,8 @@ public:
     void on_saved(CallId id, ByteView reply);
     void on_gap(CallId id, std::uint64_t expected);
     void on_failed(CallId id, to_client::Fault fault, ByteView detail);
+    void on(const to_client::Uncompared& frame);
+    void on(const to_client::Expired& frame);
 
     // While this is true, call `retry` every few milliseconds.
     [[nodiscard]] bool has_retries() const { return !retrying_.empty(); }
@@ -50,11 +58,13 @@ private:
         Process* to = nullptr;  // Null while the call is free.
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
-        bool was_sent = false;     // To any gateway.
-        bool is_blank = false;     // It was refused, and is now sent with no message.
-        bool sent_first = false;   // All before it were saved when its latest copy was sent.
-        ClientError::Kind kind{};  // Of a refusal.
-        std::string bytes;         // The message; once it is blank or has a status, the reply or the detail.
+        bool is_uncompared = false;            // The shard could not tell which input had used its number.
+        bool was_overtaken = false;            // A stray copy of it came before its blank.
+        bool sent_first = false;               // All before it were saved when its latest copy was sent.
+        ClientError::Kind kind{};              // Of a refusal.
+        std::string bytes;                     // The message; once it has a status, the reply or the detail.
+        std::unique_ptr<std::string> refusal;  // While this is set, a blank is sent in its place.
+        WallTime first_sent;                   // To any gateway. Zero until then.
         Client::OnOutcome done;
     };
 
@@ -64,16 +74,22 @@ private:
         Call* last = nullptr;
         Call* unsent = nullptr;  // This call and those after it wait to be sent, or sent again.
         std::uint64_t numbered = 0;
+        const std::string* producer = nullptr;
         std::uint32_t burst = 0;  // How many the next retry sends. Zero unless the process is in `retrying_`.
         bool abandoned = false;
+        bool has_expired = false;  // Nothing is sent until every copy is answered, and it has a new producer.
     };
 
     Process& process_named(std::string_view name);
     Call* take_answered(CallId id);
     void transmit(Process& process, std::size_t most);
+    void name_producer_of(const Process& process);
+    [[nodiscard]] static bool will_be_sent(const Call& call);
+    void on_reused(Call& call, ByteView detail);
+    void on_refused(Call& call, to_client::Fault fault, ByteView detail);
+    void change_producer(Process& process);
     void go_back(Call& call);
     void retry_soon(Process& process);
-    void keep(Call& call, ByteView bytes);
     void conclude(Call& call, Outcome::Status status, ByteView bytes);
     void settle(Process& process);
     void report_first(Process& process);
@@ -81,6 +97,8 @@ private:
     Catalogue& catalogue_;
     Failures& failures_;
     Outbox* outbox_ = nullptr;
+    std::deque<std::string> producers_;            // One more for each expiry.
+    const std::string* named_producer_ = nullptr;  // The one that the gateway was told last.
     std::deque<Call> calls_;  // By id. Freed calls keep their memory, so a steady stream allocates nothing.
     std::vector<Call*> free_;
     std::deque<Process> processes_;

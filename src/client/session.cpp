@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
-#include <random>
 
 namespace tandem::client {
 namespace {
@@ -16,11 +15,6 @@ using Kind = ClientError::Kind;
 
 constexpr Duration retry_interval = 10ms;
 constexpr std::size_t largest_input = max_client_batch_bytes - 2 * Outbox::full_batch;
-
-std::string random_producer() {
-    std::random_device entropy;
-    return fmt::format("client-{:08x}{:08x}{:08x}", entropy(), entropy(), entropy());
-}
 
 // Those that this process descends from. Comparing process ids would cost each input a system call.
 std::atomic<std::uint64_t> forks{0};
@@ -34,11 +28,7 @@ std::uint64_t count_forks() {
 }  // namespace
 
 Session::Session(const Access& access, const ClientOptions& options)
-    : access_(access),
-      options_(options),
-      forks_(count_forks()),
-      producer_(random_producer()),
-      boxes_(access, options, producer_) {}
+    : access_(access), options_(options), forks_(count_forks()), boxes_(access, options, inputs_.first_producer()) {}
 
 bool Session::is_inherited() const {
     return forks_ != forks;
@@ -156,6 +146,8 @@ bool Session::receive(Instant now) {
                                       ++answers_;
                                       inputs_.on_saved(frame.id, frame.reply);
                                   },
+                                  [this](const to_client::Uncompared& frame) { inputs_.on(frame); },
+                                  [this](const to_client::Expired& frame) { inputs_.on(frame); },
                                   [this](const to_client::Subscribed& frame) { queries_.on(frame); },
                                   [this](const to_client::Reset& frame) { queries_.on(frame); },
                                   [this](const to_client::NewEra& frame) { queries_.on(frame); },

@@ -36,7 +36,7 @@ public:
     Queries& queries() { return queries_; }
     Consumers& consumers() { return consumers_; }
     [[nodiscard]] const Boxes& boxes() const { return boxes_; }
-    [[nodiscard]] const std::string& producer() const { return producer_; }
+    [[nodiscard]] const std::string& producer() const { return inputs_.latest_producer(); }
 
 private:
     [[nodiscard]] bool is_awaiting() const { return inputs_.size() != 0 || !queries_.empty() || !consumers_.empty(); }
@@ -48,11 +48,10 @@ private:
     Access access_;
     ClientOptions options_;
     std::uint64_t forks_;
-    std::string producer_;
-    Boxes boxes_;
     Catalogue catalogue_;
     Failures failures_;
     Inputs inputs_{catalogue_, failures_};
+    Boxes boxes_;
     Queries queries_{catalogue_};
     Consumers consumers_{catalogue_};
 

@@ -76,14 +76,14 @@ namespace from_client {
 
 struct Hello {
     ByteView token;
-    ByteView producer;  // Of every input on this connection. May be empty if there will be none.
+    ByteView producer;  // Of the inputs on this connection. May be empty if there will be none.
 };
 
 struct Describe {
     ByteView schema;  // An encoded description::Module that lists the type among its messages.
 };
 
-// Answered once: by Saved, Gap or Failed.
+// Answered once: by Saved, Gap, Expired or Failed.
 struct Input {
     CallId id = 0;
     ByteView to;
@@ -153,8 +153,14 @@ struct Acknowledge {
     ByteView through;
 };
 
+// Replaces the Hello's producer for the Input and Received frames that follow. Send it only once Expired has come, on
+// any connection, since a box that cannot send that does not know this frame.
+struct Producer {
+    ByteView name;
+};
+
 using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History, SubscribeInEra,
-                         PutConsumer, Consume, Acknowledge>;
+                         PutConsumer, Consume, Acknowledge, Producer>;
 
 }  // namespace from_client
 
@@ -166,7 +172,8 @@ enum class Fault : std::uint8_t {
     not_found,     // The process is not running.
     busy,          // Not taken. Send it again, a little later.
     unknown,       // It may or may not have been taken. Send it again, to any box.
-    // Not taken, because a different input has that number. Nor is any later input to that process on this connection.
+    // Not taken, because a different input has that number. Nor is any later input to that process on this connection,
+    // until that number is sent again.
     reused,
     declined,  // By the handler. The input's number is used up.
 };
@@ -270,8 +277,23 @@ struct Mark {
     std::uint64_t mark = 0;
 };
 
+// These two are sent only if the producer is one that expires (expiring_producer.hpp).
+
+// It comes before an input's answer, if the shard could not compare the input with the one that used its number.
+struct Uncompared {
+    CallId id = 0;
+    std::uint64_t next = 0;  // The producer's next number for that process.
+};
+
+// An input's answer: the producer has expired, and none of its inputs will be applied from now on.
+struct Expired {
+    CallId id = 0;
+    WallTime now;
+    bool is_forgotten = false;  // A copy that was sent over a day ago may have been applied.
+};
+
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
-                         Reset, History, NewEra, Done, Consuming, Consumed, Mark>;
+                         Reset, History, NewEra, Done, Consuming, Consumed, Mark, Uncompared, Expired>;
 
 }  // namespace to_client
 }  // namespace tandem

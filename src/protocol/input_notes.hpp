@@ -77,7 +77,13 @@ struct FormerDigest {
     InputDigest digest = 0;
 };
 
-using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest>;
+// From `protocol_of_0_6` on. The producer has the answers through this number, and will repeat none of those inputs.
+struct Acknowledged {
+    std::uint64_t through = 0;
+};
+
+using Any =
+    std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest, Acknowledged>;
 
 }  // namespace input_note
 
@@ -95,6 +101,7 @@ struct InputNotes {
     input_note::Alternative alternative;
     input_note::InBatch in_batch;
     InputDigest former_digest = 0;
+    std::optional<std::uint64_t> acknowledged;
 
     void put(Buffer& out) const {
         const auto put_if = [&](bool present, const auto& note) {
@@ -108,6 +115,7 @@ struct InputNotes {
         put_if(alternative.module != ModuleHash{}, alternative);
         put_if(in_batch.line != 0, in_batch);
         put_if(former_digest != 0, input_note::FormerDigest{former_digest});
+        put_if(acknowledged.has_value(), input_note::Acknowledged{acknowledged.value_or(0)});
         put_if(follows, input_note::Follows{});
     }
 
@@ -121,6 +129,7 @@ struct InputNotes {
                                     [&](const input_note::Alternative& note) { alternative = note; },
                                     [&](const input_note::InBatch& note) { in_batch = note; },
                                     [&](const input_note::FormerDigest& note) { former_digest = note.digest; },
+                                    [&](const input_note::Acknowledged& note) { acknowledged = note.through; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

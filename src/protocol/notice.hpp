@@ -32,6 +32,7 @@ struct Notice {
         deferred,   // The same, but the client has waited for long enough.
         replied,    // Only within a shard: `text` is a reply that was deferred.
         forgotten,  // The input has run, and whatever its handler answered is no longer kept.
+        perhaps_refused,  // The same, and that may have been a refusal.
     };
 
     Kind kind = Kind::refused;
@@ -52,9 +53,15 @@ inline ByteView forgotten_notice() {
     return sealed;
 }
 
-// Empty unless the answer is Saved or Duplicate.
+inline ByteView perhaps_refused_notice() {
+    static const std::string sealed = seal(Notice{Notice::Kind::perhaps_refused});
+    return sealed;
+}
+
+// Empty unless the answer is Saved, Duplicate or Uncompared.
 inline ByteView reply_in(const answer::Any& answer) {
     if (const auto* saved = std::get_if<answer::Saved>(&answer)) return saved->reply;
+    if (const auto* uncompared = std::get_if<answer::Uncompared>(&answer)) return uncompared->reply;
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
     return duplicate == nullptr ? ByteView{} : duplicate->reply;
 }

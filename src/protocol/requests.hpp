@@ -42,7 +42,8 @@ namespace request {
 
 // Answered by Saved, Duplicate, Withheld, Reused, Gap, Refused, Full or Busy. Only the first three mean that the input
 // has been applied and has used up its number. Frames of input_note::Any may follow it in the payload.
-// It is answered by NotFound if its process is not running and does not start on the message.
+// It is answered by NotFound if its process is not running and does not start on the message. From `protocol_of_0_6`
+// on, it may also be answered by Uncompared or Expired.
 struct Input {
     ByteView process;
     ProducerId producer{};
@@ -385,10 +386,22 @@ struct Erased {
 // Nothing was done. See request::Guarded.
 struct MayBeRepeat {};
 
+// As Duplicate, but the shard no longer has what would show that this is the input which used the number.
+struct Uncompared {
+    ByteView reply;
+    std::uint64_t next = 0;  // The producer's next number.
+};
+
+// The producer has expired (expiring_producer.hpp), so no further input of it will ever be applied.
+struct Expired {
+    WallTime now;
+    bool is_forgotten = false;  // Its numbers may be gone, so an earlier copy of the input may have been applied.
+};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
-                         TableList, Pauses, MayBeRepeat>;
+                         TableList, Pauses, MayBeRepeat, Uncompared, Expired>;
 
 }  // namespace answer
 }  // namespace tandem

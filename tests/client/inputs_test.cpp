@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "protocol/expiring_producer.hpp"
+#include "protocol/notice.hpp"
+
 namespace tandem::client {
 namespace {
 
@@ -38,7 +41,9 @@ struct Story {
                 copies.push_back({input.id, std::string(input.to), input.seq, std::string(input.message)});
             };
             const auto release = [&](const from_client::Received& received) { released.push_back(received.seq); };
-            wire::for_each_frame<from_client::Any>(batch.frames, wire::Overloaded{keep, release, [](const auto&) {}});
+            const auto name = [&](const from_client::Producer& producer) { named.emplace_back(producer.name); };
+            wire::for_each_frame<from_client::Any>(batch.frames,
+                                                   wire::Overloaded{keep, release, name, [](const auto&) {}});
             batches.consume(batch.bytes_taken());
         }
         return copies;
@@ -78,6 +83,7 @@ struct Story {
     Failures failures;
     Inputs inputs{catalogue, failures};
     std::vector<std::uint64_t> released;
+    std::vector<std::string> named;  // The producers that came after the Hello's.
     std::map<std::string, std::uint64_t> used;
     std::map<std::string, std::vector<std::string>> applied;
     std::map<std::string, std::vector<std::pair<std::string, Status>>> outcomes;
@@ -150,6 +156,60 @@ TEST(Inputs, ANumberThatAnotherInputTookIsNeitherFilledNorPassed) {
     for (const Copy& copy : story.take_sent()) story.inputs.on_failed(copy.id, Fault::reused, "taken");
     EXPECT_THAT(story.take_sent(), testing::IsEmpty());
     EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("a", Status::refused), Pair("b", Status::abandoned)));
+}
+
+TEST(Inputs, AnInputWhoseStrayCopyCameBeforeItsBlankIsSavedAndThoseBehindItCarryOn) {
+    Story story;
+    for (const char* message : {"a", "b"}) story.send("p/1", message);
+    const std::deque<Copy> adrift = story.change_gateway();
+    for (const Copy& copy : story.take_sent()) story.inputs.on_failed(copy.id, Fault::not_found, "not yet");
+    story.arrive_unanswered(adrift.front());
+    for (const Copy& copy : story.take_sent()) story.inputs.on_failed(copy.id, Fault::reused, "taken");
+    story.send("p/1", "c");
+    story.run_until_quiet();
+    EXPECT_THAT(story.applied["p/1"], ElementsAre("a", "c"));
+    EXPECT_THAT(story.outcomes["p/1"],
+                ElementsAre(Pair("a", Status::saved), Pair("b", Status::refused), Pair("c", Status::saved)));
+}
+
+TEST(Inputs, WhatTheClusterHasForgottenIsNeitherSavedNorRefused) {
+    Story story;
+    for (const char* message : {"a", "bad", "b"}) story.send("p/1", message);
+    std::deque<Copy> copies = story.take_sent();
+    story.inputs.on_saved(copies[0].id, perhaps_refused_notice());
+    story.arrive(copies[1]);
+    story.arrive(copies[2]);
+    for (const Copy& copy : story.take_sent()) {
+        story.inputs.on(to_client::Uncompared{copy.id, 4});
+        story.inputs.on_saved(copy.id, {});
+    }
+    story.send("p/1", "c");
+    copies = story.take_sent();
+    story.inputs.on(to_client::Uncompared{copies.at(0).id, 9});
+    story.inputs.on_saved(copies[0].id, {});
+    EXPECT_THAT(story.outcomes["p/1"], ElementsAre(Pair("a", Status::abandoned), Pair("bad", Status::abandoned),
+                                                   Pair("b", Status::saved), Pair("c", Status::abandoned)));
+}
+
+TEST(Inputs, EachProcessTakesANewProducerOnlyOnceItsOpenInputsCannotBeApplied) {
+    Story story;
+    for (const char* message : {"a", "b", "c"}) story.send("p/1", message);
+    story.send("p/2", "d");
+    const std::deque<Copy> first = story.take_sent();
+    const WallTime now = rough_wall_time() + 2 * producer_lifetime;
+    story.arrive(first[0]);
+    story.inputs.on(to_client::Expired{first[1].id, now, true});
+    EXPECT_THAT(story.take_sent(), testing::IsEmpty()) << "a copy of c is unanswered";
+
+    story.change_gateway();
+    const std::deque<Copy> second = story.take_sent();
+    EXPECT_THAT(second, ElementsAre(testing::FieldsAre(testing::_, "p/2", 1, "d"),
+                                    testing::FieldsAre(testing::_, "p/1", 1, "b"),
+                                    testing::FieldsAre(testing::_, "p/1", 2, "c")));
+    EXPECT_EQ(expiry_of_producer(story.inputs.latest_producer()), now + producer_lifetime);
+    story.inputs.on_failed(second[0].id, Fault::busy, {});
+    story.take_sent();
+    EXPECT_THAT(story.named, ElementsAre(story.inputs.latest_producer(), story.inputs.first_producer()));
 }
 
 TEST(Inputs, ReleasesALargeReplyOnceItIsReported) {

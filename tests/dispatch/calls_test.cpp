@@ -215,6 +215,17 @@ TEST_F(CallsTest, NothingBehindAReusedNumberIsAcknowledgedOrSentOnItsOwn) {
     EXPECT_THAT(outcomes->seen, ElementsAre("1 reused", "2 reused", "4 reused", "3 unknown"));
 }
 
+TEST_F(CallsTest, ASeriesGoesOnOnceItsReusedNumberIsSentAgain) {
+    send_through(2);
+    const RequestId behind_the_reuse = id_of[2];
+    rig.answer(id_of[1], answer::Reused{2});
+    send_through(2);
+    rig.answer(behind_the_reuse, answer::Busy{});
+    rig.answer(id_of[1], answer::Duplicate{});
+    rig.answer(id_of[2], answer::Gap{1});
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 reused", "2 reused", "1 duplicate", "2 gap"));
+}
+
 TEST_F(CallsTest, ARepeatIsNotAcknowledgedAheadOfAnEarlierInputThatWasLost) {
     send_through(2);
     rig.answer(id_of[2], answer::Duplicate{});

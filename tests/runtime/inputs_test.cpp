@@ -89,7 +89,7 @@ TEST_F(Inputs, AnEarlierReplyIsKeptBrieflyAndTheLatestForMinutes) {
     EXPECT_EQ(repeat("p", 1, asking), forgotten_notice());
     EXPECT_EQ(repeat("p", 2, asking), second);
     rig.serve(2min);
-    EXPECT_EQ(repeat("p", 2, asking), "");
+    EXPECT_EQ(repeat("p", 2, asking), forgotten_notice());
 }
 
 TEST_F(Inputs, AReplyGoesOnceItsClientHasIt) {
@@ -105,7 +105,7 @@ TEST_F(Inputs, RepliesOutliveAnExitForTheirUsualTime) {
     EXPECT_EQ(decode_message<Report>(repeat("export", 1, asking)), (Report{1, ""}));
     EXPECT_NE(repeat("closer", 1, {{reply}, {exit}}), "");
     rig.serve(11min);
-    EXPECT_EQ(repeat("export", 1, asking), "");
+    EXPECT_EQ(repeat("export", 1, asking), forgotten_notice());
 }
 
 TEST_F(Inputs, NoLargeReplyIsPushedOutWhileItsGatewayMayLackIt) {

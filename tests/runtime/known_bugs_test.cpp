@@ -9,14 +9,6 @@ protected:
     void TearDown() override {}  // The copies may differ, and only the test's own assertion is to fail.
 };
 
-TEST_F(KnownBugRuntime, ADifferentInputUnderAnOldNumberIsRefused) {
-    const auto submit = [&](std::uint64_t seq, InputDigest digest) {
-        return rig.ask(request::Input{a, producer_id("p"), seq}, {.digest = digest});
-    };
-    for (std::uint64_t seq = 1; seq <= 4200; ++seq) submit(seq, 7);
-    EXPECT_TRUE(is<answer::Reused>(submit(2, 8)));
-}
-
 TEST_F(KnownBugRuntime, AStateThatCannotBeLoadedParksItsProcessAtOnce) {
     rig.run(a, {{keep_odd}});
     rig.pass(1s);

@@ -13,6 +13,7 @@
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
 #include "protocol/client_frames.hpp"
+#include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 
 namespace tandem::gateway {
@@ -94,6 +95,13 @@ public:
         return attached() && connection().unsent_bytes() > limits::unsent_reply_bytes;
     }
 
+    [[nodiscard]] bool has_left() const override { return !attached(); }
+
+    // A client of 0.5.1 would take the frame for damage, and its producer never expires.
+    void on_uncompared(std::uint64_t id, std::uint64_t next) override {
+        if (producer_expiry_ != WallTime::max()) send(to_client::Uncompared{id, next});
+    }
+
     void on_answer(std::uint64_t id, const answer::Any& answer) override {
         std::visit(wire::Overloaded{
                        [&](const answer::Saved& saved) { send_saved(id, false, saved.reply); },
@@ -104,6 +112,9 @@ public:
                        [&](const answer::Refused& refused) { fail(id, Fault::refused, refused.detail); },
                        [&](const answer::Full& full) { fail(id, Fault::refused, full.detail); },
                        [&](const answer::Reused& reused) { fail(id, Fault::reused, explain(reused)); },
+                       [&](const answer::Expired& expired) {
+                           send(to_client::Expired{id, expired.now, expired.is_forgotten});
+                       },
                        [&](const answer::State& state) { send_state(id, state); },
                        [&](const answer::NotFound&) { fail(id, Fault::not_found, "the process is not running"); },
                        [&](const answer::Held&) { fail(id, Fault::unknown, is_held); },
@@ -245,8 +256,7 @@ private:
         if (!services_.is_serving()) throw Refusal(std::string(not_serving), Status::service_unavailable);
         token_ = std::move(token);
         has_shown_token_ = true;
-        producer_name_ = hello.producer;
-        if (!hello.producer.empty()) producer_ = producer_id(hello.producer);
+        on_frame(from_client::Producer{hello.producer});
         read_caller_ = std::make_shared<WeakCaller>(weak_from_this());
         const BoxConfig& config = services_.config;
         send(to_client::Welcome{config.boxes.at(config.self).name, config.shards});
@@ -264,6 +274,12 @@ private:
             marks.inquire(history.seen, [] {});
         require_history(services_, history.seen);
         told_mark_ = history.seen;
+    }
+
+    void on_frame(const from_client::Producer& producer) {
+        producer_name_ = producer.name;
+        producer_ = producer.name.empty() ? std::nullopt : std::optional(producer_id(producer.name));
+        producer_expiry_ = expiry_of_producer(producer.name);
     }
 
     void on_frame(const from_client::Ping& /*ping*/) { send(to_client::Heartbeat{}); }
@@ -298,7 +314,7 @@ private:
         if (message.data() != input.message.data()) notes.digest = digest_from(hash64(input.message));
         // A message that is logged as it came means the same to every module.
         if (!input.message.empty() && message.data() != input.message.data()) services_.catalog.note_modules(notes);
-        if (input.seq == 1) notes.producer = producer_name_;
+        if (must_name_producer(input.seq, producer_expiry_)) notes.producer = producer_name_;
         const request::Input request{input.to, *producer_, input.seq, message};
         if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
             on_failure(input.id, Failure::busy);
@@ -472,6 +488,7 @@ private:
     std::optional<Grant> token_;
     std::optional<ProducerId> producer_;
     std::string producer_name_;
+    WallTime producer_expiry_ = WallTime::max();
     std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.
     std::size_t state_bytes_ = 0;     // Its share of Services::large_answer_bytes.
     std::deque<Schema> clients_schemas_;

@@ -38,8 +38,8 @@ std::string explain(const answer::Reused& reused) {
                "applied";
     }
     return fmt::format(
-        "the producer already used this number, or that of an input sent just before it, for a different input, so "
-        "this one was not applied: its next number for this process is {}",
+        "the producer already used this number, or that of an input sent just before it, for a different input or "
+        "one that it has called acknowledged, so this one was not applied: its next number for this process is {}",
         reused.next);
 }
 
@@ -82,8 +82,12 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     const ShardId shard = shard_of(input.process);
     const std::uint64_t series = hash64(input.process, static_cast<std::uint64_t>(input.producer)) | 1U;
     if (caller->setbacks_ && caller->setbacks_->reuses.contains(series)) {
-        caller->on_answer(tag, caller->setbacks_->reuses.at(series).answer);
-        return true;
+        Caller::Setbacks::Reuse& reuse = caller->setbacks_->reuses.at(series);
+        if (!reuse.ended_by && !caller->batch_ && input.seq <= reuse.seq) reuse.ended_by = slots_.spare_number();
+        if (!reuse.ended_by) {
+            caller->on_answer(tag, reuse.answer);
+            return true;
+        }
     }
     if (!admits(shards_[shard], *caller, series, input.seq)) {
         if (caller->batch_) caller->batch_->add(slots_.spare_number(), input.process);
@@ -226,6 +230,12 @@ void Calls::expect_answer(RequestId id) {
 }
 
 bool Calls::on_answer(RequestId id, const answer::Any& answer) {
+    const auto* uncompared = std::get_if<answer::Uncompared>(&answer);
+    if (uncompared == nullptr) return take_answer(id, answer, nullptr);
+    return take_answer(id, answer::Duplicate{uncompared->reply}, uncompared);
+}
+
+bool Calls::take_answer(RequestId id, const answer::Any& answer, const answer::Uncompared* uncompared) {
     const Slot slot = slots_.find(id >> attempt_bits);
     if (slot == no_slot) return false;
     Call& call = slots_[slot];
@@ -239,6 +249,7 @@ bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     if (call.in_series.later != no_slot) slots_[call.in_series.later].rebuffs = 0;
     if (queue.window < open_window) ++queue.window;
     const std::uint64_t tag = call.tag;
+    if (uncompared != nullptr) call.caller->on_uncompared(tag, uncompared->next);
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
     if (const ByteView reply = reply_in(answer); !reply.empty()) {
         const bool is_repeat = duplicate != nullptr && !call.attempts.has_open_besides(id);
@@ -274,7 +285,8 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     }
     if (const auto* reused = std::get_if<answer::Reused>(&answer); reused != nullptr) {
         if (call.seq == 0) return false;
-        call.caller->setbacks().reuses.insert_or_assign(call.series, Caller::Setbacks::Reuse{call.number, *reused});
+        call.caller->setbacks().reuses.insert_or_assign(call.series,
+                                                        Caller::Setbacks::Reuse{call.number, call.seq, *reused});
         return false;
     }
     if (const Slot earlier = call.in_series.earlier; std::holds_alternative<answer::Duplicate>(answer)) {
@@ -315,7 +327,9 @@ const answer::Reused* Calls::reuse_before(const Call& call) {
     const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
     if (setbacks == nullptr) return nullptr;
     const auto found = setbacks->reuses.find(call.series);
-    return found != setbacks->reuses.end() && found->second.call < call.number ? &found->second.answer : nullptr;
+    if (found == setbacks->reuses.end()) return nullptr;
+    const Caller::Setbacks::Reuse& reuse = found->second;
+    return reuse.call < call.number && (!reuse.ended_by || call.number < *reuse.ended_by) ? &reuse.answer : nullptr;
 }
 
 // The call is refused only if no attempt at it can have been applied.

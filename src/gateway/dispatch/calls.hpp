@@ -32,9 +32,11 @@ class Caller {
 public:
     virtual ~Caller() = default;
 
-    // Never answer::Busy or Withheld. Views in the answer last until this returns.
+    // Never answer::Busy, Withheld or Uncompared. Views in the answer last until this returns.
     virtual void on_answer(std::uint64_t tag, const answer::Any& answer) = 0;
     virtual void on_failure(std::uint64_t tag, Failure failure) = 0;
+    // Before the acknowledgement of an input that the shard could not compare with the one that used its number.
+    virtual void on_uncompared(std::uint64_t /*tag*/, std::uint64_t /*next*/) {}
     // For a state that came in parts, which a caller may keep without copying it.
     virtual void on_large_state(std::uint64_t tag, const std::shared_ptr<const answer::State>& state) {
         on_answer(tag, *state);
@@ -55,7 +57,9 @@ private:
     struct Setbacks {
         struct Reuse {
             std::uint64_t call = 0;  // The number of the call that was answered so.
+            std::uint64_t seq = 0;
             answer::Reused answer;
+            std::optional<std::uint64_t> ended_by;  // It does not bear on calls with higher numbers.
         };
         boost::unordered_flat_map<std::uint64_t, Reuse> reuses;
         boost::unordered_flat_map<std::uint64_t, std::uint64_t> turned_away;  // The lowest such input's number.
@@ -119,7 +123,8 @@ public:
     }
 
     // False, with nothing sent, if the limits are reached. Once an input has been answered Reused, so is every later
-    // one of that caller from that producer to that process, perhaps before this returns.
+    // one of that caller from that producer to that process, perhaps before this returns. Outside a batch, that ends
+    // when the caller goes back to that number.
     [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
                                   InputNotes notes = {});
     // Not subject to the limits, so that overload cannot lock out readers and operators: the caller bounds these.
@@ -231,6 +236,7 @@ private:
     static void settle_line(const Call& call, const answer::Any& answer);
     ByteView with_place_in_batch(const Call& call, ByteView payload);
     void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
+    bool take_answer(RequestId id, const answer::Any& answer, const answer::Uncompared* uncompared);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     // False unless the reply is deferred. The call has then ended.
     bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);

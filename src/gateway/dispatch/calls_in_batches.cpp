@@ -29,7 +29,7 @@ bool Calls::follows_line_given_up(const Call& call) {
 
 void Calls::settle_line(const Call& call, const answer::Any& answer) {
     using namespace tandem::answer;  // NOLINT(google-build-using-namespace)
-    if (call.caller->batch_ && is_any_of<Saved, Duplicate, Refused, NotFound, Full, Gap, Reused>(answer)) {
+    if (call.caller->batch_ && is_any_of<Saved, Duplicate, Refused, NotFound, Full, Gap, Reused, Expired>(answer)) {
         call.caller->batch_->settle(call.number);
     }
 }

@@ -57,6 +57,7 @@ public:
     void problem(Status status, std::string_view detail, std::string_view members = {},
                  std::string_view headers = {}) const;
     void failure(Failure failure) const;
+    [[nodiscard]] bool has_lost_client() const { return responder_.expired(); }
     // These three only from within the handler.
     [[nodiscard]] Consent consent() const { return responder_.lock()->consent(); }
     [[nodiscard]] Takeover take_over() const { return responder_.lock()->take_over(); }

@@ -1,10 +1,12 @@
 // Inputs over HTTP, singly and in batches.
 #include <fmt/format.h>
 
+#include "gateway/http/accept.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
+#include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 
 namespace tandem::gateway {
@@ -25,9 +27,20 @@ struct JsonInput {
                     std::string_view seq_field) {
         if (producer.empty()) throw Refusal(fmt::format("{}: must not be empty", producer_field));
         if (seq == 0) throw Refusal(fmt::format("{}: a producer numbers its inputs from 1", seq_field));
+        const WallTime expiry = expiry_of_producer(producer);
+        if (expiry != WallTime::max() && producer.size() > longest_listed_producer) {
+            throw Refusal(
+                fmt::format("{}: a name that expires may have {} bytes", producer_field, longest_listed_producer));
+        }
         input.producer = producer_id(producer);
         input.seq = seq;
-        if (seq == 1) notes.producer = producer;
+        if (must_name_producer(seq, expiry)) notes.producer = producer;
+    }
+
+    void set_acknowledged(const Calls& calls, std::string_view number, std::string_view field) {
+        const std::uint64_t through = parse_count(number, field);
+        if (through >= input.seq) throw Refusal(fmt::format("{}: must be below the input's own number", field));
+        if (calls.speaks(protocol_of_0_6)) notes.acknowledged = through;
     }
 
     // A key is anybody's to guess, so only the token that used it may repeat it and get the reply.
@@ -64,10 +77,24 @@ void identify(const Exchange& exchange, JsonInput& into) {
             "give either the headers Tandem-Producer and Tandem-Seq, or Idempotency-Key, so that a retry "
             "cannot count twice");
     }
+    if (const auto acknowledged = exchange.header("Tandem-Acknowledged")) {
+        if (key) throw Refusal("Tandem-Acknowledged goes with Tandem-Seq, and not with Idempotency-Key");
+        into.set_acknowledged(exchange.services.calls(), *acknowledged, "Tandem-Acknowledged");
+    }
+}
+
+// These two give members of an answer, each with a comma before it.
+std::string uncompared_members(std::uint64_t next) {
+    return fmt::format(R"(,"compared":false,"next":{})", next);
+}
+
+std::string expired_members(const answer::Expired& expired) {
+    return fmt::format(R"(,"now":{},"forgotten":{})", expired.now.time_since_epoch() / std::chrono::seconds(1),
+                       expired.is_forgotten);
 }
 
 // Appends the line for an input that has used up its number. False for any other answer.
-bool append_applied(const Catalog& catalog, const answer::Any& answer, Buffer& out) {
+bool append_applied(const Catalog& catalog, const answer::Any& answer, std::string_view more_members, Buffer& out) {
     const bool is_saved = std::holds_alternative<answer::Saved>(answer);
     if (!is_saved && !std::holds_alternative<answer::Duplicate>(answer)) return false;
     const ByteView reply = reply_in(answer);
@@ -82,20 +109,24 @@ bool append_applied(const Catalog& catalog, const answer::Any& answer, Buffer& o
             out.append(fmt::format(R"(,"parked":{})", json_string(notice->text)));
         } else if (notice->kind == Notice::Kind::forgotten) {
             out.append(R"(,"forgotten":true)");
+        } else if (notice->kind == Notice::Kind::perhaps_refused) {
+            out.append(R"(,"forgotten":true,"perhaps_refused":true)");
         } else {
             out.append(R"(,"deferred":true)");
         }
     }
+    out.append(more_members);
     out.append("}\n");
     return true;
 }
 
-void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any& answer) {
+void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any& answer,
+                   const std::string& more_members) {
     if (const std::optional<Notice> refusal = notice_in(reply_in(answer), Notice::Kind::refused)) {
-        return reply.problem(Status::unprocessable_entity, refusal->text, R"(,"by_handler":true)");
+        return reply.problem(Status::unprocessable_entity, refusal->text, R"(,"by_handler":true)" + more_members);
     }
     if (std::holds_alternative<answer::NotFound>(answer)) return reply.problem(Status::not_found, cannot_start);
-    if (Buffer line; append_applied(catalog, answer, line)) return reply.send({.body = line.view()});
+    if (Buffer line; append_applied(catalog, answer, more_members, line)) return reply.send({.body = line.view()});
     if (const auto* gap = std::get_if<answer::Gap>(&answer)) {
         return reply.problem(Status::conflict,
                              fmt::format("an earlier input is missing: send from number {}", gap->expected),
@@ -108,12 +139,33 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
         const std::string next = reused->next == 0 ? "" : fmt::format(R"(,"next":{})", reused->next);
         return reply.problem(Status::unprocessable_entity, explain(*reused), next);
     }
+    if (const auto* expired = std::get_if<answer::Expired>(&answer)) {
+        return reply.problem(Status::gone, "the producer has expired: number from 1 under a new name",
+                             expired_members(*expired));
+    }
     if (const auto* full = std::get_if<answer::Full>(&answer)) {
         return reply.problem(Status::too_many_requests, full->detail);
     }
     if (std::holds_alternative<answer::Held>(answer)) return reply.problem(Status::service_unavailable, is_held);
     reply.failure(Failure::unknown);
 }
+
+class SingleInput final : public Caller {
+public:
+    SingleInput(const Catalog& catalog, Reply reply) : catalog_(catalog), reply_(std::move(reply)) {}
+
+    void on_uncompared(std::uint64_t /*tag*/, std::uint64_t next) override { more_members_ = uncompared_members(next); }
+    void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override {
+        answer_single(catalog_, reply_, answer, more_members_);
+    }
+    void on_failure(std::uint64_t /*tag*/, Failure failure) override { reply_.failure(failure); }
+    [[nodiscard]] bool has_left() const override { return reply_.has_lost_client(); }
+
+private:
+    const Catalog& catalog_;
+    Reply reply_;
+    std::string more_members_;
+};
 
 // Gathers the answers to a batch's lines, which come in any order, and replies once it has them all.
 class Batch final : public Caller {
@@ -127,9 +179,18 @@ public:
         make_batch();
     }
 
+    void on_uncompared(std::uint64_t line, std::uint64_t next) override {
+        more_members_[line] = uncompared_members(next);
+    }
+
     void on_answer(std::uint64_t line, const answer::Any& answer) override {
         const std::size_t start = text_.size();
-        if (append_applied(catalog_, answer, text_)) return answered(line, start);
+        const auto more = more_members_.extract(line);
+        if (append_applied(catalog_, answer, more ? more.mapped() : std::string_view(), text_))
+            return answered(line, start);
+        if (const auto* expired = std::get_if<answer::Expired>(&answer)) {
+            return answer_with(line, fmt::format(R"({{"status":"expired"{}}})", expired_members(*expired)));
+        }
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) return refuse(line, refused->detail);
         if (std::holds_alternative<answer::NotFound>(answer)) return refuse(line, cannot_start);
         if (const auto* full = std::get_if<answer::Full>(&answer)) return refuse(line, full->detail);
@@ -146,6 +207,7 @@ public:
     void on_failure(std::uint64_t line, Failure /*failure*/) override { answer_with(line, R"({"status":"unknown"})"); }
 
     [[nodiscard]] bool is_full() const override { return text_.size() > limits::batch_answer_bytes; }
+    [[nodiscard]] bool has_left() const override { return reply_.has_lost_client(); }
     [[nodiscard]] bool waits_for_reply(std::uint64_t /*line*/) const override { return waits_for_replies_; }
 
     void refuse(std::size_t line, std::string_view detail) {
@@ -182,6 +244,7 @@ private:
     Reply reply_;
     Buffer text_;                                             // The answers, in the order in which they came.
     std::vector<std::pair<std::size_t, std::size_t>> spans_;  // Where each line's answer is.
+    std::map<std::uint64_t, std::string> more_members_;       // For the answers of some lines.
     std::size_t missing_;
     bool waits_for_replies_;
     bool is_held_ = false;
@@ -210,10 +273,11 @@ struct BatchLine {
     std::string producer;
 
     // The input's views last until the next line is read.
-    void read(std::string_view text, const Token& token, Catalog& catalog, JsonInput& into) {
+    void read(std::string_view text, const Token& token, Services& services, JsonInput& into) {
         if (text.starts_with('['))
             throw Refusal("a batch is JSON Lines: one object on each line, and no array around them");
         RawJson body;
+        RawJson acknowledged;
         std::uint64_t seq = 0;
         bool is_blank = false;
         type.clear();
@@ -222,14 +286,16 @@ struct BatchLine {
                                 {"body", &body, false},
                                 {"producer", &producer},
                                 {"seq", &seq},
+                                {"acknowledged", &acknowledged, false},
                                 {"blank", &is_blank, false}});
         if (!is_blank && type.empty()) throw Refusal("type: missing");
         if (is_blank && !(type.empty() && body.text.empty())) throw Refusal("a blank has no type and no body");
         require_reach(token, to);
         into.input.process = to;
         into.set_number(producer, "producer", seq, "seq");
+        if (!acknowledged.text.empty()) into.set_acknowledged(services.calls(), acknowledged.text, "acknowledged");
         checked_type_of(to);
-        if (!is_blank) into.set_message(catalog, token, type, body.text);
+        if (!is_blank) into.set_message(services.catalog, token, type, body.text);
     }
 };
 
@@ -242,7 +308,7 @@ public:
           body_(std::move(exchange.body)),
           lines_(lines_of(body_)),
           batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(),
-                                         exchange.header("Accept") != "application/x-ndjson;replies=immediate")) {
+                                         !accepts_lines_with(exchange.headers, "replies", "immediate"))) {
         batch_->reply_if_complete();
     }
 
@@ -258,7 +324,7 @@ private:
     void take(std::size_t place) {
         try {
             JsonInput read;
-            line_.read(lines_[place], token_, services_.catalog, read);
+            line_.read(lines_[place], token_, services_, read);
             if (!services_.calls().send_input(read.input, batch_, place, read.notes)) {
                 batch_->on_failure(place, Failure::busy);
             }
@@ -285,9 +351,7 @@ void post_input(Exchange& exchange) {
     JsonInput read{{process}};
     identify(exchange, read);
     read.set_message(catalog, exchange.token, exchange.target.segments().at(5), exchange.body);
-    auto caller = caller_for(exchange.reply, [&catalog, reply = exchange.reply](const answer::Any& answer) {
-        answer_single(catalog, reply, answer);
-    });
+    auto caller = std::make_shared<SingleInput>(catalog, exchange.reply);
     if (exchange.services.calls().send_input(read.input, std::move(caller), 0, read.notes)) return;
     throw Refusal("this box holds too many unanswered inputs, so this one was not taken: send it again later",
                   Status::too_many_requests);

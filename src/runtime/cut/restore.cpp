@@ -48,6 +48,11 @@ public:
     bool operator()(const item::Clock& clock) {
         if (shard_.protocol < protocol_of_true_answers) return false;
         shard_.skip_to(bounded(clock.now));
+        // A backup does not say which expired producers its cluster had dropped.
+        if (shard_.protocol >= protocol_of_0_6) {
+            WallTime& forgotten_by = shard_.later.since_9.producer_expiry.forgotten_by;
+            forgotten_by = std::max(forgotten_by, bounded(clock.now));
+        }
         return true;
     }
 

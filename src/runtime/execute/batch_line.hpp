@@ -22,7 +22,7 @@ public:
     template <class Answer>
     void on_answer(const Answer& /*answer*/) {
         using namespace answer;  // NOLINT(google-build-using-namespace)
-        if (!is_any_of<Answer, Saved, Duplicate, Withheld, Refused, NotFound, Full>) return;
+        if (!is_any_of<Answer, Saved, Duplicate, Uncompared, Withheld, Refused, NotFound, Full>) return;
         if (note_.line == 0 || must_wait() || !can_be_noted_) return;
         if (progress_ == nullptr) return batches_.add({key_, note_.line});
         progress_->line = std::max(progress_->line, note_.line);

@@ -7,6 +7,7 @@
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/format_2.hpp"
+#include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/watches.hpp"
@@ -179,6 +180,7 @@ void sweep(Turn& turn) {
     shard.subscriptions.expire(shard.now, shard.processes);
     shard.endings.expire();
     expire_consumers(shard);
+    forget_expired_producers(shard);
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     rest_idle_processes(shard, 0);
     for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.

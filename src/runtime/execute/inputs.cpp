@@ -8,6 +8,7 @@
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 
@@ -123,8 +124,8 @@ private:
     }
 
     // With no reply kept, it may be among the inputs that have yet to run.
-    void acknowledge_repeat(ByteView reply) {
-        reply.empty() && has_inputs_ahead() ? answer(answer::Withheld{}) : acknowledge(answer::Duplicate{reply});
+    void acknowledge_repeat(const auto& repeat) {
+        repeat.reply.empty() && has_inputs_ahead() ? answer(answer::Withheld{}) : acknowledge(repeat);
     }
 
     // Converting it would keep the other module's defaults, and its meaning of each enumerator's number.
@@ -149,43 +150,57 @@ private:
         if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
         if (use == nullptr) return true;
         const bool is_other = differs([&](InputDigest digest) { return use->had_other_input(digest); });
-        is_other ? answer(answer::Reused{}) : acknowledge_repeat(use->reply);
+        is_other ? answer(answer::Reused{}) : acknowledge_repeat(answer::Duplicate{use->reply});
         return false;
     }
 
     bool has_next_number() {
-        if (process_ == nullptr) {
-            if (input_.seq != 1) answer(answer::Gap{1});
-            return input_.seq == 1;
-        }
-        Producers& producers = process_->producers;
-        const Numbering numbering = producers.numbering(input_.producer);
-        // It may follow the input that reused a number, and then must not be applied. If it does not, it is sent again.
-        if (notes_.follows && producers.is_disputed(input_.producer)) {
+        const std::uint64_t next = 1 + (process_ == nullptr ? 0 : process_->producers.numbering(input_.producer).seq);
+        if (input_.seq >= next && has_expired(shard_, input_.producer, notes_.producer)) {
+            answer(answer_to_expired(shard_, input_.producer, notes_.producer));
+        } else if (notes_.follows && process_ != nullptr && process_->producers.is_disputed(input_.producer)) {
+            // It may follow the input that reused a number, and then must not be applied. If not, it is sent again.
             answer(answer::Busy{});
-        } else if (input_.seq == numbering.seq + 1) {
+        } else if (input_.seq == next) {
             return true;
-        } else if (input_.seq > numbering.seq) {
-            answer(answer::Gap{numbering.seq + 1});
-        } else if (had_other_input(numbering)) {
-            producers.set_disputed(input_.producer, true);
-            answer(answer::Reused{numbering.seq + 1});
+        } else if (input_.seq > next) {
+            answer(answer::Gap{next});
         } else {
-            producers.set_disputed(input_.producer, false);
-            acknowledge_repeat(producers.reply(input_.producer, input_.seq));
+            answer_for_used_number(next);
         }
         return false;
     }
 
-    [[nodiscard]] bool had_other_input(const Numbering& numbering) const {
-        // A client of 0.4.0 takes every refusal to leave its number free, and sends a blank to fill that.
-        const ByteView reply = process_->producers.reply(input_.producer, input_.seq);
-        if (input_.message.empty() && notice_in(reply, Notice::Kind::refused)) return false;
-        return differs([&](InputDigest digest) {
-            if (input_.seq == 1 || input_.seq == numbering.seq) return numbering.had_other_input(input_.seq, digest);
-            return shard_.recent_inputs.had_other_input(input_, digest);
-        });
+    void answer_for_used_number(std::uint64_t next) {
+        Producers& producers = process_->producers;
+        const std::optional<bool> is_other = had_other_input();
+        producers.set_disputed(input_.producer, is_other.value_or(false));
+        const ByteView reply = producers.reply(input_.producer, input_.seq);
+        if (!is_other) return acknowledge_repeat(answer::Uncompared{reply, next});
+        *is_other ? answer(answer::Reused{next}) : acknowledge_repeat(answer::Duplicate{reply});
     }
+
+    // Empty if nothing is left to compare it with.
+    [[nodiscard]] std::optional<bool> had_other_input() const {
+        const Producers& producers = process_->producers;
+        // A client of 0.4.0 takes every refusal to leave its number free, and sends a blank to fill that.
+        const ByteView reply = producers.reply(input_.producer, input_.seq);
+        if (input_.message.empty() && notice_in(reply, Notice::Kind::refused)) return false;
+        if (const InputDigest known = producers.digest_of(input_.producer, input_.seq); known != 0)
+            return differs([&](InputDigest digest) { return digest != known; });
+        if (const std::optional<bool> is_other = shard_.recent_inputs.had_other_input(input_, digest_)) {
+            if (!*is_other || notes_.former_digest == 0) return is_other;
+            return shard_.recent_inputs.had_other_input(input_, notes_.former_digest);
+        }
+        if (shard_.protocol < protocol_of_0_6) return false;
+        if (shard_.later.since_9.blanks.has_number_of(input_)) return !is_blank();
+        // Nobody waits for the answer to a stray copy of such an input, so whoever does has lost count.
+        if (input_.seq <= producers.acknowledged(input_.producer)) return true;
+        return std::nullopt;
+    }
+
+    // An input that only an earlier module accepts has no message either, but it has its digest.
+    [[nodiscard]] bool is_blank() const { return input_.message.empty() && notes_.digest == 0; }
 
     [[nodiscard]] bool differs(const auto& differs_from) const {
         return differs_from(digest_) && (notes_.former_digest == 0 || differs_from(notes_.former_digest));
@@ -213,14 +228,17 @@ private:
 
     void use_up_number() {
         process_->producers.advance(input_.producer, digest_);
+        if (shard_.protocol >= protocol_of_0_6)
+            process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
         if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_, shard_.protocol);
-        if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer);
+        if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer, shard_.protocol);
     }
 
     void take_blank() {
         if (const schema::Problem problem = check_name(turn_, input_.process)) return answer(answer::Refused{*problem});
         process_ = &shard_.processes.find_or_add(input_.process);
         use_up_number();
+        if (shard_.protocol >= protocol_of_0_6 && is_blank()) shard_.later.since_9.blanks.add(input_);
         answer(answer::Saved{});
     }
 

@@ -95,6 +95,7 @@ void forget_producer(Turn& turn, ProducerId producer) {
     }
     shard.processes.forget_producer(producer);
     shard.producer_names.forget(producer);
+    shard.later.since_9.blanks.forget(producer);
 }
 
 std::uint64_t make_ticket(const ShardState& shard, std::uint64_t seq, std::uint64_t random) {

@@ -66,8 +66,9 @@ struct Turn {
     template <class Answer>
     void answer(Subscriber to, const Answer& answer) {
         if (outputs == nullptr) return;
-        constexpr bool acknowledges = std::is_same_v<Answer, answer::Saved> ||
-                                      std::is_same_v<Answer, answer::Duplicate> || std::is_same_v<Answer, answer::Done>;
+        constexpr bool acknowledges =
+            std::is_same_v<Answer, answer::Saved> || std::is_same_v<Answer, answer::Duplicate> ||
+            std::is_same_v<Answer, answer::Uncompared> || std::is_same_v<Answer, answer::Done>;
         workspace.encoded.clear();
         wire::put_frame<answer::Any>(workspace.encoded, answer);
         wire::put_frame<output::Any>(*outputs,

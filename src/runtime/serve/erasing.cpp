@@ -31,7 +31,7 @@ bool erase_record(Turn& turn, std::string_view name) {
     if (process == nullptr) return false;
     const bool was_running = process->is_alive();
     if (was_running) kill_process(turn, *process);
-    process->producers.drop_replies();
+    process->producers.forget_replies(turn.shard.protocol);
     if (process->ties) process->ties->log = {};
     if (process->output) process->output->log = OutputLog(process->latest_record());
     turn.shard.has_expiring = true;
@@ -47,7 +47,7 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     turn.workspace.held_state = {};
     bool was_running = false;
     for (const std::uint64_t hash : hashes) {
-        shard.keys.drop_replies(wire::Fixed64{hash});
+        shard.keys.drop_replies(wire::Fixed64{hash}, /*tells_repeats=*/shard.protocol >= protocol_of_0_6);
         const std::string name(shard.processes.name_with_hash(hash));
         was_running |= !name.empty() && erase_record(turn, name);
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/notice.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/check.hpp"
 #include "runtime/deploy/deploy.hpp"
@@ -268,7 +269,8 @@ private:
         }
         const Keys::Use& use = *shard_.keys.find(name, key);
         if (use.had_other_input(digest)) return answer(answer::Reused{});
-        if (use.reply.empty()) return answer(answer::NotFound{});  // The process has been erased since.
+        // The process has been erased since.
+        if (use.reply.empty() || use.reply == forgotten_notice()) return answer(answer::NotFound{});
         wire::for_each_frame<answer::Any>(use.reply, [&](const auto& outcome) { answer(outcome); });
     }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bounded_time.hpp"
+#include "protocol/notice.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -48,10 +49,17 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
     if (found != uses_.end()) replace_reply(found->second, reply);
 }
 
-void Keys::drop_replies(wire::Fixed64 hash_of_process) {
+void Keys::drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats) {
     if (!bytes_by_process_.contains(hash_of_process)) return;
     for (auto& [id, use] : uses_) {
-        if (use.process == hash_of_process && !use.reply.empty()) replace_reply(use, {});
+        if (use.process != hash_of_process || use.reply.empty()) continue;
+        if (!tells_repeats || use.digest == 0) {  // An erasure's own key has no digest.
+            replace_reply(use, {});
+        } else if (notice_in(use.reply, Notice::Kind::refused)) {
+            replace_reply(use, seal(Notice{Notice::Kind::refused, "the reason was erased with the process"}));
+        } else {
+            replace_reply(use, forgotten_notice());
+        }
     }
 }
 

@@ -35,7 +35,7 @@ public:
         return bytes_by_process_.contains(wire::Fixed64{hash64(process)});
     }
     // The keys themselves stay used.
-    void drop_replies(wire::Fixed64 hash_of_process);
+    void drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats);
     void expire(WallTime now);
     [[nodiscard]] bool empty() const { return oldest_first_.empty(); }
     // Why the process can be given no new key, if that is so.

@@ -83,6 +83,19 @@ void ProcessTable::forget_producer(ProducerId producer) {
     }
 }
 
+void ProcessTable::forget_producers(const std::function<bool(ProducerId)>& is_unwanted) {
+    std::vector<ProducerId> unwanted;
+    const auto gather = [&](ProducerId producer, std::size_t /*bytes*/) {
+        if (is_unwanted(producer)) unwanted.push_back(producer);
+    };
+    for (std::size_t place = size(); place-- > 0; unwanted.clear()) {
+        peek(place, [&](const Process& process) { process.producers.for_each(gather); });
+        if (unwanted.empty()) continue;
+        change(place, [&](Process& process) { process.producers.forget_all(unwanted); });
+        if (awake_at(place) != nullptr) tidy(at(place));
+    }
+}
+
 std::size_t ProcessTable::slot_of(Record record, std::uint64_t hash) const {
     std::size_t at = hash & mask();
     while (slots_[at].record() != record) at = (at + 1) & mask();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <vector>
 
 #include "base/prefetch.hpp"
@@ -106,6 +107,8 @@ public:
     }
 
     void forget_producer(ProducerId producer);
+    // Unlike the above, it also frees the memory of a process that is left with one producer.
+    void forget_producers(const std::function<bool(ProducerId)>& is_unwanted);
 
 private:
     // The address of a Process or, with its lowest bit set, of a Resting. The one in the list owns it.

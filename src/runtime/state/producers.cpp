@@ -9,6 +9,14 @@
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
+namespace {
+
+// The flags of a saved producer. The last two are from protocol 9 on, and each announces a field.
+constexpr unsigned saved_as_disputed = 1;
+constexpr unsigned saved_with_refusals = 2;
+constexpr unsigned saved_with_open_inputs = 4;
+
+}  // namespace
 
 Producers::Sort Producers::Reply::sort() const {
     if (!is_sealed(message)) return plain;
@@ -33,33 +41,40 @@ std::size_t Producers::Other::all_bytes() const {
     return static_cast<std::size_t>(bytes[plain] + bytes[deferred] + bytes[notice]);
 }
 
-void Producers::Other::note_forgotten(const Reply& reply) {
+void Producers::Other::note_forgotten(const Reply& reply, Protocol protocol) {
+    if (protocol < protocol_of_true_answers) return;
     forgotten_made = forgotten_through == 0 ? reply.made : std::max(forgotten_made, reply.made);
     forgotten_through = std::max(forgotten_through, reply.seq);
+    if (protocol < protocol_of_0_6) return;
+    forgotten_made = {};
+    if (notice_in(reply.message, Notice::Kind::refused)) refused_through = std::max(refused_through, reply.seq);
 }
 
-void Producers::Other::drop_while(bool tells_repeats, const auto& is_unwanted) {
-    while (!replies.empty() && is_unwanted(replies.front())) {
-        const Reply dropped = std::move(replies.front());  // A Fifo would hold on to its memory.
-        count(dropped, -1);
-        if (tells_repeats) note_forgotten(dropped);
-        replies.pop_front();
-    }
+Producers::Reply Producers::Other::take_oldest() {
+    Reply oldest = std::move(replies.front());  // A Fifo would hold on to its memory.
+    count(oldest, -1);
+    replies.pop_front();
+    return oldest;
 }
 
-void Producers::Other::forget_if(const auto& is_unwanted) {
+void Producers::Other::forget_while(Protocol protocol, const auto& is_unwanted) {
+    while (!replies.empty() && is_unwanted(replies.front())) note_forgotten(take_oldest(), protocol);
+}
+
+void Producers::Other::forget_if(Protocol protocol, const auto& is_unwanted) {
     for (Fifo<Reply> all = std::exchange(replies, {}); !all.empty(); all.pop_front()) {
         if (is_unwanted(all.front())) {
             count(all.front(), -1);
-            note_forgotten(all.front());
+            note_forgotten(all.front(), protocol);
         } else {
             replies.push_back(std::move(all.front()));
         }
     }
 }
 
-void Producers::Other::forget_oldest(Sort sort, std::size_t down_to_bytes) {
-    forget_if([&](const Reply& old) { return std::cmp_greater(bytes[sort], down_to_bytes) && old.sort() == sort; });
+void Producers::Other::forget_oldest(Protocol protocol, Sort sort, std::size_t down_to_bytes) {
+    forget_if(protocol,
+              [&](const Reply& old) { return std::cmp_greater(bytes[sort], down_to_bytes) && old.sort() == sort; });
 }
 
 bool Producers::Other::has_expired(const Reply& reply, WallTime now) const {
@@ -76,13 +91,13 @@ bool Producers::is_full(const Other* other, Protocol protocol) {
 void Producers::make_room(ProducerId producer, Protocol protocol) {
     Other& other = move_to_others(producer);
     if (protocol < protocol_of_true_answers) return drop_replies(producer, other.numbering.seq);
-    other.forget_if([](const Reply& old) { return old.is_large(); });
-    other.forget_oldest(plain, limits::kept_reply_bytes / 2);  // Or the next large one would fill it again.
+    other.forget_if(protocol, [](const Reply& old) { return old.is_large(); });
+    other.forget_oldest(protocol, plain, limits::kept_reply_bytes / 2);  // Or the next large one would fill it again.
 }
 
 std::size_t Producers::bytes_of(const Other& other) {
-    constexpr std::size_t tree_node = 48;
-    return tree_node + sizeof other + other.all_bytes();
+    constexpr std::size_t bookkeeping = 144;
+    return bookkeeping + other.all_bytes() + (other.open ? other.open->bytes() : 0);
 }
 
 Producers::Other& Producers::move_to_others(ProducerId producer) {
@@ -102,10 +117,42 @@ void Producers::advance_other(ProducerId producer, InputDigest digest) {
     other.disputed = false;
 }
 
+void Producers::keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged) {
+    if (!acknowledged) {
+        if (Other* const other = find(producer); other != nullptr && other->open) other->open->drop_digests();
+        return;
+    }
+    Other& other = move_to_others(producer);
+    if (!other.open) other.open = std::make_unique<OpenInputs>();
+    other.open->add(other.numbering.seq, other.numbering.latest_digest, *acknowledged);
+}
+
+std::uint64_t Producers::acknowledged(ProducerId producer) const {
+    const Other* const other = find(producer);
+    return other != nullptr && other->open ? other->open->acknowledged() : 0;
+}
+
+InputDigest Producers::digest_of(ProducerId producer, std::uint64_t seq) const {
+    const Numbering known = numbering(producer);
+    if (seq == known.seq) return known.latest_digest;
+    if (seq == 1) return known.first_digest;
+    const Other* const other = find(producer);
+    return other != nullptr && other->open ? other->open->digest_before_latest(known.seq - seq) : 0;
+}
+
+bool Producers::fits_usual_case() const {
+    if (!others_ || size() != 1) return false;
+    const Other& other = others_->begin()->second;
+    return !other.disputed && other.replies.empty() && other.forgotten_through == 0 && !other.open;
+}
+
 void Producers::return_to_usual_case() {
-    if (!others_ || size() != 1) return;
-    const auto& [producer, other] = *others_->begin();
-    if (!other.disputed && !other.has_replies()) *this = Producers(producer, other.numbering);
+    if (fits_usual_case()) *this = Producers(others_->begin()->first, others_->begin()->second.numbering);
+}
+
+void Producers::forget_all(std::span<const ProducerId> producers) {
+    for (const ProducerId producer : producers) forget(producer);
+    return_to_usual_case();
 }
 
 void Producers::forget(ProducerId producer) {
@@ -122,6 +169,7 @@ ByteView Producers::reply(ProducerId producer, std::uint64_t seq) const {
     if (other == nullptr) return {};
     const auto found = std::ranges::lower_bound(other->replies, seq, {}, &Reply::seq);
     if (found != other->replies.end() && found->seq == seq) return found->message;
+    if (seq <= other->refused_through) return perhaps_refused_notice();
     return seq <= other->forgotten_through ? forgotten_notice() : ByteView{};
 }
 
@@ -131,14 +179,14 @@ void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView repl
     Other& other = move_to_others(producer);
     if (!other.replies.empty() && other.replies.back().seq >= seq) return;
     const bool by_sort = protocol >= protocol_of_true_answers;
-    other.drop_while(/*tells_repeats=*/by_sort, [&](const Reply& old) {
+    other.forget_while(protocol, [&](const Reply& old) {
         return other.has_expired(old, now) || (!by_sort && other.all_bytes() >= limits::kept_reply_bytes);
     });
     other.add({seq, now, std::string(reply)});
     // Forgetting passes over them all, so it waits until there is much to forget.
     const Sort sort = other.replies.back().sort();
     if (by_sort && std::cmp_greater(other.bytes[sort], room[sort] + room[sort] / 4))
-        other.forget_oldest(sort, room[sort]);
+        other.forget_oldest(protocol, sort, room[sort]);
 }
 
 void Producers::replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
@@ -154,7 +202,7 @@ void Producers::replace_reply(ProducerId producer, std::uint64_t seq, ByteView r
 void Producers::drop_replies(ProducerId producer, std::uint64_t through) {
     Other* const other = find(producer);
     if (other == nullptr) return;
-    other->drop_while(/*tells_repeats=*/false, [&](const Reply& old) { return old.seq <= through; });
+    while (!other->replies.empty() && other->replies.front().seq <= through) other->take_oldest();
 }
 
 void Producers::drop_replies(bool keeps_notices) {
@@ -168,13 +216,21 @@ void Producers::drop_replies(bool keeps_notices) {
     return_to_usual_case();
 }
 
+void Producers::forget_replies(Protocol protocol) {
+    if (protocol < protocol_of_0_6 || !others_) return drop_replies();
+    for (auto& [producer, other] : *others_) other.forget_if(protocol, [](const Reply& /*reply*/) { return true; });
+}
+
 void Producers::expire_replies(WallTime now, Protocol protocol) {
     if (!others_) return;
     for (auto& entry : *others_) {
         Other& other = entry.second;
-        other.drop_while(/*tells_repeats=*/protocol >= protocol_of_true_answers,
-                         [&](const Reply& old) { return other.has_expired(old, now); });
-        if (now - other.forgotten_made > limits::latest_reply_age) other.forgotten_through = 0;
+        other.forget_while(protocol, [&](const Reply& old) { return other.has_expired(old, now); });
+        if (protocol >= protocol_of_0_6) {
+            other.forgotten_made = {};
+        } else if (now - other.forgotten_made > limits::latest_reply_age) {
+            other.forgotten_through = 0;
+        }
         if (other.replies.empty()) other.replies = {};
     }
     return_to_usual_case();
@@ -184,7 +240,7 @@ void Producers::postpone(Duration by) {
     if (!others_) return;
     for (auto& [producer, other] : *others_) {
         for (std::size_t reply = 0; reply < other.replies.size(); ++reply) postpone_time(other.replies[reply].made, by);
-        postpone_time(other.forgotten_made, by);
+        if (other.forgotten_made != WallTime{}) postpone_time(other.forgotten_made, by);
     }
 }
 
@@ -198,8 +254,13 @@ void Producers::save(Buffer& out) const {
     wire::put(out, others_ ? others_->size() : 0);
     if (!others_) return;
     for (const auto& [producer, other] : *others_) {
-        wire::put(out, producer, other.numbering, other.disputed,
-                  other.replies.size() + (other.forgotten_through != 0 ? 1 : 0));
+        const unsigned flags = (other.disputed ? saved_as_disputed : 0U) |
+                               (other.refused_through != 0 ? saved_with_refusals : 0U) |
+                               (other.open ? saved_with_open_inputs : 0U);
+        wire::put(out, producer, other.numbering, flags);
+        if (other.refused_through != 0) wire::put(out, other.refused_through);
+        if (other.open) other.open->save(out);
+        wire::put(out, other.replies.size() + (other.forgotten_through != 0 ? 1 : 0));
         if (other.forgotten_through != 0)
             wire::put(out, other.forgotten_through, other.forgotten_made, forgotten_notice());
         for (const Reply& reply : other.replies) wire::put(out, reply);
@@ -212,9 +273,18 @@ void Producers::load(wire::Reader& in) {
     for (auto left = in.varint(); left != 0 && in.ok(); --left) {
         Other& other = move_to_others(in.get<ProducerId>());
         in.read(other.numbering);
-        in.read(other.disputed);
-        for (Reply& reply : in.get<std::vector<Reply>>())
-            reply.message == forgotten_notice() ? other.note_forgotten(reply) : other.add(std::move(reply));
+        const auto flags = in.get<unsigned>();
+        other.disputed = (flags & saved_as_disputed) != 0;
+        if ((flags & saved_with_refusals) != 0) in.read(other.refused_through);
+        if ((flags & saved_with_open_inputs) != 0) (other.open = std::make_unique<OpenInputs>())->load(in);
+        for (Reply& reply : in.get<std::vector<Reply>>()) {
+            if (reply.message == forgotten_notice()) {
+                other.forgotten_through = reply.seq;
+                other.forgotten_made = reply.made;
+            } else {
+                other.add(std::move(reply));
+            }
+        }
     }
     if (TANDEM_PLANTED("producers-not-in-snapshot")) *this = {};
 }
@@ -226,27 +296,6 @@ void Producers::load_format_2(wire::Reader& in, WallTime now) {
         Other& other = move_to_others(in.get<ProducerId>());
         in.read(other.numbering.seq);
         if (auto reply = in.get<std::string>(); !reply.empty()) other.add({other.numbering.seq, now, std::move(reply)});
-    }
-}
-
-void ProducerNames::add(ProducerId producer, std::string_view name) {
-    if (names_.size() < limits::producer_names) names_.try_emplace(producer, name);
-}
-
-std::string_view ProducerNames::of(ProducerId producer) const {
-    const auto found = names_.find(producer);
-    return found == names_.end() ? std::string_view() : found->second;
-}
-
-void ProducerNames::save(Buffer& out) const {
-    wire::put(out, names_.size());
-    for (const auto& [producer, name] : names_) wire::put(out, producer, name);
-}
-
-void ProducerNames::load(wire::Reader& in) {
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
-        const auto producer = in.get<ProducerId>();
-        names_.emplace(producer, in.get<ByteView>());
     }
 }
 

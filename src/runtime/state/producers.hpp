@@ -5,12 +5,14 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/fifo.hpp"
 #include "base/version.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
+#include "runtime/state/open_inputs.hpp"
 
 namespace tandem::runtime {
 
@@ -18,12 +20,6 @@ struct Numbering {
     std::uint64_t seq = 0;  // Of the latest input. Zero for an unknown producer.
     InputDigest first_digest = 0;
     InputDigest latest_digest = 0;
-
-    // For the first number or the latest. False also if nothing is known of the input that had it.
-    [[nodiscard]] bool had_other_input(std::uint64_t number, InputDigest digest) const {
-        const InputDigest known = number == seq ? latest_digest : first_digest;
-        return known != 0 && known != digest;
-    }
 
     void advance(InputDigest digest) {
         if (++seq == 1) first_digest = digest;
@@ -52,7 +48,16 @@ public:
     void advance(ProducerId producer, InputDigest digest) {
         is_first(producer) ? first_numbering_.advance(digest) : advance_other(producer, digest);
     }
+    // After `advance`, with what that input said of the answers that its producer has.
+    void note_acknowledged(ProducerId producer, std::optional<std::uint64_t> through) {
+        if (through || others_) keep_latest_digest(producer, through);
+    }
+    // The highest number of which it has said so, or zero.
+    [[nodiscard]] std::uint64_t acknowledged(ProducerId producer) const;
+    // Of the input that used the number. Zero if that is not kept.
+    [[nodiscard]] InputDigest digest_of(ProducerId producer, std::uint64_t seq) const;
     void forget(ProducerId producer);
+    void forget_all(std::span<const ProducerId> producers);
 
     // A producer is disputed from when it reuses a number until it sends an input that follows no other.
     [[nodiscard]] bool is_disputed(ProducerId producer) const {
@@ -61,7 +66,7 @@ public:
     }
     void set_disputed(ProducerId producer, bool disputed);
 
-    // Empty if there was none, or the input is too old to tell. Notice::forgotten if there may have been one.
+    // Empty if there was none. The Notice `forgotten` or `perhaps_refused` if there may have been one.
     [[nodiscard]] ByteView reply(ProducerId producer, std::uint64_t seq) const;
     // Does nothing unless `seq` is used up, and above that of every reply kept.
     void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol);
@@ -75,12 +80,14 @@ public:
     void make_room(ProducerId producer, Protocol protocol);
     void drop_replies(ProducerId producer, std::uint64_t through);
     void drop_replies(bool keeps_notices = false);
+    // Drops them all, and tells repeats so.
+    void forget_replies(Protocol protocol);
     void expire_replies(WallTime now, Protocol protocol);
     // Counts every reply as made that much later.
     void postpone(Duration by);
     [[nodiscard]] bool has_replies() const;
     // `expire_replies` would change nothing, whenever it was called.
-    [[nodiscard]] bool is_settled() const { return !others_ || (size() > 1 && !has_replies()); }
+    [[nodiscard]] bool is_settled() const { return !others_ || !(has_replies() || fits_usual_case()); }
 
     // Empty unless this is the usual case.
     [[nodiscard]] std::optional<ProducerId> only_one() const {
@@ -115,18 +122,24 @@ private:
         std::int32_t large_replies = 0;       // Of the plain sort.
         Fifo<Reply> replies;                  // By number.
         std::array<std::int64_t, 3> bytes{};  // Of each sort.
-        // The highest number and the latest time among the replies that have gone although a client may yet ask.
+        // The highest numbers among the replies, and among the refusals, that have gone although a client may yet ask.
         std::uint64_t forgotten_through = 0;
-        WallTime forgotten_made;
+        std::uint64_t refused_through = 0;
+        WallTime forgotten_made;  // Before protocol 9, the first mark expired by this time. Zero if it stays.
+        std::unique_ptr<OpenInputs> open;
 
         void add(Reply reply);
         void count(const Reply& reply, int times);
-        void note_forgotten(const Reply& reply);
-        void drop_while(bool tells_repeats, const auto& is_unwanted);
-        void forget_if(const auto& is_unwanted);
-        void forget_oldest(Sort sort, std::size_t down_to_bytes);
+        Reply take_oldest();
+        void note_forgotten(const Reply& reply, Protocol protocol);
+        void forget_while(Protocol protocol, const auto& is_unwanted);
+        void forget_if(Protocol protocol, const auto& is_unwanted);
+        void forget_oldest(Protocol protocol, Sort sort, std::size_t down_to_bytes);
         [[nodiscard]] std::size_t all_bytes() const;
-        [[nodiscard]] bool has_replies() const { return !replies.empty() || forgotten_through != 0; }
+        // Or a mark that will expire as they do.
+        [[nodiscard]] bool has_replies() const {
+            return !replies.empty() || (forgotten_through != 0 && forgotten_made != WallTime{});
+        }
         [[nodiscard]] bool has_expired(const Reply& reply, WallTime now) const;
     };
 
@@ -140,26 +153,13 @@ private:
     static std::size_t bytes_of(const Other& other);
     Other& move_to_others(ProducerId producer);
     void advance_other(ProducerId producer, InputDigest digest);
+    void keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged);
+    [[nodiscard]] bool fits_usual_case() const;
     void return_to_usual_case();
 
     ProducerId first_{};
     Numbering first_numbering_;
     std::unique_ptr<std::map<ProducerId, Other>> others_;  // Never empty, and never holds `first_`.
-};
-
-// The names behind a shard's ProducerIds, for listing only.
-class ProducerNames {
-public:
-    void add(ProducerId producer, std::string_view name);
-    void forget(ProducerId producer) { names_.erase(producer); }
-    // Empty if it is not known.
-    [[nodiscard]] std::string_view of(ProducerId producer) const;
-
-    void save(Buffer& out) const;
-    void load(wire::Reader& in);
-
-private:
-    std::map<ProducerId, std::string> names_;
 };
 
 }  // namespace tandem::runtime

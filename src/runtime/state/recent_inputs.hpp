@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/version.hpp"
@@ -24,12 +25,12 @@ public:
         if (is_whole) items_.push_back(key_of_high_half(key) | (digest >> half_bits));
     }
 
-    // False also if the input that had this number is no longer among them.
-    [[nodiscard]] bool had_other_input(const request::Input& input, InputDigest digest) const {
+    // Empty if the input that had this number is no longer among them.
+    [[nodiscard]] std::optional<bool> had_other_input(const request::Input& input, InputDigest digest) const {
         const std::uint64_t key = key_of(input);
         const auto found = std::find_if(items_.rbegin(), items_.rend(),
                                         [&](std::uint64_t item) { return (item ^ key) <= digest_mask; });
-        if (found == items_.rend()) return false;
+        if (found == items_.rend()) return std::nullopt;
         if (((*found ^ digest) & digest_mask) != 0) return true;
         if (found == items_.rbegin()) return false;
         const std::uint64_t high_half = *std::prev(found) ^ key_of_high_half(key);

@@ -19,7 +19,9 @@
 #include "runtime/state/keys.hpp"
 #include "runtime/state/last_records.hpp"
 #include "runtime/state/process_table.hpp"
+#include "runtime/state/producer_names.hpp"
 #include "runtime/state/recent_batches.hpp"
+#include "runtime/state/recent_blanks.hpp"
 #include "runtime/state/recent_commands.hpp"
 #include "runtime/state/recent_inputs.hpp"
 #include "runtime/state/subscriptions.hpp"
@@ -41,6 +43,8 @@ struct StateOfProtocol9 {
     std::vector<LogPause> pauses;
     bool was_set_back = false;  // It, or an ancestor, has had its tables replaced after a recovery.
     std::vector<EarlierRun> earlier_runs;
+    RecentBlanks blanks;
+    ProducerExpiry producer_expiry;
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 

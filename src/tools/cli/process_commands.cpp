@@ -126,6 +126,13 @@ void send(Session& session, const SendOptions& options) {
         if (answer.as_object().contains("parked"))
             sentence += ", but the process is parked: " + text_at(answer, "parked");
         if (answer.as_object().contains("deferred")) sentence += ", and the handler has not yet replied";
+        if (answer.as_object().contains("perhaps_refused")) {
+            sentence += ", but its answer is no longer kept, and may have been a refusal";
+        } else if (answer.as_object().contains("forgotten")) {
+            sentence += ", and any reply is no longer kept";
+        }
+        if (answer.as_object().contains("compared"))
+            sentence += "; the number is too old to tell whether it was this input that used it";
         session.report(response, sentence);
     } catch (const rest::Unreachable& error) {
         if (!session.client().was_repeated()) throw;

@@ -1,0 +1,15 @@
+// What a shard does about producers that expire (protocol/expiring_producer.hpp).
+#pragma once
+
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+
+// `name` is empty unless it came with the input.
+[[nodiscard]] bool has_expired(const ShardState& shard, ProducerId producer, std::string_view name);
+// For a new input of a producer that has.
+[[nodiscard]] answer::Expired answer_to_expired(const ShardState& shard, ProducerId producer, std::string_view name);
+// For a sweep.
+void forget_expired_producers(ShardState& shard);
+
+}  // namespace tandem::runtime
