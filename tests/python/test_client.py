@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
+from unittest import mock
 
 import tandem
 from rig import FIRST_PORT, PATIENCE, SOURCES, Cluster, ClusterTest, eventually, in_background, new_folder, take
@@ -40,6 +41,13 @@ class Calls(ClusterTest):
             self.assertEqual(next(self.client.follow(f"tally/{key}", 0)).body, {"text": key})
         self.assert_fails("unknown", "parked", lambda: self.client.ask("tally/a", "Add", Add(-1)))
         self.assertEqual(self.client.status()["answered_by"], self.own_box())
+
+    def test_a_clock_that_is_years_behind_costs_no_input(self) -> None:
+        with mock.patch("time.time", return_value=1000.0):
+            self.client._start()
+        expired = self.client.producer
+        self.assertEqual(self.client.ask("tally/late", "Add", ONE), {"total": 1})
+        self.assertNotEqual(self.client.producer, expired)
 
     def test_refuses_mistakes_and_carries_on(self) -> None:
         client = self.client

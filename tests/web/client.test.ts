@@ -22,6 +22,13 @@ test("64-bit integers keep every digit in an input, a reply, the state and a rec
     }
 });
 
+test("an integer field refuses a number that may have been rounded", async () => {
+    const client = connect();
+    for (const amount of [1799395870123 * 1e6, 2 ** 60, -(2 ** 53)]) {
+        await assert.rejects(client.send("tally/rounded", "Add", { amount }), { kind: "refused", message: /bigint/ });
+    }
+});
+
 test("any key reaches its process, and a stream with no position starts now", async () => {
     const client = connect();
     const name = 'tally/a/b ?#%&+"é\n';

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseJson, stringifyJson } from "tandem-client";
 import { EventParser } from "../../clients/typescript/src/events.js";
+import { stringifyInput } from "../../clients/typescript/src/json.js";
 import { seeded } from "./seeded.js";
 
 const leaves = [
@@ -35,6 +36,11 @@ test("an integer is a number while that is exact, and a bigint beyond", () => {
     assert.deepEqual(parseJson(text), values);
     assert.equal(stringifyJson(values), text);
     assert.equal(stringifyJson([2 ** 60, -(2 ** 63)]), "[1152921504606846976,-9223372036854775808]");
+});
+
+test("a floating-point field gets a number beyond 2^53 unchanged", () => {
+    const values = [2 ** 53, -(2 ** 53), 2 ** 53 + 2, 1799395870123 * 1e6, 2 ** 64, 1e30];
+    assert.deepEqual(JSON.parse(stringifyInput(values)), values);
 });
 
 test("any value comes back as it went", () => {

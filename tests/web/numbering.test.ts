@@ -3,10 +3,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { TandemError } from "tandem-client";
 import { type Answer, Numbering } from "../../clients/typescript/src/numbering.js";
+import { Producer } from "../../clients/typescript/src/producer.js";
 import { seeded } from "./seeded.js";
 
 class World {
-    readonly numbering = new Numbering("tally/a", "first");
+    readonly first = new Producer();
+    readonly numbering = new Numbering("tally/a", this.first);
+    readonly expired = new Set<string>();
     readonly latest = new Map<string, number>();
     readonly taken = new Set<string>();
     /** These are refused the first time that they are next, and then valid, as if a deploy had come between. */
@@ -28,6 +31,7 @@ class World {
         const { producer, seq, body = 0 } = JSON.parse(line) as { producer: string; seq: number; body?: number };
         const expected = (this.latest.get(producer) ?? 0) + 1;
         if (body < 0) return { status: "refused", detail: "invalid" };
+        if (seq >= expected && this.expired.has(producer)) return { status: "expired", now: 0, forgotten: false };
         if (seq > expected) return { status: "gap", expected };
         if (seq < expected && this.taken.has(line)) return { status: "duplicate" };
         if (seq < expected) return { status: "refused", reused: true, detail: "reused" };
@@ -48,7 +52,7 @@ class World {
 }
 
 test("each valid input is applied once and in order, though old copies turn up at any time", () => {
-    for (let seed = 0; seed < 3000; ++seed) {
+    for (let seed = 0; seed < 4000; ++seed) {
         const below = seeded(seed);
         const world = new World();
         const values = Array.from({ length: 30 }, (_, place) => (below(6) === 0 ? -1 : 1) * (place + 1));
@@ -56,6 +60,7 @@ test("each valid input is applied once and in order, though old copies turn up a
         const late: string[] = [];
         while (unsent.length + world.numbering.size > 0) {
             for (const value of unsent.splice(0, 1 + below(5))) world.add(value);
+            if (seed >= 3000 && below(8) === 0) for (const name of world.latest.keys()) world.expired.add(name);
             const { lines } = world.numbering.take(1 + below(8), Infinity);
             const order = [...lines.entries()];
             if (below(5) === 0) order.reverse();
@@ -83,7 +88,7 @@ test("refusals alone need no second producer", () => {
     const world = new World();
     for (const value of [1, -2, 3, -4, 5]) world.add(value);
     world.drain();
-    assert.deepEqual([...world.latest], [["first", 5]]);
+    assert.deepEqual([...world.latest], [[world.first.name, 5]]);
 });
 
 test("a refused input is applied by a stray copy only if it is then reported as saved", () => {
@@ -158,7 +163,38 @@ test("a handler's refusal uses up its number, and an ask of a parked process is 
     world.numbering.settle([{ status: "refused", by_handler: true, detail: "no" }]);
     world.numbering.giveUp(new TandemError("unavailable", "closed"));
     world.add(2, true);
-    assert.match(world.take().join(), /"producer":"first","seq":2/);
+    assert.match(world.take().join(), new RegExp(`"producer":"${world.first.name}","seq":2`));
     world.numbering.settle([{ status: "saved", parked: "it threw" }]);
     assert.deepEqual([...world.outcomes.values()], ["refused", "unknown"]);
+});
+
+test("what the cluster has forgotten is neither saved nor refused", () => {
+    const world = new World();
+    const uncompared = (next: number): Answer => ({ status: "duplicate", compared: false, next });
+    const stories: Answer[][] = [
+        [{ status: "duplicate", forgotten: true, perhaps_refused: true }],
+        [{ status: "refused", detail: "not yet" }, uncompared(3)],
+        [uncompared(4)],
+        [uncompared(9)],
+    ];
+    for (const [value, answers] of stories.entries()) {
+        world.add(value);
+        for (const answer of answers) world.numbering.settle(world.take().map(() => answer));
+    }
+    assert.deepEqual([...world.outcomes.values()], ["unknown", "unknown", "saved", "unknown"]);
+});
+
+test("once an expired producer's numbers are gone, only an input that left long ago is in doubt", () => {
+    const world = new World();
+    const now = Date.now;
+    Date.now = () => now() - 24 * 3600 * 1000;
+    world.add(1);
+    world.take();
+    Date.now = now;
+    world.numbering.settle([]);
+    world.add(2);
+    world.numbering.settle(world.take().map(() => ({ status: "expired", now: 0, forgotten: true })));
+    world.drain();
+    assert.deepEqual([...world.outcomes.values()], ["unknown", "saved"]);
+    assert.deepEqual(world.applied, [2]);
 });

@@ -49,8 +49,8 @@ class Client:
 
     @property
     def producer(self) -> str:
-        """The name under which the cluster remembers this client's numbers."""
-        return self._sender.producer
+        """The name under which the cluster remembers this client's numbers. It is replaced after a week."""
+        return self._sender.producer.latest().name
 
     @property
     def endpoint(self) -> str:

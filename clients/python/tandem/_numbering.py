@@ -4,16 +4,20 @@ The cluster applies a number once, so sending again is always safe. But an inval
 copy of it may be valid when it arrives, as after a deploy. Even a proxy can make such a copy. So a blank takes the
 input's place, and only when that has used up the number is the input reported as refused.
 """
-import secrets
+import time
 from collections.abc import Sequence
 from typing import Any, Protocol
 
 from ._errors import TandemError
+from ._producer import SURELY_REMEMBERED_SECONDS, Producer
 from ._text import to_json
 
 # A line of a batch's answer. The status "unread" is the client's own: the request was turned down before any box looked
 # at the line, which says nothing of earlier copies.
 Answer = dict[str, Any]
+
+_NUMBER_TAKEN = "another input has one of this client's numbers"
+_OUTCOME_LOST = "the cluster no longer knows what became of it"
 
 
 class Caller(Protocol):
@@ -26,13 +30,14 @@ class Caller(Protocol):
 
 
 class Input:
-    __slots__ = ("members", "caller", "place", "seq", "refusal")
+    __slots__ = ("members", "caller", "place", "seq", "first_sent", "refusal")
 
     def __init__(self, members: bytes, caller: Caller, place: int) -> None:
         self.members = members  # The JSON of `type` and `body`, and the line's closing brace.
         self.caller = caller
         self.place = place
         self.seq = 0
+        self.first_sent = 0.0  # By the wall clock, which goes on while the machine sleeps.
         self.refusal: str | None = None  # While this is set, a blank is sent in the input's place.
 
 
@@ -52,6 +57,10 @@ def is_sound(answer: Answer) -> bool:
     status = answer["status"]
     if status == "gap":
         return type(answer["expected"]) is int and answer["expected"] > 0
+    if status == "expired":
+        return type(answer["now"]) is int
+    if "compared" in answer and type(answer["next"]) is not int:
+        return False
     return status in ("saved", "duplicate", "unknown") or (status == "refused" and "detail" in answer)
 
 
@@ -63,14 +72,10 @@ def _why_no_reply(answer: Answer) -> str | None:
     return "no longer has its reply" if "forgotten" in answer else None
 
 
-def new_producer() -> str:
-    return secrets.token_hex(16)
-
-
 class Numbering:
-    __slots__ = ("queue", "_process", "_start", "_in_flight", "_numbered", "_used", "_sent", "_adrift")
+    __slots__ = ("queue", "_process", "_producer", "_start", "_in_flight", "_numbered", "_used", "_sent", "_adrift")
 
-    def __init__(self, process: str, producer: str) -> None:
+    def __init__(self, process: str, producer: Producer) -> None:
         self.queue: list[Input] = []
         self._process = process
         self._in_flight = 0
@@ -95,12 +100,14 @@ class Numbering:
         """The next lines of a batch, at least one, and their size. Until they are settled, the same are taken again."""
         lines: list[bytes] = []
         size = 0
+        now = time.time()
         for item in self.queue:
             line = b"%b%d,%b\n" % (self._start, item.seq, item.members if item.refusal is None else b'"blank":true}')
             if lines and size + len(line) > most_bytes:
                 break
             size += len(line)
             lines.append(line)
+            item.first_sent = item.first_sent or now
             if item.caller.wants_reply or len(lines) == most_lines:
                 break
         self._in_flight = len(lines)
@@ -110,15 +117,21 @@ class Numbering:
         """Takes an answer for each line in flight. Returns whether there was progress."""
         sent = self.queue[:self._in_flight]
         self._sent = max(self._sent, sent[-1].seq)
+        if answers[0]["status"] == "expired":
+            self._renew(answers[0])
+            return False
         # Behind another line, a gap would mean only that this one overtook it.
         dead_end = "the cluster has forgotten this client's numbers" if answers[0]["status"] == "gap" else None
         still_open = []
         has_progress = is_behind_reuse = False
         for item, answer in zip(sent, answers):
             status = answer["status"]
-            if status == "saved" or status == "duplicate" or "by_handler" in answer:
+            if "compared" in answer and answer["next"] > self._sent + 1:
+                dead_end = _NUMBER_TAKEN  # As when this machine was put back to a snapshot.
+                item.caller.failed(item, self._doubt(dead_end))
+            elif status == "saved" or status == "duplicate" or "by_handler" in answer:
                 self._conclude(item, answer)
-            elif status == "unknown" or status == "gap" or is_behind_reuse:
+            elif status in ("unknown", "gap", "expired") or is_behind_reuse:
                 if status == "unknown":
                     self._adrift = max(self._adrift, item.seq)
                 still_open.append(item)
@@ -131,7 +144,7 @@ class Numbering:
                 still_open.append(item)
             elif "reused" in answer:
                 is_behind_reuse = True
-                dead_end = "another input has one of this client's numbers"
+                dead_end = _NUMBER_TAKEN
                 self._refuse_unless_adrift(item, answer["detail"])
             elif item.refusal is not None:  # Even the blank is refused, as when the name or the token is at fault.
                 dead_end = answer["detail"]
@@ -147,7 +160,7 @@ class Numbering:
             self.queue = [item for item in self.queue if item.members or item.seq > self._used]
         if dead_end is not None:
             self._give_up_through(max(self._adrift, self._used), dead_end)
-            self._use(new_producer())
+            self._use(Producer())
         return has_progress or dead_end is not None
 
     def give_up(self, error: TandemError) -> None:
@@ -163,12 +176,25 @@ class Numbering:
         self._used = max(self._used, item.seq)
         if "by_handler" in answer:
             item.caller.failed(item, TandemError("refused", answer["detail"]))
+        elif ("perhaps_refused" if item.refusal is None else "compared") in answer:
+            item.caller.failed(item, self._doubt(_OUTCOME_LOST))
         elif item.refusal is not None:
             item.caller.failed(item, TandemError("refused", item.refusal))
         elif item.caller.wants_reply and (why := _why_no_reply(answer)):
             item.caller.failed(item, TandemError("unknown", f"the input is saved, but {self._process} {why}"))
         else:
             item.caller.saved(item, answer.get("reply"))
+
+    def _renew(self, expired: Answer) -> None:
+        """The first input met an expired producer, so no copy of any will be applied from now on."""
+        in_doubt = self._used
+        if expired.get("forgotten"):
+            now = time.time()
+            for item in self.queue:
+                if item.seq <= self._sent and abs(now - (item.first_sent or now)) > SURELY_REMEMBERED_SECONDS:
+                    in_doubt = max(in_doubt, item.seq)
+        self._give_up_through(in_doubt, _OUTCOME_LOST)
+        self._use(self._producer.renewed(expired["now"]))
 
     def _doubt(self, why: str) -> TandemError:
         return TandemError("unknown", f"an input to {self._process} may or may not be applied: {why}")
@@ -184,9 +210,11 @@ class Numbering:
                 item.caller.failed(item, error)
         self.queue = [item for item in self.queue if item.seq > seq]
 
-    def _use(self, producer: str) -> None:
-        self._start = b'{"to":%b,"producer":"%b","seq":' % (to_json(self._process), producer.encode())
+    def _use(self, producer: Producer) -> None:
+        self._producer = producer
+        self._start = b'{"to":%b,"producer":"%b","seq":' % (to_json(self._process), producer.name.encode())
         self._used = self._sent = self._adrift = 0
         self._numbered = len(self.queue)
         for seq, item in enumerate(self.queue, 1):
             item.seq = seq
+            item.first_sent = 0.0

@@ -13,7 +13,8 @@ from typing import Any
 
 from ._boxes import Boxes, Exchange, Request, pause_after
 from ._errors import TandemError
-from ._numbering import Answer, Input, Numbering, is_sound, new_producer
+from ._numbering import Answer, Input, Numbering, is_sound
+from ._producer import Producer
 from ._text import split_name, to_json
 
 _MOST_WORKERS = 3  # And one for each `ask`.
@@ -63,7 +64,7 @@ class _Batch:
 
 class Sender:
     def __init__(self, boxes: Boxes) -> None:
-        self.producer = new_producer()
+        self.producer = Producer()
         self._boxes = boxes
         self._lock = threading.Lock()
         self._has_work = threading.Condition(self._lock)
@@ -89,7 +90,7 @@ class Sender:
             to = self._destinations.get(process) if isinstance(process, str) else None
             if to is None:
                 split_name(process)
-                to = self._destinations[process] = _Destination(process, self.producer)
+                to = self._destinations[process] = _Destination(process, self.producer.latest())
             if not to.queue:
                 if not self._ready:
                     self._summon_worker()

@@ -3,10 +3,9 @@
 import { Boxes, type Timing } from "./boxes.js";
 import { type ConsumeOptions, Consumer } from "./consumer.js";
 import { TandemError } from "./error.js";
-import { parseJson, stringifyJson } from "./json.js";
+import { parseJson, stringifyInput } from "./json.js";
 import { Outputs } from "./output.js";
 import { Positions } from "./positions.js";
-import { randomName } from "./random.js";
 import { scan, type ScannedMail, type ScannedState, type ScanOptions } from "./scan.js";
 import { Sender } from "./sender.js";
 import type {
@@ -49,8 +48,6 @@ function pathOf(process: string): string {
 
 /** `Types` goes from each process type's name to its state, inputs and outputs. It is checked only when compiling. */
 export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
-    /** The name under which the cluster remembers this client's numbers. */
-    readonly producer = randomName();
     private readonly boxes: Boxes;
     private readonly sender: Sender;
     private readonly outputs: Outputs;
@@ -64,10 +61,15 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
             if (!(value > 0)) throw new TandemError("refused", `${name}: expected a number above zero`);
         }
         this.boxes = new Boxes(access.endpoints, access.token, { heartbeatMs, silenceMs, patienceMs });
-        this.sender = new Sender(this.boxes, this.producer);
+        this.sender = new Sender(this.boxes);
         this.outputs = new Outputs(this.boxes);
         this.positions = new Positions(this.boxes);
         this.window = window;
+    }
+
+    /** The name under which the cluster remembers this client's numbers. It is replaced after a week. */
+    get producer(): string {
+        return this.sender.producer.latest.name;
     }
 
     /** Resolves once the input is on three disks. Inputs that are not awaited one by one travel in batches. */
@@ -169,7 +171,7 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         if (this.pending >= this.window) {
             throw new TandemError("unavailable", `${this.window} inputs await their outcome: await some first`);
         }
-        const json = `"type":${JSON.stringify(type)},"body":${stringifyJson(body)}`;
+        const json = `"type":${JSON.stringify(type)},"body":${stringifyInput(body)}`;
         ++this.pending;
         try {
             return await new Promise((resolve, reject) => {

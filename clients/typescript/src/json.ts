@@ -5,7 +5,7 @@ import { randomName } from "./random.js";
 
 // The mark is random and never leaves this module, so no payload can imitate it.
 const mark = randomName();
-const markedInteger = new RegExp(`"${mark}(-?\\d+)"`, "g");
+const markedNumber = new RegExp(`"${mark}(-?[\\d.]+)"`, "g");
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 function markIfUnsafe(token: string): string {
@@ -30,16 +30,37 @@ function describeLoss(given: unknown, value: unknown): string | undefined {
     return kind === "Object" ? undefined : `a ${kind}`;
 }
 
-function disguise(this: Record<string, unknown>, key: string, value: unknown): unknown {
-    const loss = describeLoss(this[key], value);
-    if (loss !== undefined) throw new TandemError("refused", `${key || "body"}: JSON cannot hold ${loss}`);
-    // JSON.stringify would write 2 ** 60 with zeros for its last digits. No integer field holds more than 64 bits.
-    const isLong = typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) <= 2 ** 64;
-    return isLong || typeof value === "bigint" ? `${mark}${BigInt(value)}` : value;
+/** A number that stands for several integers, and is within the 64 bits of an integer field. */
+function isRounded(value: unknown): value is number {
+    return typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) <= 2 ** 64;
+}
+
+/** A rounded number gets its exact digits and then `afterRounded`. JSON.stringify would end it in zeros. */
+function stringify(whole: unknown, indent: number, afterRounded: string): string {
+    function disguise(this: Record<string, unknown>, key: string, value: unknown): unknown {
+        const loss = describeLoss(this[key], value);
+        if (loss !== undefined) throw new TandemError("refused", `${key || "body"}: JSON cannot hold ${loss}`);
+        if (isRounded(value)) return `${mark}${BigInt(value)}${afterRounded}`;
+        return typeof value === "bigint" ? `${mark}${value}` : value;
+    }
+    return JSON.stringify(whole ?? null, disguise, indent).replace(markedNumber, "$1");
 }
 
 export function stringifyJson(value: unknown, indent = 0): string {
-    return JSON.stringify(value ?? null, disguise, indent).replace(markedInteger, "$1");
+    return stringify(value, indent, "");
+}
+
+/**
+ * Nobody can tell which integer a rounded number was meant to be, and the client does not know its field's type. So it
+ * is sent with a half added: a floating-point field reads that as the same value, and an integer field refuses it.
+ */
+export function stringifyInput(body: unknown): string {
+    return stringify(body, 0, ".5");
+}
+
+/** Puts a box's refusal of such a number in the sender's terms. */
+export function explainRefusal(detail: string): string {
+    return detail.replace(/(\d{16,})\.5 is not a whole number/, "$1 is beyond 2^53 and may be rounded: send a bigint");
 }
 
 export function utf8Bytes(text: string): number {

@@ -4,14 +4,18 @@
 // stray copy of it may be valid when it arrives, as after a deploy. A browser makes such copies without telling. So a
 // blank takes the input's place, and only when that has used up the number is the input reported as refused.
 import { TandemError } from "./error.js";
-import { utf8Bytes } from "./json.js";
-import { randomName } from "./random.js";
+import { explainRefusal, utf8Bytes } from "./json.js";
+import { Producer, surelyRememberedMs } from "./producer.js";
 
 interface Applied {
     reply?: unknown;
     parked?: string;
     deferred?: boolean;
     forgotten?: boolean;
+    perhaps_refused?: boolean;
+    /** Only ever false, and then with `next`. */
+    compared?: boolean;
+    next?: number;
 }
 
 function whyNoReply({ parked, deferred, forgotten }: Applied): string | undefined {
@@ -20,12 +24,19 @@ function whyNoReply({ parked, deferred, forgotten }: Applied): string | undefine
     return forgotten ? "no longer has its reply" : undefined;
 }
 
+interface Expired {
+    status: "expired";
+    now: number;
+    forgotten: boolean;
+}
+
 export type Answer =
     | ({ status: "saved" | "duplicate" } & Applied)
-    | { status: "refused"; detail: string; reused?: boolean; next?: number; by_handler?: boolean }
+    | ({ status: "refused"; detail: string; reused?: boolean; by_handler?: boolean } & Applied)
     /** The request was turned down before any box looked at the line, so this says nothing of earlier copies. */
     | { status: "unread"; detail: string }
     | { status: "gap"; expected: number }
+    | Expired
     | { status: "unknown" };
 
 export interface Input {
@@ -42,9 +53,13 @@ interface Numbered extends Input {
     /** While this is set, a blank is sent in the input's place. */
     refusal?: string | undefined;
     deferredAt?: number;
+    /** By the wall clock, which goes on while the machine sleeps. */
+    firstSentMs?: number | undefined;
 }
 
 const longestReplyMs = 20_000;
+const numberTaken = "another input has one of this client's numbers";
+const outcomeLost = "the cluster no longer knows what became of it";
 
 /** Takes the number of an input that was given up. */
 const blank = { json: "", refusal: "", wantsReply: false, resolve: () => undefined, reject: () => undefined };
@@ -62,7 +77,7 @@ export class Numbering {
 
     constructor(
         readonly process: string,
-        private producer: string,
+        private producer: Producer,
     ) {}
 
     get size(): number {
@@ -78,7 +93,8 @@ export class Numbering {
     /** The next lines of a batch, at least one. Until they are settled, the same ones are taken again. */
     take(mostLines: number, mostBytes: number): { lines: string[]; bytes: number } {
         const lines: string[] = [];
-        const start = `{"to":${JSON.stringify(this.process)},"producer":"${this.producer}"`;
+        const start = `{"to":${JSON.stringify(this.process)},"producer":"${this.producer.name}"`;
+        const nowMs = Date.now();
         let bytes = 0;
         for (const input of this.queue) {
             const line = `${start},"seq":${input.seq},${input.refusal === undefined ? input.json : '"blank":true'}}`;
@@ -86,6 +102,7 @@ export class Numbering {
             if (lines.length > 0 && withLine > mostBytes) break;
             bytes = withLine;
             lines.push(line);
+            input.firstSentMs ??= nowMs;
             if (input.wantsReply || lines.length === mostLines) break;
         }
         this.inFlight = lines.length;
@@ -99,7 +116,12 @@ export class Numbering {
 
     /** Takes the answers to the lines in flight, where a missing one is unknown. Returns whether there was progress. */
     settle(answers: readonly Answer[], nowMs = 0): boolean {
+        if (answers[0]?.status === "expired") {
+            this.renew(answers[0]);
+            return false;
+        }
         const sent = this.queue.splice(0, this.inFlight);
+        this.sent = Math.max(this.sent, sent.at(-1)?.seq ?? 0);
         this.inFlight = 0;
         // Behind another line, a gap would mean only that this one overtook it.
         let deadEnd = answers[0]?.status === "gap" ? "the cluster has forgotten this client's numbers" : undefined;
@@ -108,9 +130,11 @@ export class Numbering {
         let isBehindReuse = false;
         for (const [line, input] of sent.entries()) {
             const answer = answers[line] ?? { status: "unknown" };
-            this.sent = Math.max(this.sent, input.seq);
             if (answer.status === "unknown") this.adrift = Math.max(this.adrift, input.seq);
-            if (answer.status === "saved" || answer.status === "duplicate") {
+            if ("compared" in answer && (answer.next ?? 0) > this.sent + 1) {
+                deadEnd = numberTaken; // As when this machine was put back to a snapshot.
+                input.reject(this.doubt(deadEnd));
+            } else if (answer.status === "saved" || answer.status === "duplicate") {
                 const isAwaited = input.wantsReply && answer.deferred;
                 if (isAwaited && nowMs - (input.deferredAt ??= nowMs) < longestReplyMs) {
                     this.used = Math.max(this.used, input.seq);
@@ -126,7 +150,7 @@ export class Numbering {
             } else if (answer.status === "refused" && answer.reused) {
                 isBehindReuse = true;
                 if (input.refusal === undefined) {
-                    deadEnd = "another input has one of this client's numbers";
+                    deadEnd = numberTaken;
                     this.refuseUnlessAdrift(input, answer.detail);
                 } else {
                     // A stray copy came before the blank. A repeat of the input gets that copy's answer.
@@ -140,7 +164,7 @@ export class Numbering {
             } else if (input.seq <= this.used) {
                 input.reject(this.doubt(answer.detail));
             } else {
-                open.push({ ...input, refusal: answer.detail });
+                open.push({ ...input, refusal: explainRefusal(answer.detail) });
             }
             hasProgress = true;
         }
@@ -148,7 +172,7 @@ export class Numbering {
         if (isBehindReuse) this.queue = this.queue.filter((input) => input.json !== "" || input.seq > this.used);
         if (deadEnd === undefined) return hasProgress;
         this.giveUpThrough(Math.max(this.adrift, this.used), deadEnd);
-        this.changeProducer();
+        this.use(new Producer());
         return true;
     }
 
@@ -163,7 +187,9 @@ export class Numbering {
     private conclude(input: Numbered, answer: Applied): void {
         this.used = Math.max(this.used, input.seq);
         const why = whyNoReply(answer);
-        if (input.refusal !== undefined) {
+        if (input.refusal === undefined ? answer.perhaps_refused : answer.compared === false) {
+            input.reject(this.doubt(outcomeLost));
+        } else if (input.refusal !== undefined) {
             input.reject(new TandemError("refused", input.refusal));
         } else if (input.wantsReply && why !== undefined) {
             input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
@@ -187,9 +213,20 @@ export class Numbering {
         this.queue = this.queue.filter((input) => input.seq > seq);
     }
 
-    private changeProducer(): void {
-        this.producer = randomName();
+    /** The first input met an expired producer, so no copy of any will be applied from now on. */
+    private renew({ now, forgotten }: Expired): void {
+        const nowMs = Date.now();
+        let inDoubt = this.used;
+        for (const { seq, firstSentMs = nowMs } of this.queue) {
+            if (forgotten && Math.abs(nowMs - firstSentMs) > surelyRememberedMs) inDoubt = Math.max(inDoubt, seq);
+        }
+        this.giveUpThrough(inDoubt, outcomeLost);
+        this.use(this.producer.renewed(now));
+    }
+
+    private use(producer: Producer): void {
+        this.producer = producer;
         this.used = this.sent = this.adrift = this.numbered = 0;
-        for (const input of this.queue) input.seq = ++this.numbered;
+        for (const input of this.queue) Object.assign(input, { seq: ++this.numbered, firstSentMs: undefined });
     }
 }

@@ -4,6 +4,7 @@ import { backOff, type Boxes } from "./boxes.js";
 import { TandemError } from "./error.js";
 import { parseJson } from "./json.js";
 import { type Answer, type Input, Numbering } from "./numbering.js";
+import { Producer } from "./producer.js";
 
 // A browser opens six connections to a box, and readers need two.
 const mostBatches = 3;
@@ -35,21 +36,19 @@ function pause({ failures, numbering: { deferredAt } }: Destination): Promise<vo
 }
 
 export class Sender {
+    readonly producer = new Producer();
     private readonly destinations = new Map<string, Destination>();
     private readonly ready = new Set<Destination>();
     private batches = 0;
     /** Lowered when something on the way, such as a proxy, finds a batch too large. */
     private mostBytes = batchBytes;
 
-    constructor(
-        private readonly boxes: Boxes,
-        private readonly producer: string,
-    ) {}
+    constructor(private readonly boxes: Boxes) {}
 
     add(process: string, input: Input): void {
         let to = this.destinations.get(process);
         if (!to) {
-            to = { numbering: new Numbering(process, this.producer), active: false, failures: 0, progressAt: 0 };
+            to = { numbering: new Numbering(process, this.producer.latest), active: false, failures: 0, progressAt: 0 };
             this.destinations.set(process, to);
         }
         to.numbering.add(input);
