@@ -21,4 +21,4 @@ which also resets a reader that stays connected through a `tandem recover`.
 The first plan announced a new era to live subscriptions with an unasked `Subscribed`. A call that was waiting under the same id would have taken that for its
 answer, and reported a gap. So each pushed record has one more byte, which is zero unless it begins an era. An output takes 40 bytes more.
 
-**Where it ends.** Programs written for 0.4.0 parse an `id` as a number, so it stays one unless the reader asks for eras. A plain number cannot be helped.
+**Where it ends.** Programs written for 0.4.0 parse an `id` as a number, so it stays one unless the reader asks for eras. A plain number was thought to be beyond help, but [it is not](plain-ids.md).

@@ -163,6 +163,8 @@ struct ConsumedRecord {
     // The cluster went back to an earlier history, as after a restore. Numbers that this reader has seen may come
     // again.
     bool reset = false;
+    // Records before this one were acknowledged while this reader was away, so it did not get them.
+    bool missed = false;
 };
 
 // A message that a scan found sent and not yet handled. Valid only during the callback.

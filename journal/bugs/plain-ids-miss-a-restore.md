@@ -1,4 +1,4 @@
-# Open: a reader with plain ids is not told of a restore once the output has grown past it
+# A reader with plain ids was not told of a restore once the output has grown past it
 
 **Found by** the model that built eras, which recorded it as a weakness.
 
@@ -6,7 +6,6 @@
 
 **Cause.** A plain number does not name its history.
 
-**Fix.** None exists while ids stay plain numbers. A reader of the restored cluster's own record 4 sends the very same request, and a `reset` would make it take 3 and 4 twice, on every reconnection.
-Ids with eras cure it, and all three clients use them. Making them the default would break programs that read an id as a number, as the manual lets them.
+**Fix.** It was long thought to have none, since a reader of the restored cluster's own record 4 sends the very same request. [Plain ids now jump at a restore](../plain-ids.md), so it does not.
 
-**Test.** `KnownBugPlainIds.AReaderIsToldOfARestoreThoughTheOutputHasGrownPastIt`, which is expected to fail.
+**Test.** `PlainIdsTest.AReaderIsToldOfARestoreThoughTheOutputHasGrownPastIt`.

@@ -83,6 +83,10 @@ void Consumers::on(const to_client::Consuming& frame) {
     reader->second.was_reset |= frame.is_reset;
 }
 
+void Consumers::on(const to_client::Missed& frame) {
+    if (const auto reader = readers_.find(frame.id); reader != readers_.end()) reader->second.has_missed = true;
+}
+
 // The callback may end its reader, which is therefore looked up again afterwards.
 void Consumers::on(const to_client::Consumed& frame) {
     const auto reader = readers_.find(frame.id);
@@ -93,7 +97,8 @@ void Consumers::on(const to_client::Consumed& frame) {
                       .number = frame.number,
                       .body = {frame.message, catalogue_},
                       .id = frame.record_id,
-                      .reset = reader->second.was_reset});
+                      .reset = reader->second.was_reset,
+                      .missed = reader->second.has_missed});
     } catch (...) {
         if (const auto failed = readers_.find(frame.id); failed != readers_.end()) {
             failed->second.is_stale = true;
@@ -104,6 +109,7 @@ void Consumers::on(const to_client::Consumed& frame) {
     if (const auto served = readers_.find(frame.id); served != readers_.end()) {
         served->second.options.after = frame.record_id;
         served->second.was_reset = false;
+        served->second.has_missed = false;
     }
 }
 

@@ -28,6 +28,7 @@ public:
 
     void on(const to_client::Done& frame);
     void on(const to_client::Consuming& frame);
+    void on(const to_client::Missed& frame);
     void on(const to_client::Consumed& frame);
     void on(const to_client::Failed& frame);
 
@@ -44,8 +45,9 @@ private:
         ConsumeOptions options;
         std::shared_ptr<Client::OnConsumed> on_record;  // Shared, so that a callback can end its own reader.
         bool has_begun = false;
-        bool was_reset = false;  // Since its last record.
-        bool is_stale = false;   // Its callback threw, so the rest of that stream is passed over.
+        bool was_reset = false;  // These two are since its last record.
+        bool has_missed = false;
+        bool is_stale = false;  // Its callback threw, so the rest of that stream is passed over.
     };
     // Each costs an entry in every shard's log, so a consumer has one under way, and the next takes in all since.
     struct Acknowledgement {

@@ -139,7 +139,8 @@ bool Session::tend_boxes(Instant now) {
 
 bool Session::receive(Instant now) {
     const wire::Overloaded handle{[](const to_client::Heartbeat&) {},
-                                  [](const to_client::Missed&) {},  // The next record's number shows it.
+                                  // In a process's own stream, the next record's number shows it.
+                                  [this](const to_client::Missed& frame) { consumers_.on(frame); },
                                   [this](const to_client::Describe& frame) { catalogue_.learn(frame.schema); },
                                   [this](const to_client::Gap& frame) { inputs_.on_gap(frame.id, frame.expected); },
                                   [this](const to_client::Saved& frame) {

@@ -139,7 +139,8 @@ struct PutConsumer {
     std::vector<ByteView> types;
 };
 
-// Answered by Consuming and then by Consumed, or ended by Failed. Unsubscribe ends it too.
+// Answered by Consuming and then by Consumed, or ended by Failed. Unsubscribe ends it too. If records after `after`
+// have been acknowledged, a Missed with no numbers comes before the first Consumed.
 struct Consume {
     CallId id = 0;
     ByteView consumer;

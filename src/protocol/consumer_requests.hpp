@@ -34,9 +34,36 @@ struct KeptRecord {
     ByteView process;
     RecordNumber number = 0;
     ByteView message;
+    IdOffset id_offset = 0;  // Only from `protocol_of_0_6` on.
 
     [[nodiscard]] StreamPosition position() const { return {static_cast<Stamp>(stamp), point_of(process)}; }
 };
+
+// A record with no offset is encoded as it was before there were any. Otherwise a zero, which is no record's number,
+// and the offset come before the number.
+template <class Sink>
+void spell(Sink& sink, const KeptRecord& record) {
+    sink.fixed(record.stamp);
+    wire::spell(sink, record.process);
+    if (record.id_offset != 0) {
+        sink.varint(0);
+        sink.varint(record.id_offset);
+    }
+    sink.varint(record.number);
+    wire::spell(sink, record.message);
+}
+
+template <>
+inline void wire::Reader::read(KeptRecord& value) {
+    read(value.stamp);
+    read(value.process);
+    read(value.number);
+    if (value.number == 0) {
+        read(value.id_offset);
+        read(value.number);
+    }
+    read(value.message);
+}
 
 struct ConsumerSpec {
     std::string name;

@@ -88,8 +88,14 @@ struct ConsumerBirth {
     Stamp birth = 0;
 };
 
+// From `protocol_of_0_6` on, it follows each Consumer that has had an acknowledgement.
+struct Acknowledged {
+    ByteView consumer;
+    StreamPosition through;
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
-                         ConsumerBirth>;
+                         ConsumerBirth, Acknowledged>;
 
 }  // namespace item
 

@@ -141,8 +141,11 @@ struct Reseed {
     ShardId child = 0;
 };
 
+// Follows the first Begin after a recovery that may have lost a part of this shard's log. From `protocol_of_0_6` on.
+struct Forked {};
+
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split, UseProtocol, NewSplits, Outage, Reseed>;
+                         Divergence, Split, UseProtocol, NewSplits, Outage, Reseed, Forked>;
 
 }  // namespace event
 

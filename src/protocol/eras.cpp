@@ -28,6 +28,9 @@ std::optional<RecordNumber> find_fork(std::span<const EraStart> starts, RecordNu
     if (era == 0) return std::nullopt;
     const auto later = std::ranges::upper_bound(starts, era, {}, &EraStart::era);
     const RecordNumber end = later == starts.end() ? latest : later->first - 1;
+    // The reader has followed a restore that this history lacks, perhaps of a much older backup.
+    if (after != 0 && later != starts.begin() && restores_behind(era) > restores_behind(std::prev(later)->era))
+        return 0;
     if (after > end) return end;
     if (later == starts.begin() || std::prev(later)->era == era) return std::nullopt;
     // The reader's era is not one of this output's, and may have branched off anywhere in the one before it.

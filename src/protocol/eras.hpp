@@ -16,6 +16,9 @@ using RecordNumber = std::uint64_t;  // A process's output records count from 1.
 // Rises from each era to the next, and fits a JavaScript number. Zero means that none is known.
 using Era = std::uint64_t;
 
+// What is added to a record's number to give its plain id (plain_ids.hpp).
+using IdOffset = std::uint64_t;
+
 struct EraStart {
     Era era = 0;
     RecordNumber first = 0;

@@ -40,6 +40,7 @@ struct BacklogReaderTest : testing::Test, BacklogSink {
     }
 
     void on_open(Bookmark /*from*/, bool is_reset) override { seen.emplace_back(is_reset ? "reset" : "open"); }
+    void on_gap(Bookmark /*to*/) override { seen.emplace_back("gap"); }
     bool take(const KeptRecord& /*record*/, Bookmark /*bookmark*/) override { return true; }
     void on_end(End end) override { seen.emplace_back(end == End::no_consumer ? "gone" : "left behind"); }
 
@@ -65,6 +66,73 @@ TEST_F(BacklogReaderTest, IsResetByARecovery) {
     rig.dispatcher.set_map(std::make_shared<const Map>(map));
     answer_poll({.page = {.latest = 200}, .birth = 1});
     EXPECT_THAT(seen, ElementsAre("open", "reset"));
+}
+
+// A consumer on a shard that can split. Each shard has what `answers` says.
+struct BacklogOfTwoShards : testing::Test, BacklogSink {
+    void read_after(std::optional<Stamp> stamp) {
+        std::optional<Bookmark> after;
+        if (stamp) after = Bookmark{StreamPosition::last_at(*stamp), 0, issuer_of(*rig.dispatcher.map(), 0)};
+        rig.dispatcher.add(std::make_shared<BacklogReader>(rig.dispatcher.calls(), *this, "c", "", after));
+    }
+    void split() {
+        Map map = *rig.dispatcher.map();
+        map.shards.push_back(map.shards[0]);
+        map.splits.push_back({0, Point{1} << 31U});
+        rig.dispatcher.set_map(std::make_shared<const Map>(map));
+        rig.dispatcher.deliver(Rig::frame_of(to_gateway::Led{1, rig.primary}));
+    }
+    void answer_poll(const std::vector<answer::Followed>& answers) {
+        rig.pass(200ms);
+        const std::vector<SentRequest> sent = rig.sent();
+        ASSERT_EQ(sent.size(), answers.size());
+        for (std::size_t shard = 0; shard < sent.size(); ++shard) rig.answer(sent[shard].id, answers[shard]);
+    }
+    static std::string record_at(Stamp stamp) { return wire::encode(KeptRecord{wire::Fixed64{stamp}, "p/1", stamp}); }
+
+    void on_open(Bookmark from, bool /*is_reset*/) override { note("open at", from); }
+    void on_gap(Bookmark to) override { note("gap to", to); }
+    bool take(const KeptRecord& /*record*/, Bookmark bookmark) override {
+        note("record", bookmark);
+        return true;
+    }
+    void on_end(End end) override { seen.emplace_back(end == End::no_consumer ? "gone" : "left behind"); }
+    void note(const std::string& what, Bookmark at) { seen.push_back(what + " " + std::to_string(at.position.stamp)); }
+
+    std::vector<std::string> seen;
+    Rig rig;
+};
+
+TEST_F(BacklogOfTwoShards, EndsIfAChildHasDroppedWhatItsParentKeptForTheStream) {
+    read_after(std::nullopt);
+    answer_poll({{.page = {.latest = 100}}});
+    split();
+    answer_poll({{.page = {.latest = 300}}, {.page = {.latest = 300}, .from = {250}}});
+    EXPECT_THAT(seen, ElementsAre("open at 0", "left behind"));
+}
+
+TEST_F(BacklogOfTwoShards, TellsAReaderThatResumesBehindAnAcknowledgementThatOnlyOneShardHas) {
+    split();
+    read_after(10);
+    const std::string records = record_at(20) + record_at(40);
+    answer_poll({{.page = {.records = records, .latest = 100}}, {.page = {.latest = 100}, .from = {30}}});
+    answer_poll({{.page = {.latest = 200}, .from = {40}}, {.page = {.latest = 200}, .from = {40}}});
+    EXPECT_THAT(seen, ElementsAre("open at 10", "gap to 30", "record 40"));
+}
+
+TEST_F(BacklogOfTwoShards, HasNoGapForAReaderAtTheAcknowledgement) {
+    read_after(30);
+    answer_poll({{.page = {.latest = 100}, .from = StreamPosition::last_at(30)}});
+    EXPECT_THAT(seen, ElementsAre("open at 30"));
+}
+
+TEST_F(BacklogOfTwoShards, StartsAReaderWithNoPositionAtTheAcknowledgementAndLetsItThroughASplit) {
+    read_after(std::nullopt);
+    const answer::Followed acknowledged{.page = {.latest = 100}, .from = {30}};
+    answer_poll({acknowledged});
+    split();
+    answer_poll({acknowledged, acknowledged});
+    EXPECT_THAT(seen, ElementsAre("open at 30"));
 }
 
 }  // namespace

@@ -123,17 +123,5 @@ TEST(ManyReaders, AreOutOfTouchAsSoonAsOneShardIs) {
     EXPECT_TRUE(check.passes(dispatcher, readers));
 }
 
-// One who read the restored cluster's own record 4 resumes in just the same way, and must get no reset.
-TEST(KnownBugPlainIds, AReaderIsToldOfARestoreThoughTheOutputHasGrownPastIt) {
-    Reader reader;
-    Rig rig;
-    const WallTime now(500'000h);
-    const Era before = era_after(0, now);
-    rig.dispatcher.feeds().add(reader, "meter/1", 4);
-    rig.answer(rig.sent().at(0).id,
-               answer::Subscribed{4, records_between(5, 5), false, {{before, 1}, {era_after_restore(before, now), 3}}});
-    EXPECT_THAT(reader.seen, testing::Contains("reset to 2"));
-}
-
 }  // namespace
 }  // namespace tandem

@@ -47,6 +47,16 @@ class Consuming(ClusterTest):
         self.assert_fails("refused", "id", lambda: notes.ack("7"))
         self.assert_fails("refused", "id", lambda: next(self.client.consume("notes", after="7")))
 
+    def test_tells_a_reader_that_resumes_behind_the_acknowledgement(self) -> None:
+        consumer = self.client.consume("all", "tally/")
+        self.client.send_many([("tally/a", "Add", {"amount": 1})] * 4)
+        first, second, *_ = take(consumer, 4)
+        consumer.ack(second.id)
+        for after in (first.id, second.id, None):
+            records = take(self.client.consume("all", after=after), 2)
+            self.assertEqual([(record.number, record.missed) for record in records],
+                             [(3, after == first.id), (4, False)])
+
     def test_tells_of_a_reset(self) -> None:
         consumer = self.client.consume("all", "tally/")
         self.client.send("tally/a", "Add", {"amount": 1})

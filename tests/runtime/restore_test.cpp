@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/cut_items.hpp"
+#include "protocol/plain_ids.hpp"
 #include "runtime/rig.hpp"
 
 namespace tandem::rig {
@@ -59,6 +60,35 @@ TEST(Restore, GivesTheProcessesAndKeysOfTheCutWhateverCameAndWentBeforeItWasRead
     old.finish_snapshots();
     fresh.finish_snapshots();
     EXPECT_EQ(old.divergences.size() + fresh.divergences.size(), 0);
+}
+
+TEST(Restore, PlainIdsRiseThroughEachWhateverTheClock) {
+    const std::string name = name_on(shard);
+    const auto id_of = [&](Rig& rig, RecordNumber number) {
+        return PlainIds(std::get<answer::Subscribed>(rig.ask(request::Subscribe{name})).eras).id_of(number);
+    };
+    Rig old;
+    old.run(name, {{Verb::emit, 1}});
+    take_cut(old);
+    Rig ahead;
+    ahead.fresh_key();  // The old cluster has used it.
+    ahead.jump(1000h);
+    restore_cut(old, ahead);
+    release(ahead);
+    const PlainId second = id_of(ahead, 2);
+    EXPECT_TRUE(has_id_offset(second));
+    ahead.run(name, {{Verb::emit, 1}});
+    ahead.reload_backup(shard);
+    ahead.fail_over();
+    ahead.run(name, {{Verb::emit, 1}});
+    take_cut(ahead);
+
+    Rig behind;
+    restore_cut(ahead, behind);
+    EXPECT_EQ(id_of(behind, 1), 1);
+    EXPECT_EQ(id_of(behind, 2), second);
+    EXPECT_EQ(id_of(behind, 3), second + 1);
+    EXPECT_GT(id_of(behind, 4), second + 1'000'000);
 }
 
 TEST(Restore, AKeyAgesNeitherInTheBackupNorWhileTheShardIsHeld) {

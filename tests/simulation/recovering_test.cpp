@@ -1,6 +1,7 @@
 // An operator who accepts the loss of some disks loses no more than those held, and every shard serves again.
 #include "cluster/health.hpp"
 #include "gateway/dispatch/deployer.hpp"
+#include "protocol/plain_ids.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -131,6 +132,25 @@ struct Disaster {
     Cluster& cluster = story.cluster;
     Client& client = cluster.add_client("operator");
 };
+
+TEST(Recovering, MakesPlainIdsJumpOnce) {
+    Disaster disaster(11);
+    const auto next_id = [&] {
+        const auto id = std::make_shared<PlainId>();
+        disaster.client.call(0, request::Subscribe{"cell/a"}, [id](const answer::Any& answer) {
+            *id = PlainIds(std::get<answer::Subscribed>(answer).eras).id_of(1);
+        });
+        EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
+        return *id;
+    };
+    EXPECT_EQ(next_id(), 1);
+    disaster.cluster.run_for(1s);
+    disaster.destroy(Members(disaster.cluster.map().shards[0].members()));
+    const PlainId recovered = next_id();
+    EXPECT_GT(recovered, 1'000'000);
+    disaster.cluster.power_off(disaster.story.member(0));
+    EXPECT_EQ(next_id(), recovered);
+}
 
 TEST(Recovering, WaitsForAFormerMemberThatHasTheLastCopy) {
     Disaster disaster(9);

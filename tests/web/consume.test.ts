@@ -25,6 +25,19 @@ test("mistakes are refused, a signal ends the loop, and so does the consumer's d
     client.close();
 });
 
+test("a reader that resumes behind the acknowledgement is told", async () => {
+    const client = connect();
+    const consumer = await client.consume("shared", { prefix: "tally/s" });
+    for (let count = 0; count < 4; ++count) await client.send("tally/s", "Add", { amount: 1 });
+    const records = consumer[Symbol.asyncIterator]();
+    const after = (await records.next()).value?.id ?? "";
+    await consumer.ack((await records.next()).value?.id ?? "");
+    const resumed = (await client.consume("shared", { after }))[Symbol.asyncIterator]();
+    const [third, fourth] = [(await resumed.next()).value, (await resumed.next()).value];
+    assert.deepEqual([third?.number, third?.missed, fourth?.missed], [3, true, undefined]);
+    client.close();
+});
+
 test("a consumer has each record once and in order, through the silent death of its box", async () => {
     const client = connect();
     const consumer = await client.consume<Outputs>("totals", { prefix: "tally/c", types: ["Total"] });

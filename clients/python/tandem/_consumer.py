@@ -1,4 +1,5 @@
 """A durable consumer: the records of all processes under a prefix, kept until they are acknowledged."""
+import time
 from typing import Any, NamedTuple
 
 from ._boxes import Boxes, Request
@@ -14,6 +15,8 @@ class ConsumedRecord(NamedTuple):
     body: Any
     id: str  # The position just after this record. Acknowledge it, or store it and resume from it.
     reset: bool  # The cluster went back to an earlier history, as after a restore, so numbers may come again.
+    missed: bool  # Records before this one were acknowledged while this reader was away, so it did not get them.
+    plain_id: int  # Equals `number` until a restore or a recovery, and unlike that goes on rising through them.
 
 
 class Consumer(Stream[ConsumedRecord]):
@@ -21,7 +24,15 @@ class Consumer(Stream[ConsumedRecord]):
         super().__init__(boxes)
         self._path = f"/v1/consumers/{escape(name)}"
         self._after = after
+        self._start: str | None = None
         self._was_reset = False
+        self._has_missed = False
+
+    def open(self) -> str:
+        """Returns once the stream is open, with the id that it starts after. Reading opens it too."""
+        while self._start is None and not self.closed:
+            self._await_records(time.monotonic() + 0.01)
+        return self._start or ""
 
     def ack(self, id: str) -> None:
         """Returns once the cluster has let go, for good, of the record with this id and of all before it."""
@@ -39,7 +50,11 @@ class Consumer(Stream[ConsumedRecord]):
             if not event.id:
                 raise ValueError("a record came without its id")
             self._arrived.append(ConsumedRecord(data["process"], data["number"], data["type"], data["body"], event.id,
-                                                self._was_reset))
-            self._was_reset = False
+                                                self._was_reset, self._has_missed,
+                                                data.get("plain_id", data["number"])))
+            self._was_reset = self._has_missed = False
         self._was_reset |= event.name == "reset"
+        self._has_missed |= event.name == "gap"
         self._after = event.id or self._after
+        if self._start is None and event.name in ("open", "reset"):
+            self._start = self._after or ""

@@ -18,6 +18,7 @@ export interface ConsumeOptions {
 
 export class Consumer<Outputs = Record<string, unknown>> {
     private wasReset = false;
+    private hasMissed = false;
 
     private constructor(
         private readonly boxes: Boxes,
@@ -81,6 +82,7 @@ export class Consumer<Outputs = Record<string, unknown>> {
                 if (data === undefined) continue;
                 onProgress();
                 if (event === "reset") this.wasReset = true;
+                if (event === "gap") this.hasMissed = true;
                 if (event === "refused") {
                     const { status, detail } = parseJson(data) as { status: number; detail: string };
                     throw errorOfStatus(status, detail);
@@ -88,7 +90,8 @@ export class Consumer<Outputs = Record<string, unknown>> {
                 if (event !== undefined) continue;
                 const record = Object.assign(parseJson(data) as object, { id }) as ConsumedRecord<Outputs>;
                 if (this.wasReset) record.reset = true;
-                this.wasReset = false;
+                if (this.hasMissed) record.missed = true;
+                this.wasReset = this.hasMissed = false;
                 yield record;
             }
         }

@@ -34,14 +34,18 @@ export type OutputRecord<Outputs = Record<string, unknown>> = {
 
 /**
  * A record from a consumer. Acknowledge its `id`, or store that and resume from it. `reset` says that the cluster went
- * back to an earlier history, so numbers that this reader has seen may come again.
+ * back to an earlier history, so numbers that this reader has seen may come again. `missed` says that records before
+ * this one were acknowledged while this reader was away. `plain_id` is there once a restore or a recovery has made it
+ * differ from `number`, and goes on rising through those.
  */
 export type ConsumedRecord<Outputs = Record<string, unknown>> = {
     [Type in keyof Outputs]: {
         process: string;
         number: number;
+        plain_id?: number;
         id: string;
         reset?: true;
+        missed?: true;
         type: Type;
         body: Outputs[Type];
     };

@@ -65,6 +65,10 @@ void BinaryConsumers::Stream::on_open(Bookmark from, bool is_reset) {
     owner_.outlet_.send_frame(to_client::Consuming{call_, id_of(from), is_reset});
 }
 
+void BinaryConsumers::Stream::on_gap(Bookmark /*to*/) {
+    owner_.outlet_.send_frame(to_client::Missed{call_});
+}
+
 bool BinaryConsumers::Stream::take(const KeptRecord& record, Bookmark bookmark) {
     Outlet& outlet = owner_.outlet_;
     if (!can_describe(owner_.services_, record) || outlet.note_if_full()) return false;

@@ -47,6 +47,7 @@ private:
 
     private:
         void on_open(Bookmark from, bool is_reset) override;
+        void on_gap(Bookmark to) override;
         bool take(const KeptRecord& record, Bookmark bookmark) override;
         void on_end(End end) override;
         ByteView id_of(Bookmark bookmark);

@@ -351,7 +351,7 @@ private:
         }
         Subscription& added =
             subscriptions_.try_emplace(subscribe.id, *this, subscribe.id, era.has_value()).first->second;
-        services_.feeds().add(added, std::string(subscribe.process), subscribe.after, era.value_or(0));
+        services_.feeds().add(added, std::string(subscribe.process), subscribe.after, era);
     }
 
     void on_frame(const from_client::Unsubscribe& unsubscribe) {

@@ -51,7 +51,7 @@ void BacklogReader::tick() {
 // From its position, which is as good for the halves of a shard as it was for the whole.
 void BacklogReader::start_afresh() {
     sources_ = std::vector<Source>(calls_.shard_count());
-    starts_.resize(sources_.size());
+    births_.resize(sources_.size());
     asked_ = 0;
     ++round_;
 }
@@ -61,10 +61,15 @@ void BacklogReader::open() {
     const ConsumerHistory here{latest_ / stamps_per_restore, issuer_, restored_birth_, restored_from_, least_latest_};
     const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
     if (!standing.is_position_good) {
-        delivered_ = {};
+        // An id of an earlier consumer of this name stands for this one's start.
+        delivered_ = standing.has_seen_other_history ? acknowledged_ : StreamPosition{};
         start_afresh();
     }
+    if (!after_) delivered_ = acknowledged_;
     sink_->on_open(bookmark_at(delivered_), standing.has_seen_other_history);
+    if (delivered_ >= acknowledged_ || is_stopped()) return;
+    delivered_ = acknowledged_;
+    sink_->on_gap(bookmark_at(delivered_));
 }
 
 // The reader is then told just what it would be if it connected again.
@@ -73,7 +78,8 @@ void BacklogReader::reopen_after_recovery() {
     if (issuer_of(*map_, 0).recoveries == issuer_->recoveries) return;
     if (std::exchange(is_open_, false)) after_ = bookmark_at(delivered_);
     issuer_.reset();
-    starts_.clear();
+    births_.clear();
+    acknowledged_ = {};
     stream_ = calls_.unique_number();
     latest_ = 0;
     least_latest_ = ~Stamp{0};
@@ -104,8 +110,12 @@ void BacklogReader::deliver() {
         const auto [position, records] = queue.top();
         queue.pop();
         wire::Reader in(records->view());
-        if (!sink_->take(in.get<KeptRecord>(), bookmark_at(position))) return;
-        delivered_ = position;
+        const auto record = in.get<KeptRecord>();
+        // An acknowledgement may have reached only the other shards when the stream opened.
+        if (position > acknowledged_) {
+            if (!sink_->take(record, bookmark_at(position))) return;
+            delivered_ = position;
+        }
         records->consume(records->size() - in.rest().size());
         enqueue(*records);
     }
@@ -138,11 +148,12 @@ BacklogReader::Source* BacklogReader::answered_source(std::uint64_t tag) {
 }
 
 std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer::Followed& followed) {
-    const Start start = starts_[shard].value_or(Start{followed.birth, followed.from});
-    starts_[shard] = start;
-    if (followed.birth != start.birth) return BacklogSink::End::no_consumer;
-    const StreamPosition had = std::max({start.from, delivered_, sources_[shard].through.value_or(delivered_)});
-    if (followed.from > had) return BacklogSink::End::left_behind;
+    if (std::exchange(births_[shard], followed.birth).value_or(followed.birth) != followed.birth)
+        return BacklogSink::End::no_consumer;
+    // The stream opens past all that was acknowledged, so the first answer of a shard's child is judged as any other.
+    const StreamPosition had = std::max(delivered_, sources_[shard].through.value_or(delivered_));
+    if (is_open_ && followed.from > had) return BacklogSink::End::left_behind;
+    if (!is_open_) acknowledged_ = std::max(acknowledged_, followed.from);
     if (shard == 0 && !issuer_) {
         map_ = calls_.map();
         issuer_ = issuer_of(*map_, followed.birth);

@@ -15,6 +15,8 @@ public:
     // Every shard has the consumer. `is_reset` if the reader may have seen records that are not part of this history.
     // A recovery opens the stream again.
     virtual void on_open(Bookmark from, bool is_reset) = 0;
+    // Just after `on_open`: records that follow the reader's position were acknowledged, so the stream goes on at `to`.
+    virtual void on_gap(Bookmark to) = 0;
     // False if it cannot take the record now. That is offered again after `BacklogReader::advance`, or a tick.
     virtual bool take(const KeptRecord& record, Bookmark bookmark) = 0;
     // Nothing follows.
@@ -71,12 +73,8 @@ private:
     MapPtr map_;  // As it was when `issuer_` was last checked.
     std::optional<Issuer> issuer_;
     Stamp restored_birth_ = 0;
-    // What each shard first said. A consumer that is made again has another birth.
-    struct Start {
-        Stamp birth = 0;
-        StreamPosition from;
-    };
-    std::vector<std::optional<Start>> starts_;
+    std::vector<std::optional<Stamp>> births_;  // As each shard first said. A consumer that is made again has another.
+    StreamPosition acknowledged_;               // The furthest that any shard told before the stream opened.
     StreamPosition delivered_;
     Stamp latest_ = 0;  // The highest that any shard has told. The next two are the lowest.
     Stamp least_latest_ = ~Stamp{0};

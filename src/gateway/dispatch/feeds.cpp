@@ -15,7 +15,7 @@ constexpr std::size_t fewest_pages = 2;
 constexpr std::size_t most_pages = 64;
 
 Era latest_era(const answer::Subscribed& subscribed) {
-    return subscribed.eras.empty() ? 0 : subscribed.eras.back().era;
+    return eras_in(subscribed.eras).empty() ? 0 : subscribed.eras.back().era;
 }
 
 // The oldest stands for any that has been forgotten.
@@ -75,10 +75,11 @@ Feeds::Feeds(Calls& calls)
 
 Feeds::~Feeds() = default;
 
-void Feeds::add(FeedReader& reader, std::string process, std::optional<RecordNumber> after, Era era) {
+void Feeds::add(FeedReader& reader, std::string process, std::optional<RecordNumber> after, std::optional<Era> era) {
     reader.process_ = std::move(process);
     reader.position_ = after;
-    reader.era_ = era;
+    reader.era_ = era.value_or(0);
+    reader.has_plain_ids_ = !era;
     reader.started_ = false;
     open(reader);
 }
@@ -114,6 +115,8 @@ void Feeds::open(FeedReader& reader) {
     feed.key = key;
     feed.process = reader.process_;
     feed.position = reader.position_;
+    // A reader that takes to eras may still have a plain id stored.
+    feed.is_at_plain_id = !reader.started_ && feed.position && (reader.has_plain_ids_ || has_id_offset(*feed.position));
     feed.era = reader.era_;
     feed.readers.push_back(&reader);
     reader.feed_ = key;
@@ -193,23 +196,55 @@ void Feeds::unsubscribe(Feed& feed) {
     feed.live = false;
 }
 
+std::uint64_t Feeds::as_told(const Feed& feed, const FeedReader& reader, RecordNumber number) {
+    return reader.has_plain_ids_ ? feed.ids.id_of(number) : number;
+}
+
+// In a part for each run of ids, so that the reader can count the records by subtracting.
+void Feeds::tell_missed(const Feed& feed, FeedReader& reader, RecordNumber first, RecordNumber last) {
+    while (first <= last) {
+        const RecordNumber end = reader.has_plain_ids_ ? feed.ids.end_of_run(first, last) : last;
+        reader.on_missed(as_told(feed, reader, first), as_told(feed, reader, end));
+        first = end + 1;
+    }
+}
+
+// The shard took the id for a number. False if its answer therefore has the wrong records.
+bool Feeds::start_at_plain_id(Feed& feed, RecordNumber answered_after) {
+    const PlainId id = *feed.position;
+    const PlainIds::Place place = feed.ids.find(id, answered_after);
+    feed.position = place.number;
+    for (FeedReader* reader : feed.readers) {
+        reader->started_ = true;
+        reader->on_start(reader->has_plain_ids_ ? id : place.number);
+        if (!place.is_own) reader->on_reset(as_told(feed, *reader, place.number));
+    }
+    return place.number == id || place.number == answered_after;
+}
+
 void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
     end_turn(feed);
     awaiting_modules_.erase(feed.key);
+    feed.ids = PlainIds(subscribed.eras);
+    if (std::exchange(feed.is_at_plain_id, false) && !start_at_plain_id(feed, subscribed.after)) {
+        unsubscribe(feed);
+        return join_line(feed);
+    }
+    const std::span<const EraStart> eras = eras_in(subscribed.eras);
     const RecordNumber asked = feed.position.value_or(subscribed.after);
-    const std::optional<RecordNumber> fork = find_fork(subscribed.eras, subscribed.after, asked, feed.era);
+    const std::optional<RecordNumber> fork = find_fork(eras, subscribed.after, asked, feed.era);
     feed.position = fork.value_or(subscribed.after);
     for (FeedReader* reader : feed.readers) {
-        if (!std::exchange(reader->started_, true)) reader->on_start(asked);
-        if (feed.position > asked) reader->on_missed(asked + 1, *feed.position);
+        if (!std::exchange(reader->started_, true)) reader->on_start(as_told(feed, *reader, asked));
+        if (feed.position > asked) tell_missed(feed, *reader, asked + 1, *feed.position);
         if (feed.position >= asked) continue;
         reader->era_ = 0;
-        reader->on_reset(*feed.position);
+        reader->on_reset(as_told(feed, *reader, *feed.position));
     }
     // Given a later era than its record's, a reader would be reset by a backup from before that era.
-    enter(feed, era_of(*feed.position, subscribed.eras));
+    enter(feed, era_of(*feed.position, eras));
     if (fork) return join_line(feed);
-    pass_on(feed, subscribed.after + 1, subscribed.records, subscribed.eras);
+    pass_on(feed, subscribed.after + 1, subscribed.records, eras);
     if (!subscribed.more && !awaiting_modules_.contains(feed.key)) enter(feed, latest_era(subscribed));
     if (!pause_full_readers(feed)) return;
     if (subscribed.more && !awaiting_modules_.contains(feed.key)) return join_line(feed);
@@ -229,7 +264,8 @@ void Feeds::on_answer(RequestId id, const answer::Any& answer) {
         if (reminder->latest > feed.position) subscribe(feed);
     } else if (const auto* again = std::get_if<answer::Subscribed>(&answer)) {
         TANDEM_RARE("dispatch: a resent subscription was answered twice");
-        if (again->more || latest_era(*again) > feed.era) return subscribe(feed);
+        if (again->more || latest_era(*again) > feed.era || jumps_in(again->eras) != feed.ids.jumps())
+            return subscribe(feed);
         on_records(feed, {again->after + 1, again->records});
     }
 }
@@ -266,7 +302,7 @@ void Feeds::pass_on(Feed& feed, RecordNumber first, ByteView records, std::span<
         }
         if (!eras.empty()) enter(feed, era_of(number, eras));
         feed.position = number;
-        for (FeedReader* reader : feed.readers) reader->on_record(number, message);
+        for (FeedReader* reader : feed.readers) reader->on_record(as_told(feed, *reader, number), message);
     }
 }
 

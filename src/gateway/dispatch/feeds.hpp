@@ -11,10 +11,11 @@
 #include <vector>
 
 #include "gateway/dispatch/calls.hpp"
+#include "protocol/plain_ids.hpp"
 
 namespace tandem {
 
-// None of these functions may call into Feeds.
+// None of these functions may call into Feeds. A reader that knows nothing of eras is given plain ids for numbers.
 class FeedReader {
 public:
     virtual ~FeedReader() = default;
@@ -38,6 +39,7 @@ private:
     std::string process_;
     std::optional<RecordNumber> position_;  // Kept up only while the reader has no feed.
     Era era_ = 0;
+    bool has_plain_ids_ = false;
     bool started_ = false;
     bool is_paused_ = false;
     std::optional<std::uint64_t> ticket_;  // Its place in the line, if it was paused when its turn came.
@@ -57,8 +59,10 @@ public:
     Feeds(const Feeds&) = delete;
     Feeds& operator=(const Feeds&) = delete;
 
-    // With no `after`, starts now. The reader must be removed before it is destroyed.
-    void add(FeedReader& reader, std::string process, std::optional<RecordNumber> after, Era era = 0);
+    // With no `after`, starts now. With no `era`, `after` is a plain id. The reader must be removed before it is
+    // destroyed.
+    void add(FeedReader& reader, std::string process, std::optional<RecordNumber> after,
+             std::optional<Era> era = std::nullopt);
     void remove(FeedReader& reader);
     // Does nothing unless the reader was paused.
     void resume(FeedReader& reader);
@@ -89,7 +93,9 @@ private:
         RequestId subscription = 0;
         bool live = false;  // The Subscribe has been answered.
         std::optional<RecordNumber> position;
+        bool is_at_plain_id = false;  // Until the first answer, `position` may be that and not a number.
         Era era = 0;
+        PlainIds ids;
         std::vector<FeedReader*> readers;
         std::optional<ShardId> turn_at;  // While its Subscribe counts among that shard's pages.
         std::string undescribed;         // The next record's fingerprint, while it is in `awaiting_modules_`.
@@ -119,6 +125,9 @@ private:
     void subscribe(Feed& feed);
     void unsubscribe(Feed& feed);
     void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);
+    [[nodiscard]] static bool start_at_plain_id(Feed& feed, RecordNumber answered_after);
+    static std::uint64_t as_told(const Feed& feed, const FeedReader& reader, RecordNumber number);
+    static void tell_missed(const Feed& feed, FeedReader& reader, RecordNumber first, RecordNumber last);
     void on_records(Feed& feed, const answer::Records& records);
     void renew(ShardId id, Shard& shard);
     void probe_quiet_boxes();

@@ -45,12 +45,20 @@ private:
     }
 
     void on_open(Bookmark from, bool is_reset) override {
-        if (unsaid_) unsaid_ = from;
-        repeat_position();
+        unsaid_.reset();
+        if (is_reset) return announce("reset", from);
+        // A reader that has had no record yet resumes from here, and so is told of what is acknowledged meanwhile.
+        append_id_line(from);
+        events().append(": open\n\n");
+    }
+
+    void on_gap(Bookmark to) override { announce("gap", to); }
+
+    void announce(std::string_view event, Bookmark after) {
+        append_id_line(after);
         Buffer& out = events();
-        if (!is_reset) return out.append(": open\n\n");
-        out.append("event: reset\ndata: {\"after\":\"");
-        append_id(consumer_, from, out);
+        out.append(fmt::format("event: {}\ndata: {{\"after\":\"", event));
+        append_id(consumer_, after, out);
         out.append("\"}\n\n");
     }
 
@@ -64,6 +72,7 @@ private:
         out.append(R"(,"number":)");
         const fmt::format_int digits(record.number);
         out.append({digits.data(), digits.size()});
+        if (record.id_offset != 0) out.append(fmt::format(R"(,"plain_id":{})", record.id_offset + record.number));
         const std::size_t brace = out.size();
         services().catalog.append_json(record.message, out);
         out.data()[brace] = ',';  // The message's members join the record's.

@@ -16,7 +16,7 @@ namespace {
 struct Position {
     std::string process;
     std::optional<RecordNumber> after;  // Empty to start now.
-    std::optional<Era> era;             // Empty if the reader knows nothing of eras.
+    std::optional<Era> era;             // Empty if the reader has plain ids.
 };
 
 // Each event's id is a position, so a browser's EventSource resumes by itself.
@@ -31,6 +31,7 @@ public:
 
     void on_start(RecordNumber after) override {
         if (!from_.after) append_id(after).append("\n");
+        from_.after = after;
     }
 
     void on_record(RecordNumber number, ByteView message) override {
@@ -61,7 +62,7 @@ public:
 
 private:
     void start() override {
-        services().feeds().add(*this, std::move(from_.process), from_.after, from_.era.value_or(0));
+        services().feeds().add(*this, std::move(from_.process), from_.after, from_.era);
         // Otherwise the headers wait for the position, so that what the client sends on seeing them is not missed.
         if (from_.after) events();
     }
@@ -145,7 +146,7 @@ private:
                 checked_type_of(from.process);
                 require_reach(token(), from.process);
                 Reader& reader = readers_.emplace_back(*this, place, from.era.has_value());
-                services().feeds().add(reader, std::move(from.process), from.after, from.era.value_or(0));
+                services().feeds().add(reader, std::move(from.process), from.after, from.era);
             } catch (const Refusal& refusal) {
                 ++services().figures->refusals;
                 announce("refused", place,

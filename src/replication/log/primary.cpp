@@ -39,6 +39,8 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
     in_outage_ = false;
     follow_protocol();
+    const Epoch forked = lane_.plan_of(replica_.shard()).forked;
+    if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
     close_entry();
 }
 

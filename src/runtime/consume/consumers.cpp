@@ -131,7 +131,8 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
     for (auto& [name, consumer] : shard.consumers->by_name) {
         if (!wants(shard, consumer.spec, process, message)) continue;
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
-        consumer.backlog.append(block_site(turn), {wire::Fixed64{consumer.latest}, process.name, number, message});
+        consumer.backlog.append(block_site(turn),
+                                {wire::Fixed64{consumer.latest}, process.name, number, message, shard.id_offset()});
         has_laggard |= lags(consumer);
         if (!consumer.life.streams.empty() && fullness(turn, consumer) != 0) drop_acknowledged(turn, consumer);
         if (const std::uint64_t quotas = fullness(turn, consumer); quotas != 0) {

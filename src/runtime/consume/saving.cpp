@@ -111,6 +111,8 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
         add_ready(item::Consumer{consumer.spec, consumer.latest});
         const ConsumerLife& life = consumer.life;
         if (shard.id == 0 && life.birth != 0) add_ready(item::ConsumerBirth{consumer.spec.name, life.birth});
+        if (shard.protocol >= protocol_of_0_6 && life.acknowledged != StreamPosition{})
+            add_ready(item::Acknowledged{consumer.spec.name, life.acknowledged});
         for (const BlockPtr& block : consumer.backlog.blocks()) {
             if (block->last > life.acknowledged) parts.push_back({consumer.spec.name, block, life.acknowledged});
         }
@@ -132,6 +134,12 @@ void restore_consumer(ShardState& shard, const item::Consumer& saved) {
 bool restore_birth(ShardState& shard, const item::ConsumerBirth& saved) {
     Consumer* const consumer = find_consumer(shard, saved.consumer);
     if (consumer != nullptr && shard.protocol >= protocol_of_true_answers) consumer->life.restored_birth = saved.birth;
+    return consumer != nullptr;
+}
+
+bool restore_acknowledgement(ShardState& shard, const item::Acknowledged& saved) {
+    Consumer* const consumer = find_consumer(shard, saved.consumer);
+    if (consumer != nullptr) consumer->life.acknowledged = std::max(consumer->life.acknowledged, saved.through);
     return consumer != nullptr;
 }
 

@@ -30,6 +30,7 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard);
 void restore_consumer(ShardState& shard, const item::Consumer& saved);
 // False if it names no consumer.
 bool restore_birth(ShardState& shard, const item::ConsumerBirth& saved);
+bool restore_acknowledgement(ShardState& shard, const item::Acknowledged& saved);
 // Keeps the records of this shard's processes. False if the item is malformed.
 bool restore_backlog(Turn& turn, const item::Backlog& part);
 // Once all parts are in.

@@ -6,6 +6,7 @@
 #include "protocol/cut_items.hpp"
 #include "protocol/notice.hpp"
 #include "protocol/parcel.hpp"
+#include "protocol/plain_ids.hpp"
 #include "runtime/consume/saving.hpp"
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/run.hpp"
@@ -39,6 +40,7 @@ public:
 
     bool operator()(const item::Head& head) {
         hold_.postponement = hold_.served - bounded(head.served);
+        if (shard_.protocol >= protocol_of_0_6 && restores_behind(shard_.era) == 0) jump_ids(shard_.id_offset());
         shard_.era = std::max(shard_.era, era_after_restore(head.era, shard_.now));
         return head.state_format == snapshot_format && read_whole(head.allowed_losses, [&](wire::Reader& in) {
                    shard_.losses.running = in.get<AllowedLoss>();
@@ -118,6 +120,7 @@ public:
     }
 
     bool operator()(const item::ConsumerBirth& birth) { return restore_birth(shard_, birth); }
+    bool operator()(const item::Acknowledged& saved) { return restore_acknowledgement(shard_, saved); }
     bool operator()(const item::Backlog& part) { return restore_backlog(turn_, part); }
 
     bool operator()(const auto& /*of_a_scan*/) { return false; }
@@ -126,9 +129,16 @@ private:
     // A split leaves each half a copy of the other's keys and endings, which goes stale. A backup has both copies.
     [[nodiscard]] bool reconciles() const { return shard_.protocol >= protocol_of_true_answers; }
 
+    void jump_ids(IdOffset past) { shard_.later.since_9.id_offset = id_offset_after(past, shard_.now); }
+
     void settle_in(Process& process) {
         if (process.instance) ++shard_.tallies[process.tally].processes;
-        if (process.output) process.output->log.postpone(hold_.postponement);
+        if (process.output) {
+            OutputLog& log = process.output->log;
+            log.postpone(hold_.postponement);
+            // The old cluster's clock was ahead of this one's. The shard has moved on to the backup's time by now.
+            if (log.latest_id() >= shard_.id_offset() && shard_.id_offset() != 0) jump_ids(log.latest_id());
+        }
         process.producers.postpone(hold_.postponement);
         if (!process.ties) return;
         // The old cluster's back pressure came from its outboxes, which this one does not have.

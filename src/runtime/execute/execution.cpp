@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/plain_ids.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/agenda.hpp"
@@ -72,6 +73,12 @@ public:
     void operator()(const event::Split& split) { on_split(turn_, split); }
 
     void operator()(const event::Reseed& reseed) { on_reseed(turn_, reseed); }
+
+    // Each gateway subscribes again, and so learns of the new ids before it passes on a record.
+    void operator()(const event::Forked& /*forked*/) {
+        shard_.later.since_9.id_offset = id_offset_after(shard_.id_offset(), shard_.now);
+        shard_.subscriptions.expire(WallTime::max(), shard_.processes);
+    }
 
     void operator()(const event::NewSplits& news) { on_new_splits(turn_, news); }
 

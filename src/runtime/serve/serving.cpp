@@ -44,7 +44,7 @@ public:
         Process* const known = shard_.processes.find_to_read(subscribe.process);
         Process& process = known != nullptr && known->output ? *known : shard_.processes.find_or_add(subscribe.process);
         const OutputLog& log = shard_.output_of(process).log;
-        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()));
+        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()), shard_.id_offset());
         if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
         if (backlog.records.empty() || has_room_to_answer()) answer(backlog);
     }

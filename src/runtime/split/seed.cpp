@@ -63,6 +63,7 @@ void plant_seed(Turn& turn, const std::string& seed) {
     const std::uint64_t random = shard.random;
     const WallTime now = shard.now;
     const Era era = shard.era;
+    const IdOffset id_offset = shard.id_offset();
     const bool in_outage = shard.later.in_outage;
     load_snapshot(shard, seed, turn.workspace);
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a seed does not name this shard");
@@ -73,6 +74,7 @@ void plant_seed(Turn& turn, const std::string& seed) {
     shard.now = std::max(shard.now, now);
     shard.later.in_outage = in_outage;
     shard.era = era_after(std::max(shard.era, era), shard.now);
+    shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);
     shard.has_expiring = true;
     shard.cuts.reset();
     for (Tally& tally : shard.tallies) tally = {tally.type};  // The parent keeps the counts so far.

@@ -3,8 +3,13 @@
 #include <algorithm>
 
 #include "base/bounded_time.hpp"
+#include "protocol/plain_ids.hpp"
 
 namespace tandem::runtime {
+
+std::uint64_t OutputLog::latest_id() const {
+    return PlainIds(earlier_eras_).id_of(latest_);
+}
 
 std::uint64_t OutputLog::end_offset() const {
     return blocks_.empty() ? 0 : blocks_.front().offset + records_.size();
@@ -17,11 +22,22 @@ bool OutputLog::needs_new_block() const {
     return latest_ + 1 - blocks_.back().first >= block_records || end_offset() - blocks_.back().offset >= block_bytes;
 }
 
-void OutputLog::begin(Era era) {
+// Adds a jump at the next record, unless the ids have that offset already.
+void OutputLog::list_jump(IdOffset id_offset, std::vector<EraStart>& listed) const {
+    const std::vector<IdJump> jumps = jumps_in(listed);
+    if (id_offset <= (jumps.empty() ? 0 : jumps.back().offset)) return;
+    const bool has_forgotten = latest_ != 0 && era_.era == 0;
+    listed.insert(listed.begin() + std::ssize(jumps), as_listed({id_offset, has_forgotten ? 0 : latest_ + 1}));
+}
+
+void OutputLog::begin(Era era, IdOffset id_offset) {
+    list_jump(id_offset, earlier_eras_);
     // An era goes only once a reader that is still in it would be told of a gap.
     const RecordNumber first_kept = blocks_.empty() ? latest_ + 1 : blocks_.front().first;
-    while (earlier_eras_.size() + 1 >= limits::output_eras && earlier_eras_[1].first < first_kept)
-        earlier_eras_.erase(earlier_eras_.begin());
+    for (auto eras = eras_in(earlier_eras_); eras.size() + 1 >= limits::output_eras && eras[1].first < first_kept;
+         eras = eras_in(earlier_eras_)) {
+        earlier_eras_.erase(earlier_eras_.end() - std::ssize(eras));
+    }
     if (era_.era != 0) earlier_eras_.push_back(era_);
     era_ = {era, latest_ + 1};
 }
@@ -59,9 +75,10 @@ void OutputLog::trim(WallTime now, const Retention& retention) {
     }
 }
 
-answer::Subscribed OutputLog::read(RecordNumber after) const {
+answer::Subscribed OutputLog::read(RecordNumber after, IdOffset id_offset) const {
     answer::Subscribed backlog = read_records(after);
     backlog.eras = earlier_eras_;
+    list_jump(id_offset, backlog.eras);
     if (era_.era != 0) backlog.eras.push_back(era_);
     return backlog;
 }

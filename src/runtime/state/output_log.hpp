@@ -21,14 +21,15 @@ public:
     explicit OutputLog(RecordNumber latest = 0) : latest_(latest) {}
 
     [[nodiscard]] RecordNumber latest() const { return latest_; }
+    [[nodiscard]] std::uint64_t latest_id() const;
     [[nodiscard]] bool has_records_since(WallTime time) const {
         return !blocks_.empty() && blocks_[blocks_.size() - 1].last_written >= time;
     }
 
     // Before each `append`. True if the next record is the first of that era.
-    bool enter(Era era) {
+    bool enter(Era era, IdOffset id_offset) {
         if (era <= era_.era) return false;
-        begin(era);
+        begin(era, id_offset);
         return true;
     }
     // Returns the record as it is kept, valid until the next change.
@@ -39,8 +40,8 @@ public:
     [[nodiscard]] bool has_expiring(const Retention& retention) const {
         return blocks_.size() > 1 && latest_ + 1 - blocks_[1].first >= retention.records;
     }
-    // As many of the records that follow `after` as fit in one answer.
-    [[nodiscard]] answer::Subscribed read(RecordNumber after) const;
+    // As many of the records that follow `after` as fit in one answer. `id_offset` is that of the next record.
+    [[nodiscard]] answer::Subscribed read(RecordNumber after, IdOffset id_offset) const;
 
     // Counts every record as written that much later.
     void postpone(Duration by);
@@ -54,7 +55,8 @@ private:
         WallTime last_written;
     };
 
-    void begin(Era era);
+    void begin(Era era, IdOffset id_offset);
+    void list_jump(IdOffset id_offset, std::vector<EraStart>& listed) const;
     [[nodiscard]] answer::Subscribed read_records(RecordNumber after) const;
     [[nodiscard]] std::uint64_t end_offset() const;
     [[nodiscard]] bool needs_new_block() const;
@@ -63,7 +65,7 @@ private:
     EraStart era_;
     Buffer records_;  // From the first block's offset.
     Fifo<Block> blocks_;
-    std::vector<EraStart> earlier_eras_;  // They outlast their records.
+    std::vector<EraStart> earlier_eras_;  // They outlast their records. The jumps of ids come first, and never go.
 };
 
 }  // namespace tandem::runtime

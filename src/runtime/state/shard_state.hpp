@@ -45,6 +45,7 @@ struct StateOfProtocol9 {
     std::vector<EarlierRun> earlier_runs;
     RecentBlanks blanks;
     ProducerExpiry producer_expiry;
+    IdOffset id_offset = 0;  // Of the records that are emitted now. It changes only together with the era.
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 
@@ -122,6 +123,7 @@ struct ShardState {
         unserved += time - now;
         now = time;
     }
+    [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     Output& output_of(Process& process) const {
         if (!process.output) [[unlikely]]

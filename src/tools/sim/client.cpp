@@ -115,7 +115,7 @@ private:
 void Client::Connection::subscribe(Stream& stream) {
     Reader* reader = readers_.emplace_back(std::make_unique<Reader>(*this, stream)).get();
     to_gateway([reader, process = stream.process, after = stream.position](Dispatcher& dispatcher) {
-        dispatcher.feeds().add(*reader, process, after);
+        dispatcher.feeds().add(*reader, process, after, Era{});
     });
 }
 
@@ -125,6 +125,9 @@ public:
 
     void on_open(Bookmark /*from*/, bool is_reset) override {
         if (is_reset) connection_.client.world_.fail("the stream of {} was reset", consumption_.consumer);
+    }
+    void on_gap(Bookmark /*to*/) override {
+        if (connection_.open) connection_.client.world_.fail("the stream of {} has a gap", consumption_.consumer);
     }
     bool take(const KeptRecord& record, Bookmark bookmark) override {
         if (!connection_.client.reading_) return false;

@@ -1,0 +1,92 @@
+// What readers are told when they come back to a cluster that has gone on, or gone back, without them.
+#include "consumers/fixture.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// Reads as a browser does: with no option, and each time from the last id that it had.
+struct ReturningReader {
+    std::vector<std::string> read(const TestCluster& cluster, std::size_t events) {
+        rest::OutputReader stream(cluster.cluster_file(), {target, id});
+        std::vector<std::string> seen;
+        while (seen.size() < events) {
+            const rest::Event event = stream.next(patience).value_or(rest::Event{.name = "silence"});
+            id = event.whole_id;
+            data = event.data;
+            seen.push_back(event.name.empty() ? boost::json::serialize(rest::parse_json(data).at_pointer("/body/count"))
+                                              : event.name);
+        }
+        return seen;
+    }
+
+    std::string target;
+    std::string id;
+    std::string data;
+};
+
+TEST(ReturningReaders, WithPlainIdsAreToldOfEachRestoreOfOneBackup) {
+    const TempFolder folder;
+    ReturningReader browser{"/v1/processes/talker/0/output?after=0&"};
+    ReturningReader left_behind{"/v1/consumers/all/output?"};
+    {
+        TestCluster old({.module = TALKERS, .boxes = 3});
+        old.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+        have_all_say(old, 1, {.lines = 2});
+        ReturningReader historian = left_behind;
+        left_behind.read(old, 1);
+        historian.read(old, 2);
+        old.client().ask(acknowledgement("all", historian.id));
+        ASSERT_THAT(old.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+        have_all_say(old, 1, {});
+        EXPECT_THAT(browser.read(old, 3), ElementsAre("1", "2", "3"));
+        EXPECT_EQ(browser.id, "3");
+    }
+    for (int restores = 0; restores < 2; ++restores) {
+        TestCluster fresh({.module = TALKERS, .boxes = 3, .shards = 1});
+        ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+        ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+        have_all_say(fresh, 1, {.lines = 3});
+        const std::uint64_t before = std::stoull(browser.id);
+        EXPECT_THAT(browser.read(fresh, 1), ElementsAre("reset"));
+        if (restores > 0) {  // For all that this cluster knows, the first restore was of an older backup.
+            EXPECT_THAT(browser.read(fresh, 2), ElementsAre("1", "2"));
+        }
+        EXPECT_THAT(browser.read(fresh, 1), ElementsAre("3"));
+        EXPECT_GT(std::stoull(browser.id), before);
+
+        ReturningReader second = left_behind;
+        EXPECT_THAT(second.read(fresh, 2), ElementsAre("gap", "3"));
+        EXPECT_EQ(rest::parse_json(second.data).at("plain_id"), std::stoull(browser.id));
+
+        ASSERT_THAT(fresh.tandem({"split", "--to", "4"}), prints("has 4 shards"));
+        have_all_say(fresh, 1, {});
+        EXPECT_THAT(browser.read(fresh, 3), ElementsAre("4", "5", "6"));
+    }
+}
+
+TEST(ReturningReaders, OfTheClientAreToldOfWhatWasAcknowledgedMeanwhile) {
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+    have_all_say(cluster, 1, {.lines = 4});
+    ReturningReader historian{"/v1/consumers/all/output?"};
+    historian.read(cluster, 1);
+    const std::string first = historian.id;
+    historian.read(cluster, 1);
+    cluster.client().ask(acknowledgement("all", historian.id));
+
+    for (const std::string& after : {first, historian.id, std::string()}) {
+        Client client = client_of(cluster);
+        std::vector<std::pair<std::uint64_t, bool>> seen;
+        client.consume("all", {.after = after},
+                       [&](const ConsumedRecord& record) { seen.emplace_back(record.number, record.missed); });
+        for (const Instant deadline = steady_now() + patience; seen.size() < 2 && steady_now() < deadline;)
+            client.poll(10ms);
+        EXPECT_THAT(seen, ElementsAre(std::pair(3, after == first), std::pair(4, false)));
+    }
+}
+
+}  // namespace
+}  // namespace tandem::support
