@@ -1,4 +1,5 @@
 // A process for each device behind an MQTT broker. MQTT delivers at least once, so each end drops what it has had.
+#include <algorithm>
 #include <tandem/tandem.hpp>
 
 // From the device, which numbers its readings in rising order for life.
@@ -31,6 +32,42 @@ struct Device {
 };
 TANDEM_FIELDS(Device, serial, readings, total)
 
+// From the bridge: a reading or a command that cannot be passed on yet.
+struct Keep {
+    std::uint64_t number = 0;
+    std::string json;
+};
+TANDEM_FIELDS(Keep, number, json)
+
+// From the bridge: all up to this number have been passed on.
+struct Passed {
+    std::uint64_t number = 0;
+    bool by_device = false;  // The device has said so, and not only a broker.
+};
+TANDEM_FIELDS(Passed, number, by_device)
+
+// What waits for one device or its process. It sends and emits nothing, so it is not pressed when that process is.
+struct Queue {
+    std::vector<Keep> waiting;  // By number.
+    std::uint64_t passed = 0;
+    bool device_confirms = false;
+
+    void on(tandem::Context& /*ctx*/, const Keep& keep) {
+        const auto place = std::ranges::lower_bound(waiting, keep.number, {}, &Keep::number);
+        if (place == waiting.end() || place->number != keep.number) waiting.insert(place, keep);
+    }
+
+    void on(tandem::Context& /*ctx*/, const Passed& news) {
+        if (device_confirms && !news.by_device) return;
+        device_confirms = news.by_device;
+        passed = std::max(passed, news.number);
+        waiting.erase(waiting.begin(), std::ranges::upper_bound(waiting, news.number, {}, &Keep::number));
+    }
+};
+TANDEM_FIELDS(Queue, waiting, passed, device_confirms)
+
 TANDEM_MODULE(types) {
     types.process<Device, Reading, Switch>("device");
+    types.process<Queue, Keep, Passed>("inbox");
+    types.process<Queue, Keep, Passed>("outbox");
 }

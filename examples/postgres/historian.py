@@ -5,89 +5,121 @@ Each transaction adds some records and stores the position after them, and the h
 So the database alone decides what has been written. The acknowledgement only lets the cluster free its copy.
 """
 import argparse
-import json
 import logging
 import math
 import time
+from contextlib import closing
 from http import HTTPStatus
-from typing import Any
 
 import psycopg
 
 import tandem
+from database import Database
+from standbys import Standbys
 
-TABLES = """
-    CREATE TABLE IF NOT EXISTS tandem_positions (consumer text PRIMARY KEY, id text);
-    CREATE TABLE IF NOT EXISTS tandem_records (
-        place bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-        consumer text NOT NULL,
-        process text NOT NULL,
-        number bigint NOT NULL,
-        type text NOT NULL,
-        reset boolean NOT NULL,  -- The cluster was restored just before this record, so numbers may come again.
-        body json NOT NULL  -- Not jsonb, which refuses a string with a zero byte.
-    )"""
-# A machine that dies closes no connection. With these, each end gives the other up after 25 s, and not after two hours.
-KEEPALIVES: dict[str, Any] = {"keepalives_idle": 10, "keepalives_interval": 5, "keepalives_count": 3,
-                              "tcp_user_timeout": 25_000}
+LARGEST_BATCH = 5000
 log = logging.getLogger("historian")
 
 
-def take_over(database: psycopg.Connection[Any], consumer: str) -> str | None:
-    """Returns the stored position, once no other historian of this name is connected or still committing."""
-    for name, value in KEEPALIVES.items():
-        database.execute("SELECT set_config(%s, %s, false)", ["tcp_" + name.removeprefix("tcp_"), str(value)])
-    database.execute("SELECT pg_advisory_lock(hashtext('tandem_positions'), hashtext(%s))", [consumer])
-    with database.transaction():
-        database.execute("SELECT pg_advisory_xact_lock(hashtext('tandem_positions'))")
-        database.execute(TABLES)
-    # The cluster forgets what is acknowledged, so a commit must have reached the disk by then.
-    database.execute("SELECT set_config('synchronous_commit', 'on', false) "
-                     "WHERE current_setting('synchronous_commit') = 'off'")
-    database.execute("INSERT INTO tandem_positions VALUES (%s, NULL) ON CONFLICT DO NOTHING", [consumer])
-    [(position,)] = database.execute("SELECT id FROM tandem_positions WHERE consumer = %s", [consumer])
-    return str(position) if position else None
+class Historian:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.cluster = tandem.Client(options.cluster, patience=math.inf)
+        self.standbys = Standbys(options.standby_wait)
+        self.batch = LARGEST_BATCH
+        self.accepts_gap: bool = options.accept_gap
+        self.has_consumer = False
+        self.has_begun = False
 
+    def run(self) -> None:
+        while True:
+            try:
+                with closing(Database(self.options.database, self.options.schema, self.options.name)) as database:
+                    database.prepare()
+                    while True:
+                        self.write_from(database, database.position())
+                        self.stand_by(database)
+            except psycopg.Error as error:
+                if isinstance(error, psycopg.ProgrammingError) and not self.has_begun:
+                    raise
+                self.make_consumer()  # At a first start, the records must wait for the database too.
+                log.warning("no database: %s", error)
+                time.sleep(1)
 
-def write(database: psycopg.Connection[Any], consumer: str, records: list[tandem.ConsumedRecord]) -> None:
-    with database.transaction(), database.cursor() as cursor:
-        with cursor.copy("COPY tandem_records (consumer, process, number, type, reset, body) FROM STDIN") as copy:
-            for record in records:
-                process = record.process.replace("\0", "\N{SYMBOL FOR NULL}")  # No text can hold a zero byte.
-                copy.write_row((consumer, process, record.number, record.type, record.reset, json.dumps(record.body)))
-        cursor.execute("UPDATE tandem_positions SET id = %s WHERE consumer = %s", [records[-1].id, consumer])
+    def make_consumer(self) -> None:
+        """Fails if the consumer exists, and has another prefix than one that was asked for."""
+        if self.has_consumer:
+            return
+        try:
+            self.cluster.consume(self.options.name, self.options.prefix or "")
+        except tandem.TandemError as error:
+            if error.status != HTTPStatus.CONFLICT or self.options.prefix is not None:
+                raise
+        self.has_consumer = True
 
+    def write_from(self, database: Database, position: str | None) -> None:
+        """Returns when another historian or a failover has moved the stored position."""
+        if not position:
+            self.make_consumer()
+        with self.cluster.consume(self.options.name, after=position) as consumer:
+            start = consumer.open()  # This fails if the consumer is gone. Making it again would hide a loss.
+            self.make_consumer()
+            # With a position from the very start, even a database that goes back to being empty shows a gap.
+            if not position and not database.write(position, [], start):
+                return
+            position = position or start
+            self.acknowledge(database, consumer)
+            log.info("writing from %s", position)
+            self.has_begun = True
+            records: list[tandem.ConsumedRecord] = []
+            while True:
+                try:
+                    records = records or consumer.read(timeout=0.5)
+                except tandem.TandemError as error:
+                    if error.status != HTTPStatus.CONFLICT:
+                        raise
+                    return  # Another historian has acknowledged records that this stream lacked.
+                if records:
+                    if not (count := self.write(database, position, records)):
+                        return
+                    position, records = records[count - 1].id, records[count:]
+                elif not self.standbys.awaited:
+                    continue
+                self.acknowledge(database, consumer)
 
-def make_consumer(cluster: tandem.Client, options: argparse.Namespace) -> None:
-    """Fails if the consumer exists, and has another prefix than one that was asked for."""
-    try:
-        cluster.consume(options.name, options.prefix or "")
-    except tandem.TandemError as error:
-        if error.status != HTTPStatus.CONFLICT or options.prefix is not None:
+    def write(self, database: Database, position: str, records: list[tandem.ConsumedRecord]) -> int:
+        """Returns how many of the first records it has written, which is none if the stored position is another."""
+        batch = records[:self.batch]
+        has_gap = any(record.missed for record in batch)
+        if has_gap and not self.accepts_gap:
+            if database.position() != position:
+                return 0
+            raise SystemExit(f"historian: records after {position} are missing from the database, and Tandem no longer "
+                             "has them. The database has lost commits, or another program reads this consumer. "
+                             "Bring those commits back, or go on without them with --accept-gap")
+        try:
+            is_written = database.write(position, batch, batch[-1].id)
+        except psycopg.errors.QueryCanceled:  # The batch may be too large for the database's timeout.
+            self.batch = max(1, len(batch) // 4)
             raise
+        self.batch = min(LARGEST_BATCH, self.batch + 1)
+        self.accepts_gap &= not (has_gap and is_written)
+        return len(batch) if is_written else 0
 
+    def acknowledge(self, database: Database, consumer: tandem.Consumer) -> None:
+        try:
+            if position := self.standbys.safe_position(database.progress()):
+                consumer.ack(position)
+        except tandem.TandemError as error:
+            if error.status != HTTPStatus.CONFLICT:  # It is of another history, so the stream begins with a reset.
+                raise
 
-def acknowledge_again(consumer: tandem.Consumer, position: str) -> None:
-    """The last run may have died before it did so, and a full backlog would then bring no record to acknowledge."""
-    try:
-        consumer.ack(position)
-    except tandem.TandemError as error:
-        if error.status != HTTPStatus.CONFLICT:  # It is of another history, so the stream begins with a reset.
-            raise
-
-
-def run(cluster: tandem.Client, options: argparse.Namespace) -> None:
-    with psycopg.connect(options.database, autocommit=True, client_encoding="utf8", connect_timeout=10,
-                         **KEEPALIVES) as database:
-        position = take_over(database, options.name)
-        with cluster.consume(options.name, after=position) as consumer:
-            if position:  # This fails if the consumer is gone. Making it again would hide that records were missed.
-                acknowledge_again(consumer, position)
-            make_consumer(cluster, options)
-            log.info("writing from %s", position or "the start")
-            while records := consumer.read():
-                write(database, options.name, records)
-                consumer.ack(records[-1].id)
+    @staticmethod
+    def stand_by(database: Database) -> None:
+        log.info("the stored position has moved, so this historian waits until nobody else writes")
+        position: str | None = ""
+        while position != (position := database.position()):
+            time.sleep(1)
 
 
 def main() -> None:
@@ -96,20 +128,12 @@ def main() -> None:
     parser.add_argument("database", help="a connection string, such as dbname=history")
     parser.add_argument("--prefix", help="only the processes whose names start so")
     parser.add_argument("--name", default="historian", help="the consumer's name")
-    options = parser.parse_args()
+    parser.add_argument("--schema", help="where the tables are, if not on the role's search path")
+    parser.add_argument("--standby-wait", type=float, default=600, metavar="SECONDS",
+                        help="how long Tandem keeps records that a standby of the database is not known to have")
+    parser.add_argument("--accept-gap", action="store_true", help="go on, once, though the database has lost records")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-
-    cluster = tandem.Client(options.cluster, patience=math.inf)
-    has_consumer = False
-    while True:
-        try:
-            run(cluster, options)
-        except psycopg.OperationalError as error:
-            if not has_consumer:  # At a first start, the records must wait for the database too.
-                make_consumer(cluster, options)
-                has_consumer = True
-            log.warning("no database: %s", error)
-            time.sleep(1)
+    Historian(parser.parse_args()).run()
 
 
 if __name__ == "__main__":

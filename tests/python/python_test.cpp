@@ -62,6 +62,14 @@ TEST(Examples, BridgeCarriesReadingsAndCommandsThroughMosquitto) {
     run_python("test_mqtt", DEVICES);
 }
 
+TEST(Examples, BridgeLosesNothingThatItsBrokerLoses) {
+    run_python("test_mqtt_losses", DEVICES);
+}
+
+TEST(Examples, HistorianWorksWithPoolersStandbysAndFewRights) {
+    run_python("test_postgres_sites", TALLY);
+}
+
 TEST(Examples, HistorianWritesEachRecordIntoPostgresOnce) {
     run_python("test_postgres", TALLY);
 }

@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 import unittest
+import urllib.request
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
@@ -143,9 +144,10 @@ class Cluster:
 class ClusterTest(unittest.TestCase):
     """Each test has its own cluster."""
     address = "127.0.0.1"
+    boxes = 5
 
     def setUp(self) -> None:
-        self.cluster = Cluster(address=self.address)
+        self.cluster = Cluster(self.boxes, address=self.address)
         self.addCleanup(self.cluster.stop)
         self.client = self.connect()
 
@@ -161,6 +163,18 @@ class ClusterTest(unittest.TestCase):
 
     def state(self, process: str) -> Any:
         return (self.client.inspect(process) or {}).get("state", {})
+
+    def request(self, method: str, path: str, body: object = None) -> Any:
+        """For what the client has no call for."""
+        headers = {"Authorization": "Bearer " + json.loads(self.cluster.file.read_text())["token"]}
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(self.client.endpoint + path, data, headers, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE) as answer:
+            return json.load(answer)
+
+    def backlog(self) -> int:
+        """How many records the consumer has whose name comes first."""
+        return int(self.request("GET", "/v1/consumers")["consumers"][0]["records"])
 
     def own_box(self) -> str:
         return self.cluster.box_at(self.client.endpoint)

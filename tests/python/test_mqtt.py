@@ -1,70 +1,15 @@
-"""examples/mqtt against a real Mosquitto, with Mosquitto's own clients as the devices."""
-import json
+"""examples/mqtt through kills, outages and bad messages."""
 import signal
-import subprocess
 import sys
 import threading
 import time
 from functools import partial
 
-from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, in_background, new_folder
-
-EXAMPLE = SOURCES / "examples/mqtt"
-BROKER = ["-h", "127.0.0.1", "-p", str(SERVER_PORT), "-q", "1"]
-KEYS = ["a", "b", "c"]
+from mqtt_rig import EXAMPLE, KEYS, BridgeTest, commands_had_by, publish, readings
+from rig import PATIENCE, SERVER_PORT, eventually, in_background, new_folder
 
 
-def publish(key: str, payloads: list[str]) -> None:
-    subprocess.run(["mosquitto_pub", *BROKER, "-t", f"devices/{key}/readings", "-l"], input="\n".join(payloads) + "\n",
-                   text=True, check=True, timeout=PATIENCE)
-
-
-def readings(first: int, count: int) -> list[str]:
-    return [json.dumps({"serial": serial, "watt_hours": serial}) for serial in range(first, first + count)]
-
-
-def commands_had_by(device: Program) -> list[bool]:
-    """As a device does, it drops a command whose number is not above the last."""
-    had: list[bool] = []
-    last = 0
-    for line in device.log().split("\n")[:-1]:
-        command = json.loads(line)
-        if command["number"] > last:
-            last = command["number"]
-            had.append(command["body"]["on"])
-    return had
-
-
-class Bridge(ClusterTest):
-    def setUp(self) -> None:
-        super().setUp()
-        self.config = new_folder() / "mosquitto.conf"
-        # With `user root`, it stays whoever started it, and so can write to the folder.
-        self.config.write_text(f"listener {SERVER_PORT} 127.0.0.1\nallow_anonymous true\nuser root\n"
-                               f"persistence_location {self.config.parent}/\n"
-                               + (EXAMPLE / "mosquitto.conf").read_text())
-        self.start_broker()
-        self.start_bridge()
-
-    def start_broker(self) -> None:
-        self.broker = self.start(["/usr/sbin/mosquitto", "-c", self.config])
-        self.broker.wait_for(" running")
-
-    def start_bridge(self, until: str = "subscribed") -> None:
-        self.bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", SERVER_PORT])
-        self.bridge.wait_for(until)
-
-    def listen(self, key: str, *more: str) -> Program:
-        return self.start(["mosquitto_sub", *BROKER, "-c", "-i", key, "-t", f"devices/{key}/commands", *more])
-
-    def enrol(self, key: str) -> None:
-        self.assertEqual(self.listen(key, "-E").process.wait(PATIENCE), 0)
-
-    def has_readings(self, key: str, count: int) -> None:
-        eventually(lambda: self.state(f"device/{key}").get("serial") == count)
-        self.assertEqual(self.state(f"device/{key}"),
-                         {"serial": count, "readings": count, "total": count * (count + 1) // 2})
-
+class Bridge(BridgeTest):
     def test_nothing_is_lost_or_repeated_when_a_box_and_the_bridge_are_killed(self) -> None:
         for key in KEYS:
             self.enrol(key)
@@ -133,13 +78,19 @@ class Bridge(ClusterTest):
 
     def test_bad_messages_hold_up_no_others(self) -> None:
         self.enrol("a")
-        publish("a", ["{", '{"serial":"x"}', '{"serial":1,"watt_hours":NaN}', "[" * 5000, *readings(1, 3)])
+        publish("a", ["{", '{"serial":"x"}', '{"serial":1,"watt_hours":NaN}', "[" * 5000, "null", '{"watt_hours":9}',
+                      '{"serial":1,"watt_hours":8,"watt_hours":9}', '{"serial":1,"watt_hours":1e-400}',
+                      *readings(1, 3)])
         self.has_readings("a", 3)
         self.client.send("device/#", "Switch", {"on": False})
         self.client.send("device/a", "Switch", {"on": True})
         device = self.listen("a")
         eventually(lambda: commands_had_by(device) == [True])
-        eventually(lambda: self.bridge.log().count("dropped") == 5)
+        eventually(lambda: self.bridge.log().count("dropped") == 8)
+        device = self.listen("%/%23")
+        eventually(lambda: commands_had_by(device) == [False])
+        publish("%/%23", ['{"serial":1,"watt_hours":9007199254740993.0}'])
+        eventually(lambda: self.state("device/#").get("total") == 9007199254740993)
 
         key = "pump\N{NO-BREAK SPACE}7"  # It is not printable, but a topic can hold it.
         self.enrol(key)
@@ -154,10 +105,13 @@ class Bridge(ClusterTest):
         config = new_folder() / "other.conf"
         config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nuser root\nlog_type all\n")
         other = self.start(["/usr/sbin/mosquitto", "-c", config])
-        self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port]).wait_for("subscribed")
-        for key in ("a", "b"):  # It publishes the second only when it has acknowledged the first.
+        self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port,
+                    "--outbox-after", 0.2]).wait_for("subscribed")
+        for key in ("a", "b"):
             self.client.send(f"device/{key}", "Switch", {"on": True})
             other.wait_for(f"devices/{key}/commands")
+        eventually(lambda: self.backlog() == 0)  # That of the other bridge.
         self.start_bridge()
         device = self.listen("a")
         eventually(lambda: commands_had_by(device) == [True])
+        eventually(lambda: self.state("outbox/a")["waiting"] == [])

@@ -1,10 +1,7 @@
 """examples/postgres against a real PostgreSQL."""
-import glob
 import os
 import random
 import signal
-import subprocess
-import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -12,20 +9,10 @@ from typing import Any
 
 import psycopg
 
-from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, in_background, new_folder, take
+from postgres_rig import DATABASE, HistorianTest, query, rows
+from rig import PATIENCE, SERVER_PORT, eventually, in_background, take
 
-PROGRAMS = max(glob.glob("/usr/lib/postgresql/*/bin"))
-DATABASE = f"host=127.0.0.1 port={SERVER_PORT} user=tester dbname=postgres"
 NAMES = [f"tally/{key}" for key in range(30)]
-
-
-def query(text: str) -> list[Any]:
-    with psycopg.connect(DATABASE, autocommit=True) as database:
-        return database.execute(text).fetchall()
-
-
-def rows() -> int:
-    return int(query("SELECT count(*) FROM tandem_records")[0][0])
 
 
 def keepalive_timers() -> list[float]:
@@ -38,29 +25,7 @@ def keepalive_timers() -> list[float]:
             if (near.endswith(port) or far.endswith(port)) and timer.startswith(keepalive)]
 
 
-class Historian(ClusterTest):
-    def setUp(self) -> None:
-        super().setUp()
-        self.data = new_folder()
-        # PostgreSQL refuses to run as root.
-        self.owner: dict[str, Any] = {"user": "postgres", "cwd": "/"} if os.geteuid() == 0 else {}
-        if self.owner:
-            self.data.parent.chmod(0o711)
-            subprocess.run(["chown", "postgres", self.data], check=True)
-        subprocess.run([f"{PROGRAMS}/initdb", "--no-sync", "--auth=trust", "--username=tester", "--encoding=UTF8",
-                        "--locale=C", self.data], check=True, stdout=subprocess.DEVNULL, **self.owner)
-        self.start_database()
-
-    def start_database(self) -> None:
-        words = [f"{PROGRAMS}/postgres", "-D", self.data, "-h", "127.0.0.1", "-p", SERVER_PORT, "-k", ""]
-        self.server = self.start(words, **self.owner)
-        self.addCleanup(self.server.stop, signal.SIGQUIT)
-        self.server.wait_for("ready to accept")
-
-    def start_historian(self, prefix: str = "tally/") -> Program:
-        return self.start([sys.executable, SOURCES / "examples/postgres/historian.py", self.cluster.file,
-                           DATABASE, "--prefix", prefix])
-
+class Historian(HistorianTest):
     def test_each_record_is_written_once_whatever_is_killed(self) -> None:
         historian = self.start_historian()
         historian.wait_for("writing from")

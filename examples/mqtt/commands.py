@@ -1,0 +1,70 @@
+"""Takes commands from the consumer, and acknowledges each once it has arrived or lies in its device's outbox."""
+import json
+import time
+from collections import deque
+from typing import NamedTuple
+
+import tandem
+from delivery import Command, Delivery
+from queues import Queues
+
+MOST_UNACKNOWLEDGED = 100_000
+
+
+class Taken(NamedTuple):
+    command: Command
+    id: str
+    at: float
+
+
+class Commands:
+    """An acknowledgement covers all earlier records, so one absent device would otherwise fill the consumer's quota."""
+
+    def __init__(self, consumer: tandem.Consumer, outboxes: Queues, delivery: Delivery, outbox_after: float) -> None:
+        self.consumer = consumer
+        self.outboxes = outboxes
+        self.delivery = delivery
+        self.outbox_after = outbox_after
+        self.unacknowledged: deque[Taken] = deque()
+
+    def carry(self) -> None:
+        self.consumer.open()  # First, so that whatever the stream lacks is in the outboxes by the time they are read.
+        self._read_outboxes()
+        tidied_at = time.monotonic()
+        while True:
+            is_full = len(self.unacknowledged) >= MOST_UNACKNOWLEDGED
+            if self.delivery.is_connected and not is_full:
+                self._take(self.consumer.read(timeout=0.25))
+            else:
+                time.sleep(0.05)
+            kept_before = 0.0
+            if time.monotonic() - tidied_at > self.outbox_after / (10 if is_full else 1):
+                if self.delivery.has_trouble():
+                    self._read_outboxes()
+                    kept_before = tidied_at if self._keep_in_outboxes(tidied_at) else 0
+                tidied_at = time.monotonic()
+            self.outboxes.drop_through(self.delivery.take_arrivals())
+            self._acknowledge(kept_before)
+
+    def _take(self, records: list[tandem.ConsumedRecord]) -> None:
+        if any(record.missed for record in records):  # Another bridge has the same name.
+            self._read_outboxes()
+        for record in records:
+            payload = json.dumps({"number": record.plain_id, "type": record.type, "body": record.body})
+            command = self.delivery.add(Command(record.process.removeprefix("device/"), record.plain_id, payload))
+            self.unacknowledged.append(Taken(command, record.id, time.monotonic()))
+
+    def _read_outboxes(self) -> None:
+        for key, outbox in self.outboxes.load().items():
+            self.delivery.learn(key, outbox)
+
+    def _keep_in_outboxes(self, before: float) -> bool:
+        return self.outboxes.keep((command.key, command.number, command.payload)
+                                  for command, _, at in self.unacknowledged if at < before and not command.has_arrived)
+
+    def _acknowledge(self, kept_before: float) -> None:
+        taken, last = self.unacknowledged, None
+        while taken and (taken[0].command.has_arrived or taken[0].at < kept_before):
+            last = taken.popleft()
+        if last:
+            self.consumer.ack(last.id)

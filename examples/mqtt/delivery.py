@@ -1,0 +1,239 @@
+"""Publishes each command until it has arrived.
+
+A device drops a command whose number is not above the last, so none may overtake one that got lost. Each device
+therefore has one command under way at a time. It has arrived when the device confirms it. For a device that has never
+confirmed any, it counts as arrived once the broker has queued it for a subscriber, and has had time to save it.
+"""
+import json
+import logging
+import math
+import queue
+import random
+import threading
+import time
+from collections import OrderedDict, defaultdict, deque
+from dataclasses import dataclass, field
+from typing import Any
+
+from broker import Broker
+from queues import Queue
+from topics import key_in, topic_of, topics_of_all
+
+UPTIME = "$SYS/broker/uptime"
+DROPPED = "$SYS/broker/publish/messages/dropped"
+TOPICS = [*topics_of_all("confirmations"), UPTIME, DROPPED]
+
+SECONDS_TO_SAVE = 3  # With mosquitto.conf, the broker takes two.
+LONGEST_PAUSE = 60
+MOST_RECEIPTS = 100_000
+PACKET_OVERHEAD = 20
+NO_SUBSCRIBER, TOO_LARGE = 0x10, 0x95
+REASONS = {NO_SUBSCRIBER: "nobody subscribes to its topic", 0x87: "the broker says that the bridge is not authorized",
+           TOO_LARGE: "it is too large for the broker", 0x97: "the broker's quota is exceeded"}
+log = logging.getLogger("bridge")
+
+
+@dataclass
+class Command:
+    key: str
+    number: int
+    payload: str
+    accepted_at: float = 0
+    has_arrived: bool = False
+
+
+@dataclass
+class Device:
+    accepted: deque[Command] = field(default_factory=deque)  # By the broker, which may yet lose them.
+    unsent: deque[Command] = field(default_factory=deque)  # The first may be under way.
+    is_offered: bool = False  # The broker has yet to answer.
+    retry_at: float = 0
+    failing_since: float | None = None
+    reason: int = 0  # In the broker's last answer.
+
+    def pause(self) -> None:
+        """A tenth of the time that it has waited. The dice keep devices that failed together from trying together."""
+        now = time.monotonic()
+        self.failing_since = self.failing_since or now
+        self.retry_at = now + min(max(1, (now - self.failing_since) / 10), LONGEST_PAUSE) * random.uniform(0.5, 1)
+
+    def start_again(self) -> None:
+        self.unsent.extendleft(reversed(self.accepted))
+        self.accepted.clear()
+
+
+class Delivery:
+    """One thread runs `carry`, and others make the remaining calls."""
+
+    def __init__(self) -> None:
+        self.is_connected = False
+        self._lock = threading.Lock()
+        self._devices: defaultdict[str, Device] = defaultdict(Device)  # Only those that have commands.
+        self._confirming: set[str] = set()
+        self._due: OrderedDict[str, None] = OrderedDict()  # These may have a command to publish.
+        self._offers: dict[int, Command] = {}
+        self._arrivals: dict[str, int] = {}
+        self._receipts: queue.SimpleQueue[tuple[str, str]] = queue.SimpleQueue()
+        self._dropped: bytes | None = None
+        self._reported_at: deque[float] = deque(maxlen=2)
+
+    def add(self, command: Command) -> Command:
+        """Returns the command, or the one that it repeats."""
+        with self._lock:
+            device = self._devices[command.key]
+            self._due[command.key] = None
+            latest = device.unsent or device.accepted
+            if not latest or latest[-1].number < command.number:
+                device.unsent.append(command)
+                return command
+            for known in (*device.accepted, *device.unsent):
+                if known.number == command.number:
+                    return known
+            device.start_again()
+            device.unsent = deque(sorted([command, *device.unsent], key=lambda each: each.number))
+            return command
+
+    def learn(self, key: str, outbox: Queue) -> None:
+        """Of what an earlier run or another broker's bridge has left in the cluster."""
+        with self._lock:
+            if outbox.device_confirms:
+                self._confirming.add(key)
+            device = self._devices.get(key, Device())
+            known = {each.number for each in (*device.accepted, *device.unsent)}
+            if outbox.device_confirms or device.reason == NO_SUBSCRIBER:
+                self._arrive_through(device, outbox.passed)
+        for number in sorted(outbox.waiting.keys() - known):
+            self.add(Command(key, number, outbox.waiting[number]))
+
+    def take_arrivals(self) -> list[tuple[str, int, bool]]:
+        """For each device with news: its key, the last number that has arrived, and whether it confirms."""
+        with self._lock:
+            arrivals, self._arrivals = self._arrivals, {}
+            return [(key, number, key in self._confirming) for key, number in arrivals.items()]
+
+    def has_trouble(self) -> bool:
+        with self._lock:
+            return any(device.failing_since for device in self._devices.values())
+
+    def give_receipt(self, topic: str, payload: str) -> None:
+        """It may get lost, since a device that waits for one sends its reading again."""
+        if self._receipts.qsize() < MOST_RECEIPTS:
+            self._receipts.put((topic, payload))
+
+    def carry(self, broker: Broker) -> None:
+        try:
+            swept_at = 0.0
+            while True:
+                broker.turn(0.01)
+                self.is_connected = broker.granted is not None
+                with self._lock:
+                    for offer, reason in broker.answers:
+                        self._hear_answer(self._offers.pop(offer), reason)
+                    for message in broker.inbox:
+                        self._hear(message)
+                    if time.monotonic() - swept_at > 0.25:
+                        swept_at = time.monotonic()
+                        self._sweep(broker)
+                    if self.is_connected:
+                        self._publish(broker)
+        finally:
+            self._forget_connection()
+
+    def _forget_connection(self) -> None:
+        with self._lock:
+            self.is_connected = False
+            self._offers.clear()
+            self._reported_at.clear()
+            self._dropped = None
+            for device in self._devices.values():
+                device.is_offered = False
+                device.start_again()
+
+    def _publish(self, broker: Broker) -> None:
+        def fits(topic: str, payload: str) -> bool:
+            return len(topic.encode()) + len(payload) + PACKET_OVERHEAD <= broker.largest_packet
+
+        for _ in range(self._receipts.qsize()):
+            if fits(*(receipt := self._receipts.get())):
+                broker.publish(*receipt)
+        while self._due and len(self._offers) < broker.window:
+            device = self._devices.get(self._due.popitem(last=False)[0])
+            if not device or not device.unsent or device.is_offered or time.monotonic() < device.retry_at:
+                continue
+            command = device.unsent[0]
+            if not fits(topic := topic_of(command.key, "commands"), command.payload):
+                self._hear_answer(command, TOO_LARGE)
+                continue
+            # Otherwise the repeats for a device that is offline would pile up at the broker.
+            expiry = 2 * LONGEST_PAUSE if command.key in self._confirming else None
+            self._offers[broker.offer(topic, command.payload, expiry)] = command
+            device.is_offered = True
+
+    def _hear_answer(self, command: Command, reason: int) -> None:
+        device = self._devices[command.key]
+        device.is_offered = False
+        self._due[command.key] = None
+        if not device.unsent or device.unsent[0] is not command:
+            return
+        if reason and reason != device.reason:
+            log.warning("command %d to %r waits: %s", command.number, command.key,
+                        REASONS.get(reason, f"the broker has refused it with the code {reason:#x}"))
+        device.reason = reason
+        if reason or command.key in self._confirming:
+            device.pause()
+        else:
+            command.accepted_at = time.monotonic()
+            device.accepted.append(device.unsent.popleft())
+
+    def _hear(self, message: Any) -> None:
+        if message.topic == UPTIME:
+            self._reported_at.append(time.monotonic())
+        elif message.topic == DROPPED:
+            self._hear_drops(message.payload)
+        else:
+            try:
+                self._hear_confirmation(key_in(message.topic), json.loads(message.payload)["number"])
+            except (ValueError, TypeError, KeyError, RecursionError) as error:
+                log.warning("ignored a confirmation on %r: %r", message.topic, error)
+
+    def _hear_drops(self, count: bytes) -> None:
+        """Mosquitto accepts a message for a queue that is full. It only counts those, and does not say whose."""
+        if self._dropped not in (None, count):
+            log.warning("a queue at the broker is full, so recent commands go out again: set max_queued_messages 0")
+            for device in self._devices.values():
+                if device.accepted:
+                    device.start_again()
+                    device.pause()
+        self._dropped = count
+
+    def _hear_confirmation(self, key: str, number: int) -> None:
+        device = self._devices[key]
+        if key not in self._confirming:
+            self._confirming.add(key)
+            self._arrivals.setdefault(key, 0)
+        device.start_again()
+        if any(each.number == number for each in device.unsent):
+            self._arrive_through(device, number)
+            self._due[key] = None
+
+    def _arrive_through(self, device: Device, number: int) -> None:
+        for commands in (device.accepted, device.unsent):
+            while commands and commands[0].number <= number:
+                command = commands.popleft()
+                command.has_arrived = True
+                self._arrivals[command.key] = command.number
+                device.retry_at, device.failing_since = 0, None
+
+    def _sweep(self, broker: Broker) -> None:
+        broker.probe()
+        # A report begins with the uptime, so only the next one shows that it had no drops.
+        safe_before = min(broker.alive_at - SECONDS_TO_SAVE, self._reported_at[0] if self._reported_at else math.inf)
+        for key, device in list(self._devices.items()):
+            if key in self._confirming:
+                device.start_again()
+            while device.accepted and device.accepted[0].accepted_at < safe_before:
+                self._arrive_through(device, device.accepted[0].number)
+            if device.unsent and device.retry_at <= time.monotonic():
+                self._due[key] = None
+            if not (device.unsent or device.accepted or device.is_offered):
+                del self._devices[key]

@@ -1,0 +1,61 @@
+"""The queues in devices.cpp, where the bridge leaves what one device cannot take yet, so that the others can go on."""
+import logging
+import time
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import tandem
+
+log = logging.getLogger("bridge")
+
+
+class Queue(NamedTuple):
+    waiting: dict[int, str]
+    passed: int
+    device_confirms: bool
+
+
+def queue_in(state: dict[str, Any]) -> Queue:
+    return Queue({each["number"]: each["json"] for each in state["waiting"]}, state["passed"], state["device_confirms"])
+
+
+class Queues:
+    """One process for each device, of the type `inbox` or `outbox`."""
+
+    def __init__(self, cluster: tandem.Client, kind: str) -> None:
+        self.cluster = cluster
+        self.prefix = kind + "/"
+        self.is_failing = False
+
+    def load(self) -> dict[str, Queue]:
+        """By the device's key. There are none if the module or the token does not allow for them."""
+        while True:
+            try:
+                states = self.cluster.scan(self.prefix)
+                return {name.removeprefix(self.prefix): queue_in(state) for name, state in states}
+            except tandem.TandemError as error:
+                log.warning("cannot read %s*: %s", self.prefix, error)
+                if error.kind in ("refused", "denied"):
+                    return {}
+                time.sleep(1)
+
+    def keep(self, messages: Iterable[tuple[str, int, str]]) -> bool:
+        """Takes a key, a number and JSON for each. True if all are saved."""
+        return self._send([(key, "Keep", {"number": number, "json": text}) for key, number, text in messages])
+
+    def drop_through(self, positions: Iterable[tuple[str, int, bool]]) -> bool:
+        """Takes a key, a number and whether the device itself has confirmed that. True if all are saved."""
+        return self._send([(key, "Passed", {"number": number, "by_device": by_device})
+                           for key, number, by_device in positions])
+
+    def _send(self, inputs: list[tuple[str, str, Any]]) -> bool:
+        if not inputs:
+            return True
+        try:
+            self.cluster.send_many((self.prefix + key, message, body) for key, message, body in inputs)
+            self.is_failing = False
+        except tandem.TandemError as error:
+            if not self.is_failing:
+                log.warning("cannot write to %s*, so one device can hold up the others: %s", self.prefix, error)
+            self.is_failing = True
+        return not self.is_failing

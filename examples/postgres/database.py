@@ -1,0 +1,123 @@
+"""The historian's two tables. Each step is one statement that relies on nothing in its session, as a pooler needs."""
+import json
+import re
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import psycopg
+from psycopg import errors, sql
+from psycopg.conninfo import conninfo_to_dict
+
+import tandem
+
+COLUMNS = {
+    "positions": "consumer text PRIMARY KEY, id text",
+    "records": """
+        place bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+        consumer text NOT NULL,
+        process text NOT NULL,
+        number bigint NOT NULL,
+        type text NOT NULL,
+        reset boolean NOT NULL,  -- The cluster was restored just before this record, so numbers may come again.
+        body json NOT NULL  -- Not jsonb, which refuses a string with a zero byte.
+    """}
+
+# The records are added only if the position is still the one that they follow, so any number of historians can try.
+# The cluster forgets what is acknowledged, so the commit must wait for the disks. A historian of 0.5 compares no
+# position, but holds that lock for as long as it runs.
+WRITE = """
+    WITH ready AS (
+        SELECT pg_advisory_xact_lock(hashtext('tandem_positions'), hashtext(%(consumer)s)),
+               CASE WHEN current_setting('synchronous_commit') <> 'remote_apply'
+                    THEN set_config('synchronous_commit', 'on', true) END
+    ), moved AS (
+        UPDATE {positions} SET id = %(last)s FROM ready
+        WHERE consumer = %(consumer)s AND id IS NOT DISTINCT FROM %(after)s RETURNING 1
+    ), added AS (
+        INSERT INTO {records} (consumer, process, number, type, reset, body)
+        SELECT %(consumer)s, process, number, type, reset, body::json
+        FROM moved, unnest(%(process)b::text[], %(number)b::bigint[], %(type)b::text[], %(reset)b::boolean[],
+                           %(body)b::text[]) WITH ORDINALITY AS batch (process, number, type, reset, body, nth)
+        ORDER BY nth
+    )
+    SELECT count(*) FROM moved"""
+
+# Every role sees that a standby is connected, and how far a slot is. Only some see how far a standby with no slot is.
+PROGRESS = """
+    SELECT (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0', ARRAY(
+        SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM pg_stat_replication
+        FULL JOIN (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical') AS slots ON active_pid = pid)"""
+
+# A machine that dies closes no connection. With these, each end gives the other up after 25 s, and not after two hours.
+KEEPALIVES = {"keepalives_idle": 10, "keepalives_interval": 5, "keepalives_count": 3, "tcp_user_timeout": 25_000}
+DEFAULTS = {**KEEPALIVES, "connect_timeout": 10, "target_session_attrs": "read-write"}
+
+
+class Progress(NamedTuple):
+    position: str | None
+    written: int  # A place in the database's log, at or past the commit that stored the position.
+    standbys: list[int]  # How much of that log each has on disk, or 0 if that is unknown.
+
+
+def connect(conninfo: str, encoding: str) -> psycopg.Connection[Any]:
+    settings: dict[str, Any] = {**DEFAULTS, **conninfo_to_dict(conninfo), "client_encoding": encoding}
+    return psycopg.connect(autocommit=True, prepare_threshold=None, **settings)
+
+
+class Database:
+    def __init__(self, conninfo: str, schema: str | None, consumer: str) -> None:
+        self.consumer = consumer
+        self.tables = {name: sql.Identifier(*filter(None, [schema, "tandem_" + name])) for name in COLUMNS}
+        self.connection = connect(conninfo, "UTF8")
+        encoding = self.connection.info.parameter_status("server_encoding") or "UTF8"
+        if encoding not in ("UTF8", "SQL_ASCII"):  # The connection then shows which letters the database can hold.
+            self.connection.close()
+            self.connection = connect(conninfo, encoding)
+
+    def close(self) -> None:
+        self.connection.close()
+
+    def prepare(self) -> None:
+        for name, value in KEEPALIVES.items():
+            self._run("SELECT set_config(name, %(value)s, false) FROM pg_settings "
+                      "WHERE name = %(name)s AND source = 'default'",
+                      name="tcp_" + name.removeprefix("tcp_"), value=str(value))
+        for name, table in self.tables.items():
+            # Even with IF NOT EXISTS, a role would need the right to create, and two historians could collide.
+            if self._run("SELECT to_regclass(%(table)s)", table=table.as_string(self.connection)) == [(None,)]:
+                with suppress(errors.DuplicateTable, errors.DuplicateObject, errors.UniqueViolation):
+                    self._run(f"CREATE TABLE {{{name}}} ({COLUMNS[name]})")
+        if not self._run("SELECT 1 FROM {positions} WHERE consumer = %(consumer)s"):
+            self._run("INSERT INTO {positions} (consumer) VALUES (%(consumer)s) ON CONFLICT DO NOTHING")
+
+    def position(self) -> str | None:
+        [(position,)] = self._run("SELECT max(id) FROM {positions} WHERE consumer = %(consumer)s")
+        return None if position is None else str(position)
+
+    def progress(self) -> Progress:
+        try:
+            [(position, written, standbys)] = self._run(PROGRESS)
+        except (errors.InsufficientPrivilege, psycopg.NotSupportedError):
+            return Progress(self.position(), 1, [0])  # There may be a standby.
+        return Progress(position, int(written), [int(each) for each in standbys])
+
+    def write(self, after: str | None, records: list[tandem.ConsumedRecord], last: str) -> bool:
+        """Adds the records, and moves the position to `last`. False, with no change, if that was not at `after`."""
+        return self._run(WRITE, after=after, last=last,
+                         process=[self._as_text(each.process) for each in records],
+                         number=[each.number for each in records],
+                         type=[self._as_text(each.type) for each in records],
+                         reset=[each.reset for each in records],
+                         body=[json.dumps(each.body) for each in records]) == [(1,)]
+
+    def _as_text(self, name: str) -> str:
+        name = name.replace("\0", "\N{SYMBOL FOR NULL}")  # No text can hold a zero byte.
+        if (name.isascii() and "\\" not in name) or (encoding := self.connection.info.encoding) == "utf-8":
+            return name
+        unambiguous = re.sub(r"\\(?=[xuU][0-9a-f]{2})", r"\\x5c", name)
+        return unambiguous.encode(encoding, "backslashreplace").decode(encoding)
+
+    def _run(self, statement: str, **values: object) -> list[Any]:
+        query = sql.SQL(statement).format(**self.tables)
+        cursor = self.connection.execute(query, {"consumer": self.consumer, **values} if "%(" in statement else None)
+        return cursor.fetchall() if cursor.description else []

@@ -1,0 +1,114 @@
+"""examples/postgres against a database that is run as large sites run one."""
+import signal
+import subprocess
+from pathlib import Path
+
+from postgres_rig import DATABASE, PROGRAMS, HistorianTest, query, rows
+from rig import PATIENCE, SERVER_PORT, eventually
+
+SECOND_PORT = SERVER_PORT - 1
+SECOND = f"{DATABASE} port={SECOND_PORT}"
+TABLES = """
+    CREATE SCHEMA plant;
+    SET search_path = plant;
+    CREATE TABLE tandem_positions (consumer text PRIMARY KEY, id text);
+    CREATE TABLE tandem_records (place bigint GENERATED ALWAYS AS IDENTITY, at timestamptz DEFAULT now(),
+        commits text DEFAULT current_setting('synchronous_commit'), delay text DEFAULT pg_sleep(0.01)::text,
+        consumer text, process text, number bigint, type text, reset boolean, body jsonb) PARTITION BY RANGE (number);
+    CREATE TABLE early PARTITION OF tandem_records FOR VALUES FROM (1) TO (101);
+    ALTER TABLE tandem_records ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own ON tandem_records WITH CHECK (consumer = current_user);
+    CREATE ROLE historian LOGIN;
+    GRANT USAGE ON SCHEMA plant TO historian;
+    GRANT INSERT ON tandem_records TO historian;
+    GRANT SELECT, INSERT, UPDATE ON tandem_positions TO historian;
+    ALTER ROLE historian SET synchronous_commit = off;
+    ALTER ROLE historian SET statement_timeout = 500;
+    ALTER ROLE tester SET search_path = plant"""
+
+
+class Sites(HistorianTest):
+    boxes = 3
+
+    def add(self, count: int, name: str = "tally/a") -> None:
+        self.client.send_many([(name, "Add", {"amount": 1})] * count)
+
+    def has_each_once(self, count: int, database: str = DATABASE) -> None:
+        eventually(lambda: rows(database) >= count)
+        self.assertEqual(query("SELECT number FROM tandem_records ORDER BY place", database),
+                         [(number,) for number in range(1, count + 1)])
+
+    def copy_database(self, *options: str) -> Path:
+        folder = self.owners_folder()
+        subprocess.run([f"{PROGRAMS}/pg_basebackup", "--no-sync", "--checkpoint=fast", "--wal-method=fetch",
+                        "-d", DATABASE, "-D", folder, *options], check=True, **self.owner)
+        return folder
+
+    def test_two_behind_a_pooler_write_each_record_once_and_neither_waits_for_a_frozen_one(self) -> None:
+        settings = self.owners_folder() / "pgbouncer.ini"
+        settings.write_text(f"[databases]\npostgres = {DATABASE}\n[pgbouncer]\nlisten_addr = 127.0.0.1\n"
+                            f"listen_port = {SECOND_PORT}\nunix_socket_dir =\nauth_type = any\npool_mode = statement\n"
+                            "server_round_robin = 1\n")
+        self.start(["/usr/sbin/pgbouncer", settings], **self.owner).wait_for("process up")
+        historians = [self.start_historian(database=SECOND) for _ in range(2)]
+        for historian in historians:
+            historian.wait_for("writing from")
+        for count in range(1, 21):  # A driver prepares a statement that it has run five times.
+            self.add(1)
+            self.has_each_once(count)
+        for count, historian in enumerate(historians, 21):
+            historian.process.send_signal(signal.SIGSTOP)
+            self.add(1)
+            self.has_each_once(count)
+            historian.process.send_signal(signal.SIGCONT)
+            self.assertNotIn("no database", historian.log())
+
+    def test_a_failover_to_a_standby_that_lags_loses_nothing(self) -> None:
+        copy = self.copy_database("--write-recovery-conf")
+        standby = self.start_server(copy, SECOND_PORT)
+        standby.wait_for("started streaming")
+        both = f"{DATABASE} host=127.0.0.1,127.0.0.1 port={SECOND_PORT},{SERVER_PORT}"
+        self.start_historian(database=both).wait_for("writing from")
+        self.add(2)
+        eventually(lambda: self.backlog() == 0)
+        standby.stop(signal.SIGINT)
+        for count in range(3, 6):
+            self.add(1)
+            self.has_each_once(count)
+        self.server.stop(signal.SIGQUIT)
+        self.start_server(copy, SECOND_PORT)
+        query("SELECT pg_promote()", SECOND)
+        self.add(1)
+        self.has_each_once(6, SECOND)
+
+    def test_stops_rather_than_leave_a_gap_in_a_database_that_went_back(self) -> None:
+        historian = self.start_historian()
+        historian.wait_for("writing from")
+        copy = self.copy_database()
+        self.add(2)
+        eventually(lambda: self.backlog() == 0)
+        self.server.stop(signal.SIGQUIT)
+        self.start_server(copy, SERVER_PORT)
+        self.add(1)
+        self.assertEqual(historian.process.wait(PATIENCE), 1)
+        historian.wait_for("--accept-gap")
+        self.start_historian("tally/", "--accept-gap")
+        eventually(lambda: query("SELECT number FROM tandem_records") == [(3,)])
+
+    def test_writes_to_a_sites_own_tables_with_few_rights(self) -> None:
+        query("CREATE DATABASE old ENCODING 'LATIN1' TEMPLATE template0")
+        database = DATABASE + " dbname=old"
+        query(TABLES, database)
+        self.client.consume("historian", "tally/")
+        self.add(101, "tally/Łódź\0")
+        query("ALTER ROLE historian SET default_transaction_read_only = on")
+        historian = self.start_historian("tally/", "--schema", "plant",
+                                         database=database + " user=historian target_session_attrs=any")
+        historian.wait_for("read-only")
+        query("ALTER ROLE historian RESET default_transaction_read_only")
+        historian.wait_for("statement timeout")
+        historian.wait_for("no partition")
+        query("CREATE TABLE late PARTITION OF tandem_records DEFAULT", database)
+        self.has_each_once(101, database)
+        self.assertEqual(query("SELECT DISTINCT process, commits FROM tandem_records", database),
+                         [(r"tally/\u0141ód\u017a\u2400", "on")])
