@@ -33,8 +33,24 @@ TEST_F(Erasures, ReachAShardOneAtATimeAndOnlyWhileTheirClientsWait) {
         ASSERT_EQ(sent.size(), 1);
         EXPECT_THAT(std::string(sent[0].as<request::Fenced>().command), testing::HasSubstr(name));
         rig.answer(sent[0].id, answer::Erased{});
+        const std::vector<SentRequest> again = rig.sent();
+        ASSERT_EQ(again.size(), 1);
+        EXPECT_EQ(again[0].as<request::Erase>().name, name);
+        rig.answer(again[0].id, answer::Erased{});
     }
     EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::done, Outcome::done, Outcome::done));
+}
+
+// The entries between the two answers may hold the process's last records.
+TEST_F(Erasures, PurgeTheLogThroughTheSecondAnswer) {
+    const Position second{Term{1}, LogIndex{9}};
+    change::Any purge;
+    erase_from_state(rig.dispatcher.calls(), {"w/1"}, [&](const ErasedFromState& erased) { purge = erased.purge; });
+    rig.answer(rig.sent().at(0).id, Fence{});
+    rig.answer(rig.sent().at(0).id, answer::Erased{{Term{1}, LogIndex{7}}});
+    rig.answer(rig.sent().at(0).id, answer::Erased{second});
+    EXPECT_THAT(std::get<change::PurgeProcess>(purge).purge.erasures,
+                testing::ElementsAre(testing::Field(&Erasure::through, second)));
 }
 
 TEST_F(Erasures, GoOnBehindOneThatGetsNoConsent) {
