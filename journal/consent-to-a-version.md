@@ -37,6 +37,15 @@ Erasures were not in the report, but they end a life just as a kill does.
 
 ## Costs
 
+Medians of 100 commands on one connection with no `If-Match`, on three boxes with five shards. The versions ran alternately on a machine that was overloaded about fourfold, so only the pairs can be compared.
+
+| Command | 0.5.1 | Now |
+|---|---|---|
+| A kill, which gains a fence and the probe | 13.3, 6.7 and 2.8 ms | 15.8, 13.3 and 6.9 ms |
+| Deleting a producer, which gains only the probe | 53.3, 20.0 and 12.5 ms | 23.7, 19.9 and 12.2 ms |
+
+A thousand erasures at once beside a large backlog took 125 s and 147 s, in one run each. The first probe is two bytes in two segments, because Linux delays its acknowledgement of a single small one by 40 ms. One byte was not timed.
+
 A command now waits for the fences of all its shards before it asks for consent. So while one shard is stopped, the others get a command after 10 s and not at once.
 
 **Tests.** `GivenUp.*` and `Binary.MakesAConsumerOnlyForAClientThatIsStillThereToRepeatIt` on a real cluster, `Fences.*` for shards and `Commands.*` for gateways.

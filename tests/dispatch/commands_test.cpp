@@ -81,6 +81,16 @@ TEST_F(Commands, ATableThatWasOvertakenIsNotSetAgainForACallerWhoHasLeft) {
     EXPECT_EQ(outcome, no_longer_wanted);
 }
 
+TEST_F(Commands, ATableIsSetOnlyWithConsentToItsVersion) {
+    consent.confirm = [](CommandVersion version, const Consent::Then& then) { then(version == 3); };
+    for (const std::uint64_t version : {3, 4}) {
+        gateway::set_table(
+            dispatcher.calls(), "prices", "310", [](const auto& /*result*/) {}, consent);
+        answer(sent().at(0).id, answer::Table{version});
+        EXPECT_EQ(sent().size(), version == 3 ? 1 : 0);
+    }
+}
+
 TEST_F(Commands, ARollbackIsNotBegunFromAMapThatMissedADeploy) {
     Deployer deployer(dispatcher, [](const auto&... /*change*/) { ADD_FAILURE() << "the rollback began"; });
     DeployResult result;

@@ -22,10 +22,10 @@ protected:
     }
 
     // The result lasts until the next call.
-    request::Guarded guarded(const request::Kill& kill, bool is_bare = false) {
+    request::Guarded guarded(const auto& command, bool is_bare = false) {
         inner.clear();
-        wire::put_frame<request::Any>(inner, kill);
-        return {.process = kill.process, .is_bare = is_bare, .command = inner.view()};
+        wire::put_frame<request::Any>(inner, command);
+        return {.process = command.process, .is_bare = is_bare, .command = inner.view()};
     }
 
     std::size_t consumers() { return std::get<answer::Backlogs>(rig.ask(0, request::ListConsumers{})).backlogs.size(); }
@@ -115,6 +115,33 @@ TEST_F(Fences, AGatewaysRepeatOfABareKillGetsTheFirstAnswerAndAClientsIsRefused)
     EXPECT_TRUE(is<answer::Done>(kill(2)));
     EXPECT_TRUE(is<answer::MayBeRepeat>(kill(3)));
     EXPECT_TRUE(is<answer::State>(rig.ask(0, request::Read{a})));
+}
+
+TEST_F(Fences, ASkipOfAllSparesAnEventThatFailedAfterItsFence) {
+    rig.run(b, {{send, 0, a}, {fail}});
+    rig.run(b, {{send, 0, a}, {fail}});
+    const WallTime fenced_at = fence().time;
+    rig.pass(10ms);
+    const auto skip = [&](std::uint64_t once) {
+        request::Guarded command = guarded(request::Resume{a, true, ProducerId{once}});
+        command.parked_by = fenced_at;
+        return rig.ask(0, command);
+    };
+    EXPECT_TRUE(is<answer::Done>(skip(1)));
+    rig.pass(10ms);
+    EXPECT_TRUE(is<answer::NotFound>(skip(2)));
+    EXPECT_TRUE(rig.summary(a).parked.has_value());
+}
+
+TEST_F(Fences, AKillWithinOneAwaitsTheReleaseOfAHeldCluster) {
+    const auto frame_of = [](const auto& request) {
+        Buffer frame;
+        wire::put_frame<request::Any>(frame, request);
+        return std::string(frame.view());
+    };
+    EXPECT_TRUE(request::awaits_release(frame_of(request::Fenced{Fence{}, {}, frame_of(guarded(request::Kill{a}))})));
+    EXPECT_FALSE(request::awaits_release(frame_of(request::Fenced{Fence{}, {}, frame_of(put)})));
+    EXPECT_FALSE(request::awaits_release(frame_of(request::Fenced{})));
 }
 
 class ReadByAModule : public Story {
