@@ -10,6 +10,8 @@
 
 #include <linux/tcp.h>
 
+#include "io/net/server_name.hpp"
+
 namespace tandem::client {
 namespace {
 
@@ -95,6 +97,7 @@ void Socket::start_tls(const Target& target) {
     tls_.reset(SSL_new(target.tls.get()));
     SSL_set_bio(tls_.get(), BIO_new_socket(fd(), BIO_NOCLOSE), BIO_new(BIO_s_mem()));
     SSL_set1_host(tls_.get(), target.host.c_str());
+    net::name_server(tls_.get(), target.host);
     SSL_set_connect_state(tls_.get());
     ticket_ = target.ticket;
     if (*ticket_) SSL_set_session(tls_.get(), copy_of(ticket_->get()).get());

@@ -32,6 +32,13 @@ public:
         use(keys);
     }
 
+    // It still dials the same address.
+    void call_it(const std::string& name) {
+        std::string failure;
+        target_.address = look_up(target_, failure);
+        target_.host = name;
+    }
+
     void use(const Keys& keys) {
         tls_ = asio::ssl::context(asio::ssl::context::tls_server);
         tls_.use_certificate_chain(asio::buffer(keys.certificate));
@@ -45,6 +52,8 @@ public:
             boost::system::error_code error;
             std::string heard;
             stream.handshake(asio::ssl::stream_base::server, error);
+            const char* const name = SSL_get_servername(stream.native_handle(), TLSEXT_NAMETYPE_host_name);
+            greeted_as = name == nullptr ? "" : name;
             resumed += SSL_session_reused(stream.native_handle());
             if (!error) asio::read_until(stream, asio::dynamic_buffer(heard), '\n', error);
             if (!error) asio::write(stream, asio::buffer(heard), error);
@@ -63,6 +72,7 @@ public:
     }
 
     int resumed = 0;
+    std::string greeted_as;
 
 private:
     asio::io_context io_;
@@ -85,6 +95,16 @@ TEST(Socket, ResumesItsSessionWithTheSameBoxAndChecksAnyOther) {
     box.use(keys);
     EXPECT_EQ(box.say("hello\n"), "hello\n");
     EXPECT_EQ(box.resumed, 2);
+}
+
+TEST(Socket, NamesAHostInItsGreetingButNoAddress) {
+    for (const std::string host : {"tandem.grid.test", "127.0.0.1"}) {
+        const Keys keys = keys_for(host);
+        Echo box(keys, keys.ca);
+        box.call_it(host);
+        EXPECT_EQ(box.say("hello\n"), "hello\n");
+        EXPECT_EQ(box.greeted_as, host == "127.0.0.1" ? "" : host);
+    }
 }
 
 TEST(Socket, CarriesMoreOverTlsThanTheKernelBuffers) {

@@ -1,7 +1,10 @@
 // A cluster that keeps its map in an etcd which the test runs, as an operator would.
 #include <atomic>
+#include <mutex>
+#include <thread>
 
 #include "base/os/file.hpp"
+#include "cluster/tuning.hpp"
 #include "io/etcd/site_etcd.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
@@ -157,6 +160,107 @@ TEST_F(OperatorsEtcd, IsNotReadBeforeTheStart) {
     etcd::SiteEtcd started(cluster->config(0), {.on_reading = [&](etcd::StoreReading /*reading*/) { ++readings; }});
     started.start();
     EXPECT_TRUE(eventually([&] { return readings >= 2; }));
+}
+
+// One box's dealings with an etcd that has no TLS, and that is set up in some unhelpful way.
+class UnhelpfulEtcd : public testing::Test {
+protected:
+    void start_etcd(const std::string& flag) {
+        const std::string peer = fmt::format("http://127.0.0.1:{}", ports.first() + 1);
+        server.emplace(std::vector<std::string>{
+            "/usr/bin/env", "etcd", "--data-dir=" + (scratch / "etcd").string(), "--listen-client-urls=" + url,
+            "--advertise-client-urls=" + url, "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer,
+            "--initial-cluster=default=" + peer, "--election-timeout=100", "--heartbeat-interval=10", flag});
+    }
+    void connect(const std::string& user = "", const std::string& password = "") {
+        box.emplace(BoxConfig{.etcd = {.urls = {url}, .user = user, .password = password}},
+                    etcd::SiteEtcd::Callbacks{.on_reading = [this](etcd::StoreReading /*reading*/) { ++readings; },
+                                              .on_trouble =
+                                                  [this](const std::string& text) {
+                                                      const std::lock_guard lock(mutex);
+                                                      trouble = text;
+                                                  }});
+        box->start();
+    }
+    bool comes_to_say(std::string_view words) {
+        return eventually([&] {
+            const std::lock_guard lock(mutex);
+            return trouble.find(words) != std::string::npos;
+        });
+    }
+    bool comes_to_read() {
+        return eventually([this, before = readings.load()] { return readings > before; });
+    }
+    boost::json::value ask(const std::string& path, const std::string& body = "{}") {
+        const rest::Response answer = rest::Connection({}, url, patience).call({"POST", "/v3/" + path, body}, patience);
+        EXPECT_TRUE(answer.ok()) << answer.body;
+        return answer.json();
+    }
+    int entries_logged() { return std::stoi(ask("maintenance/status").at("raftIndex").as_string().c_str()); }
+    // As often as a coordinator does.
+    void offer_map_for(Duration length, std::size_t bytes) {
+        for (const Instant end = steady_now() + length; steady_now() < end;) {
+            box->try_swap(1, 2, std::make_shared<const std::string>(bytes, 'x'));
+            std::this_thread::sleep_for(ClusterTuning().swap_retry);
+        }
+    }
+
+    TempFolder scratch;
+    FreePorts ports{2};
+    std::string url = fmt::format("http://127.0.0.1:{}", ports.first());
+    std::optional<Program> server;
+    std::atomic<int> readings = 0;
+    std::mutex mutex;
+    std::string trouble;
+    std::optional<etcd::SiteEtcd> box;
+};
+
+TEST_F(UnhelpfulEtcd, OneThatIsFullIsNotFlooded) {
+    start_etcd("--quota-backend-bytes=1");
+    connect();
+    ASSERT_TRUE(comes_to_say("database space exceeded"));
+    const Instant began = steady_now();
+    const int before = entries_logged();
+    offer_map_for(std::chrono::seconds(3), 100);
+    constexpr int while_backing_off = 14;
+    EXPECT_LE(entries_logged() - before, while_backing_off + (steady_now() - began) / std::chrono::seconds(1));
+}
+
+TEST_F(UnhelpfulEtcd, OneWithoutItsJsonInterfaceIsNamed) {
+    start_etcd("--enable-grpc-gateway=false");
+    connect();
+    EXPECT_TRUE(comes_to_say(R"(answers 404, "404 page not found", as it does without enable-grpc-gateway)"));
+}
+
+TEST_F(UnhelpfulEtcd, OneThatRefusesTheMapAsTooLargeGivesNoReadings) {
+    start_etcd("--max-request-bytes=10000");
+    connect();
+    ASSERT_TRUE(comes_to_read());
+    EXPECT_TRUE(eventually([&] {
+        const int before = readings;
+        offer_map_for(std::chrono::seconds(2), 9'990);
+        return readings == before;
+    }));
+    EXPECT_TRUE(comes_to_say("request is too large"));
+}
+
+TEST_F(UnhelpfulEtcd, OneWithAuthenticationIsLoggedInToAndAgainWhenItForgetsTheLogin) {
+    start_etcd("--bcrypt-cost=4");
+    connect();
+    ASSERT_TRUE(comes_to_read());
+    ask("auth/user/add", R"({"name":"root","password":"sesame"})");
+    ask("auth/user/grant", R"({"user":"root","role":"root"})");
+    ask("auth/enable");
+    EXPECT_TRUE(comes_to_say("it needs a user and a password"));
+    connect("root", "wrong");
+    EXPECT_TRUE(comes_to_say("authentication failed"));
+    connect("root", "sesame");
+    EXPECT_TRUE(comes_to_read());
+    server.reset();
+    ASSERT_TRUE(comes_to_say("cannot be"));
+    os::replace_file(scratch / "secret", "a key for another kind of token");
+    start_etcd("--auth-token=jwt,sign-method=HS256,priv-key=" + (scratch / "secret").string());
+    EXPECT_TRUE(comes_to_read());
 }
 
 }  // namespace

@@ -121,7 +121,12 @@ void read_secrets(const Section& secrets, BoxConfig& config) {
 SiteEtcdConfig read_etcd(const Section& etcd) {
     const auto text = [&](std::string_view key) { return etcd.has(key) ? etcd.text(key) : ""; };
     if (etcd.list("urls").empty()) refuse(etcd.at("urls").source(), "'urls' must list at least one");
-    return {etcd.texts("urls", parse_etcd_url), {text("ca"), text("certificate"), text("private_key")}};
+    if (text("user").empty() != text("password").empty())
+        refuse(etcd.at("urls").source(), "[etcd] needs both 'user' and 'password', or neither");
+    return {etcd.texts("urls", parse_etcd_url),
+            {text("ca"), text("certificate"), text("private_key")},
+            text("user"),
+            text("password")};
 }
 
 void read_ports(const Section& top, const std::filesystem::path& folder, BoxConfig& config) {
@@ -198,9 +203,12 @@ std::string optional_settings(const BoxConfig& config, const std::filesystem::pa
 
 std::string etcd_section(const SiteEtcdConfig& etcd) {
     if (etcd.urls.empty()) return {};
-    return fmt::format("\n[etcd]\nurls = [\"{}\"]\nca = {}\ncertificate = {}\nprivate_key = {}\n",
+    const std::string login =
+        etcd.user.empty() ? ""
+                          : fmt::format("user = {}\npassword = {}\n", in_quotes(etcd.user), in_quotes(etcd.password));
+    return fmt::format("\n[etcd]\nurls = [\"{}\"]\nca = {}\ncertificate = {}\nprivate_key = {}\n{}",
                        fmt::join(etcd.urls, "\", \""), in_quotes(etcd.keys.ca), in_quotes(etcd.keys.certificate),
-                       in_quotes(etcd.keys.private_key));
+                       in_quotes(etcd.keys.private_key), login);
 }
 
 std::filesystem::path folder_of(const std::filesystem::path& file) {
@@ -250,7 +258,9 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
     read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);
     read_ports(top, folder_of(file), config);
-    if (top.has("etcd")) config.etcd = read_etcd(Section(top.at("etcd"), {"urls", "ca", "certificate", "private_key"}));
+    if (top.has("etcd"))
+        config.etcd =
+            read_etcd(Section(top.at("etcd"), {"urls", "ca", "certificate", "private_key", "user", "password"}));
     read_secrets(Section(top.at("secrets"), {"admin_token", "ca", "certificate", "private_key"}), config);
     return config;
 }

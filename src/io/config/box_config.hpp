@@ -38,6 +38,8 @@ struct Keys {
 struct SiteEtcdConfig {
     std::vector<std::string> urls;  // Empty if Tandem runs its own.
     Keys keys;                      // Each may be empty. With no `ca`, the system's authorities are trusted.
+    std::string user;               // Empty unless its authentication is on.
+    std::string password;
     friend bool operator==(const SiteEtcdConfig&, const SiteEtcdConfig&) = default;
 };
 

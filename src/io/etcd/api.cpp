@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
@@ -64,6 +65,24 @@ json::object put(std::string_view key, ByteView value) {
 
 }  // namespace
 
+std::string read_refusal(const json::value& parsed, std::string_view body) {
+    constexpr std::size_t longest = 200;
+    const std::string message = text_at(parsed, "/message");
+    const std::string_view whole = message.empty() ? body.substr(0, body.find_last_not_of(" \r\n") + 1) : message;
+    std::string text(whole.substr(0, longest));
+    std::ranges::replace_if(
+        text, [](char each) { return each < ' ' || each > '~'; }, ' ');
+    return text;
+}
+
+Request login_request(std::string_view user, std::string_view password) {
+    return request("/v3/auth/authenticate", {{"name", user}, {"password", password}});
+}
+
+std::string read_login_token(const json::value& reply) {
+    return text_at(reply, "/token");
+}
+
 Request status_request() {
     return request("/v3/maintenance/status", {});
 }
@@ -105,11 +124,14 @@ Blob map_after(const Swapped& swapped, const Blob& offered) {
 }
 
 // etcd judges both branches of a transaction before it runs either.
-Request trial_write_request(std::string_view key_prefix) {
+Request trial_write_request(std::string_view key_prefix, std::size_t map_bytes) {
     const std::string key = version_key(key_prefix);
     const json::object never{
         {"key", to_base64(key)}, {"target", "CREATE"}, {"result", "LESS"}, {"create_revision", "0"}};
-    return request("/v3/kv/txn", {{"compare", json::array(1, never)}, {"success", json::array(1, put(key, "0"))}});
+    constexpr std::size_t rest_of_a_swap = 128;
+    const json::array puts{put(key, "0"),
+                           put(std::string(key_prefix) + "map", std::string(map_bytes + rest_of_a_swap, '0'))};
+    return request("/v3/kv/txn", {{"compare", json::array(1, never)}, {"success", puts}});
 }
 
 Request version_request(std::string_view key_prefix) {

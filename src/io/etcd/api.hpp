@@ -14,8 +14,15 @@ namespace tandem::etcd {
 struct Request {
     std::string_view path;
     Blob body;
+    std::string token;  // From a login, if etcd wants one.
 };
 using Reply = std::optional<boost::json::value>;  // Empty after an error or a timeout.
+
+// The reason in an answer that is no reply, cut short and made printable. `parsed` is null unless `body` is JSON.
+std::string read_refusal(const boost::json::value& parsed, std::string_view body);
+
+Request login_request(std::string_view user, std::string_view password);
+std::string read_login_token(const boost::json::value& reply);
 
 Request status_request();
 SeatStatus read_status(const boost::json::value& reply);
@@ -33,8 +40,9 @@ Swapped read_swap(const boost::json::value& reply);
 // What the store holds after that answer to a swap of `offered`. Null if it is empty.
 Blob map_after(const Swapped& swapped, const Blob& offered);
 
-// Changes nothing, but is refused whenever a swap would be, for want of space or permission.
-Request trial_write_request(std::string_view key_prefix);
+// Changes no key, but is refused whenever a swap of a map of that size would be, for want of space or permission or as
+// too large. Like any write it is a synced entry in etcd's log, even if it is then refused.
+Request trial_write_request(std::string_view key_prefix, std::size_t map_bytes);
 
 Request version_request(std::string_view key_prefix);
 std::optional<std::uint64_t> read_version(const boost::json::value& reply);

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "io/etcd/loop.hpp"
+#include "io/net/server_name.hpp"
 
 namespace tandem::etcd {
 
@@ -32,7 +33,7 @@ struct Client::Pool {
 
 class Client::Call : public std::enable_shared_from_this<Call> {
 public:
-    Call(Pool& pool, BoxId seat, std::function<void(Reply)> done)
+    Call(Pool& pool, BoxId seat, std::function<void(Outcome)> done)
         : pool_(pool), seat_(seat), done_(std::move(done)), deadline_(pool.context) {}
 
     void start(const Request& request, Duration limit) {
@@ -40,9 +41,11 @@ public:
         request_ = {http::verb::post, std::string(request.path), 11};
         // Without this, etcd holds on to a call that it passed to a frozen leader for over five seconds.
         request_.set("Grpc-Timeout", fmt::format("{}u", limit.count()));
+        if (!request.token.empty()) request_.set(http::field::authorization, request.token);
         request_.body() = {body_->data(), body_->size()};
         request_.prepare_payload();
-        run_after(deadline_, limit, [self = shared_from_this()] { self->finish(std::nullopt); });
+        run_after(deadline_, limit,
+                  [self = shared_from_this()] { self->finish({.failure = "does not answer in time"}); });
         const auto warm = pool_.idle.find(seat_);
         if (warm == pool_.idle.end()) return dial();
         connection_ = std::move(pool_.idle.extract(warm).mapped());
@@ -55,21 +58,24 @@ private:
     auto then(auto next) {
         return [self = shared_from_this(), next](error_code error, const auto&... results) {
             if (!self->done_) return;
-            if (error) return self->fail();
+            if (error) return self->fail(error);
             next(results...);
         };
     }
 
     void dial() {
         Dialled dialled = pool_.dial(seat_);
-        if (!dialled.socket)
-            return asio::post(pool_.context, [self = shared_from_this()] { self->finish(std::nullopt); });
+        if (!dialled.socket) {
+            return asio::post(pool_.context,
+                              [self = shared_from_this()] { self->finish({.failure = "cannot be found or dialled"}); });
+        }
         const Socket::protocol_type any_family(AF_UNSPEC, 0);
         connection_ =
             std::make_unique<Connection>(Socket(pool_.context, any_family, dialled.socket.release()), dialled.host);
         if (dialled.tls == nullptr) return write();
         auto& tls = connection_->tls.emplace(connection_->socket, *dialled.tls);
         tls.set_verify_callback(asio::ssl::host_name_verification(dialled.host));
+        net::name_server(tls.native_handle(), dialled.host);
         tls.async_handshake(asio::ssl::stream_base::client, then([this] { write(); }));
     }
 
@@ -91,29 +97,31 @@ private:
         if (response_.keep_alive()) pool_.idle.emplace(seat_, std::move(connection_));
         error_code error;
         boost::json::value reply = boost::json::parse(response_.body(), error);
-        if (response_.result() != http::status::ok || error) return finish(std::nullopt);
-        finish(std::move(reply));
+        const unsigned status = response_.result_int();
+        if (response_.result() == http::status::ok && !error) return finish({std::move(reply), status});
+        finish({.status = status,
+                .failure = fmt::format("answers {}, \"{}\"", status, read_refusal(reply, response_.body()))});
     }
 
     // A kept connection may lead to a seat that has since been replaced.
-    void fail() {
-        if (!std::exchange(reused_, false)) return finish(std::nullopt);
+    void fail(error_code error) {
+        if (!std::exchange(reused_, false)) return finish({.failure = "cannot be reached: " + error.message()});
         unread_.clear();
         response_ = {};
         dial();
     }
 
-    void finish(Reply reply) {
+    void finish(Outcome outcome) {
         if (!done_) return;
         deadline_.cancel();
         error_code ignored;
         if (connection_) connection_->socket.close(ignored);
-        std::exchange(done_, nullptr)(std::move(reply));
+        std::exchange(done_, nullptr)(std::move(outcome));
     }
 
     Pool& pool_;
     BoxId seat_;
-    std::function<void(Reply)> done_;
+    std::function<void(Outcome)> done_;
     asio::steady_timer deadline_;
     std::unique_ptr<Connection> connection_;
     bool reused_ = false;
@@ -128,6 +136,11 @@ Client::Client(asio::io_context& context, Dial dial) : pool_(std::make_unique<Po
 Client::~Client() = default;
 
 void Client::call(BoxId seat, const Request& request, Duration limit, std::function<void(Reply)> done) {
+    call_for_outcome(seat, request, limit,
+                     [done = std::move(done)](Outcome outcome) { done(std::move(outcome.reply)); });
+}
+
+void Client::call_for_outcome(BoxId seat, const Request& request, Duration limit, std::function<void(Outcome)> done) {
     std::make_shared<Call>(*pool_, seat, std::move(done))->start(request, limit);
 }
 

@@ -20,6 +20,11 @@ public:
         boost::asio::ssl::context* tls = nullptr;
         std::string host = "etcd";  // Its certificate must name this.
     };
+    struct Outcome {
+        Reply reply;
+        unsigned status = 0;  // Of HTTP. Zero if nothing answered.
+        std::string failure;  // Why there is no reply, as a clause without its subject.
+    };
     using Dial = std::function<Dialled(BoxId seat)>;
 
     Client(boost::asio::io_context& context, Dial dial);
@@ -28,6 +33,7 @@ public:
     ~Client();
 
     void call(BoxId seat, const Request& request, Duration limit, std::function<void(Reply)> done);
+    void call_for_outcome(BoxId seat, const Request& request, Duration limit, std::function<void(Outcome)> done);
     void close_idle_connections();
 
 private:

@@ -6,7 +6,8 @@ namespace tandem::etcd {
 
 MapStore::MapStore(const BoxConfig& config, const std::filesystem::path& data, SeatsConfig seats,
                    net::Listener& listener, Agent& agent, Wiring wiring)
-    : agent_(agent),
+    : self_(config.self),
+      agent_(agent),
       wiring_(std::move(wiring)),
       seats_(std::move(seats), *this),
       tunnel_(config.self, listener, sockets_),
@@ -33,8 +34,17 @@ void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map)
 }
 
 Instant MapStore::tick(Instant now) {
-    if (site_etcd_) site_etcd_->set_own_version(seats_.map_age().version);
+    if (site_etcd_) {
+        site_etcd_->set_own_version(seats_.map_age().version);
+        // The coordinator writes there, and so may a box that is out of touch, if it is told to recover.
+        const bool may_write = agent_.coordinator() == self_ || !agent_.in_touch(now);
+        site_etcd_->share_trials_among(may_write ? 1 : seats_.boxes().size());
+    }
     return seats_.tick(now);
+}
+
+std::string MapStore::trouble(Instant now) const {
+    return seats_.site_etcd_is_away(now) ? site_trouble_ : std::string(seats_.trouble(now));
 }
 
 void MapStore::start_seat(const SeatStart& start) {
@@ -66,7 +76,9 @@ SiteEtcd::Callbacks MapStore::site_callbacks() {
                     wiring_.post([this, reading] { seats_.on_reading(reading, steady_now()); });
                 },
             .on_stored = [this](const Blob& map) { on_stored(map); },
-            .on_founding_ended = [this] { on_status({}); }};
+            .on_founding_ended = [this] { on_status({}); },
+            .on_trouble =
+                [this](const std::string& trouble) { wiring_.post([this, trouble] { site_trouble_ = trouble; }); }};
 }
 
 void MapStore::on_status(const SeatStatus& status) {

@@ -29,6 +29,8 @@ public:
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
     Instant tick(Instant now);
     Seats& seats() { return seats_; }
+    // Why this box cannot run its seat, or use the operator's etcd. Empty if it can.
+    [[nodiscard]] std::string trouble(Instant now) const;
 
 private:
     void send_frame(BoxId to, ByteView frame) override { wiring_.send(to, frame); }
@@ -46,6 +48,7 @@ private:
     void on_status(const SeatStatus& status);
     void on_stored(const Blob& map);
 
+    BoxId self_;
     Agent& agent_;
     Wiring wiring_;
     Seats seats_;
@@ -54,6 +57,7 @@ private:
     LocalSeat seat_;
     Swapper swapper_;
     std::optional<SiteEtcd> site_etcd_;  // If there is one, the four above stay idle.
+    std::string site_trouble_;
 };
 
 }  // namespace tandem::etcd

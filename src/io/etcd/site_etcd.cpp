@@ -1,6 +1,7 @@
 #include "io/etcd/site_etcd.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/map/map_codec.hpp"
 #include "io/net/call.hpp"
@@ -14,7 +15,11 @@ using namespace std::chrono_literals;
 constexpr Duration call_limit = 1s;
 constexpr Duration reading_gap = 500ms;
 constexpr Duration trial_gap = 4s;
+constexpr Duration trial_gap_for_each_box = 800ms;
 constexpr Duration gap_after_failure = 50ms;
+constexpr Duration longest_gap_after_refusals = 2s;
+constexpr Duration login_limit = 5s;  // etcd hashes the password slowly, on purpose.
+constexpr Duration refused_map_is_wanted_for = 15s;
 
 asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
     asio::ssl::context tls(asio::ssl::context::tls_client);
@@ -33,6 +38,8 @@ asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
 
 SiteEtcd::SiteEtcd(const BoxConfig& config, Callbacks callbacks)
     : key_prefix_(fmt::format("tandem/{:016x}/", config.cluster_id)),
+      user_(config.etcd.user),
+      password_(config.etcd.password),
       tls_(tls_for(config.etcd)),
       callbacks_(std::move(callbacks)),
       client_(loop_.context(), [this](BoxId endpoint) { return dial(endpoint); }) {
@@ -49,7 +56,8 @@ void SiteEtcd::start() {
 
 void SiteEtcd::try_swap(std::uint64_t expected, std::uint64_t version, Blob map) {
     loop_.post([this, expected, version, map = std::move(map)] {
-        call(swap_request(expected, version, *map, key_prefix_), [this, map](const Reply& reply) {
+        if (swap_backoff_.time_left() > Duration()) return;  // The agent tries again by itself.
+        call_to_store(swap_request(expected, version, *map, key_prefix_), map->size(), [this, map](const Reply& reply) {
             if (const Blob stored = reply ? map_after(read_swap(*reply), map) : nullptr) callbacks_.on_stored(stored);
         });
     });
@@ -58,7 +66,8 @@ void SiteEtcd::try_swap(std::uint64_t expected, std::uint64_t version, Blob map)
 void SiteEtcd::found(Blob map) {
     loop_.post([this, map = std::move(map)] {
         // A swap that lost would bring a map from before the founding, or from a cluster whose disks are all gone.
-        call(swap_request(last_read_, decode_map(*map)->version, *map, key_prefix_), [this, map](const Reply& reply) {
+        const Request request = swap_request(last_read_, decode_map(*map)->version, *map, key_prefix_);
+        call_to_store(request, map->size(), [this, map](const Reply& reply) {
             if (reply && read_swap(*reply).won) callbacks_.on_stored(map);
             callbacks_.on_founding_ended();
         });
@@ -76,32 +85,96 @@ Client::Dialled SiteEtcd::dial(BoxId endpoint) try {
     return {};
 }
 
-void SiteEtcd::call(const Request& request, std::function<void(const Reply&)> done) {
-    client_.call(current_, request, call_limit, [this, tried = current_, done = std::move(done)](const Reply& reply) {
-        if (!reply) {
-            addresses_.on_failed_call(tried);
-            if (current_ == tried) current_ = static_cast<BoxId>((tried + 1) % endpoints_.size());
-        }
-        done(reply);
+void SiteEtcd::Backoff::note(const Client::Outcome& outcome) {
+    if (outcome.status == 0) return;
+    gap_ = outcome.reply ? Duration() : std::clamp(2 * gap_, gap_after_failure, longest_gap_after_refusals);
+    until_ = steady_now() + gap_;
+}
+
+void SiteEtcd::call(Request request, std::function<void(const Client::Outcome&)> done) {
+    const BoxId endpoint = current_;
+    const auto end = [this, endpoint, done = std::move(done)](const Client::Outcome& outcome) {
+        if (!outcome.reply) note_failure(endpoint, outcome);
+        done(outcome);
+    };
+    request.token = token_;
+    client_.call_for_outcome(endpoint, request, call_limit, [=, this](const Client::Outcome& outcome) {
+        // etcd answers 400 to a request with no token or an outdated one, and 401 to one that it has forgotten.
+        const bool wants_login = !user_.empty() && (outcome.status == 400 || outcome.status == 401);
+        if (!wants_login) return end(outcome);
+        log_in(endpoint, [=, this](const Client::Outcome& login) {
+            if (!login.reply) return end(login);
+            client_.call_for_outcome(endpoint, {request.path, request.body, token_}, call_limit, end);
+        });
     });
+}
+
+void SiteEtcd::log_in(BoxId endpoint, std::function<void(const Client::Outcome&)> done) {
+    client_.call_for_outcome(endpoint, login_request(user_, password_), login_limit,
+                             [this, done = std::move(done)](const Client::Outcome& login) {
+                                 token_ = login.reply ? read_login_token(*login.reply) : "";
+                                 done(login);
+                             });
+}
+
+void SiteEtcd::call_to_store(Request request, std::size_t map_bytes, std::function<void(const Reply&)> done) {
+    call(std::move(request), [this, map_bytes, done = std::move(done)](const Client::Outcome& outcome) {
+        // Swaps overlap, and those that are refused together count as one.
+        if (outcome.reply || swap_backoff_.time_left() == Duration()) swap_backoff_.note(outcome);
+        if (outcome.reply) {
+            refused_map_bytes_ = 0;
+        } else if (outcome.status != 0) {
+            refused_map_bytes_ = map_bytes;
+            map_refused_at_ = steady_now();
+            trial_passed_at_.reset();
+        }
+        done(outcome.reply);
+    });
+}
+
+void SiteEtcd::note_failure(BoxId endpoint, const Client::Outcome& outcome) {
+    addresses_.on_failed_call(endpoint);
+    if (current_ == endpoint) current_ = static_cast<BoxId>((endpoint + 1) % endpoints_.size());
+
+    const EtcdUrl& url = endpoints_[endpoint];
+    std::string failure = fmt::format("{}:{} {}", url.host, url.port, outcome.failure);
+    if (outcome.status == 404) failure += ", as it does without enable-grpc-gateway";
+    if (user_.empty() && failure.find("user name is empty") != std::string::npos)
+        failure += ", so it needs a user and a password under [etcd]";
+    if (std::exchange(failures_[endpoint], failure) == failure) return;
+    spdlog::warn("etcd at {}", failure);
+    std::vector<std::string_view> all;
+    for (const auto& [each, text] : failures_) all.emplace_back(text);
+    if (callbacks_.on_trouble) callbacks_.on_trouble(fmt::format("{}", fmt::join(all, "; ")));
+}
+
+void SiteEtcd::note_success() {
+    if (!std::exchange(failures_, {}).empty() && callbacks_.on_trouble) callbacks_.on_trouble({});
 }
 
 // An etcd at its quota answers reads, but is of no more use than one that is away. So the readings wait for this.
 void SiteEtcd::try_writing() {
-    call(trial_write_request(key_prefix_), [this](const Reply& reply) {
-        if (reply) next_trial_ = steady_now() + trial_gap;
-        run_after(timer_, reply ? Duration{} : gap_after_failure, [this] { take_reading(); });
+    if (steady_now() - map_refused_at_ > refused_map_is_wanted_for) refused_map_bytes_ = 0;
+    call(trial_write_request(key_prefix_, refused_map_bytes_), [this](const Client::Outcome& outcome) {
+        reading_backoff_.note(outcome);
+        trial_passed_at_ = outcome.reply ? std::optional(steady_now()) : std::nullopt;
+        run_after(timer_, outcome.reply ? Duration{} : std::max(gap_after_failure, reading_backoff_.time_left()),
+                  [this] { take_reading(); });
     });
 }
 
 void SiteEtcd::take_reading() {
-    if (steady_now() >= next_trial_) return try_writing();
-    call(version_request(key_prefix_), [this, own = own_version_.load()](const Reply& reply) {
-        if (reply) {
-            last_read_ = read_version(*reply);
+    const Duration gap = std::max(trial_gap, trial_gap_for_each_box * static_cast<Duration::rep>(sharing_trials_));
+    if (!trial_passed_at_ || steady_now() - *trial_passed_at_ >= gap) return try_writing();
+    call(version_request(key_prefix_), [this, own = own_version_.load()](const Client::Outcome& outcome) {
+        reading_backoff_.note(outcome);
+        if (outcome.reply) {
+            last_read_ = read_version(*outcome.reply);
+            note_success();
             callbacks_.on_reading({.own = own, .stored = last_read_.value_or(0)});
         }
-        run_after(timer_, reply ? reading_gap : gap_after_failure, [this] { take_reading(); });
+        run_after(timer_, outcome.reply ? reading_gap : std::max(gap_after_failure, reading_backoff_.time_left()),
+                  [this] { take_reading(); });
     });
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <boost/asio/ssl/context.hpp>
+#include <map>
 
 #include "io/etcd/client.hpp"
 #include "io/etcd/loop.hpp"
@@ -18,7 +19,8 @@ public:
     struct Callbacks {
         std::function<void(StoreReading)> on_reading;
         std::function<void(Blob)> on_stored;
-        std::function<void()> on_founding_ended;  // Whether or not the map was stored.
+        std::function<void()> on_founding_ended;      // Whether or not the map was stored.
+        std::function<void(std::string)> on_trouble;  // What the endpoints answer, or empty. It may be left unset.
     };
 
     // Throws std::runtime_error if the TLS files cannot be used.
@@ -32,26 +34,53 @@ public:
 
     // Of this box's newest map, for later readings to be compared with.
     void set_own_version(std::uint64_t version) { own_version_ = version; }
+    // Each trial costs etcd a synced write, so each of many boxes makes one less often.
+    void share_trials_among(std::size_t boxes) { sharing_trials_ = boxes; }
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
     // Stores the map in place of whatever was last read.
     void found(Blob map);
 
 private:
+    // etcd logs and syncs a write before it refuses it, so one that keeps refusing is asked ever less often.
+    class Backoff {
+    public:
+        void note(const Client::Outcome& outcome);
+        [[nodiscard]] Duration time_left() const { return std::max(until_ - steady_now(), Duration()); }
+
+    private:
+        Duration gap_{};
+        Instant until_;
+    };
+
     Client::Dialled dial(BoxId endpoint);
-    void call(const Request& request, std::function<void(const Reply&)> done);
+    void call(Request request, std::function<void(const Client::Outcome&)> done);
+    void call_to_store(Request request, std::size_t map_bytes, std::function<void(const Reply&)> done);
+    void log_in(BoxId endpoint, std::function<void(const Client::Outcome&)> done);
+    void note_failure(BoxId endpoint, const Client::Outcome& outcome);
+    void note_success();
     void try_writing();
     void take_reading();
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
     std::vector<EtcdUrl> endpoints_;
     std::string key_prefix_;
+    std::string user_;
+    std::string password_;
+    std::string token_;
     boost::asio::ssl::context tls_;
     Callbacks callbacks_;
     net::AddressBook addresses_{loop_.context(), std::nullopt};
     Client client_;
     boost::asio::steady_timer timer_{loop_.context()};
     BoxId current_ = 0;
-    Instant next_trial_;
+    std::optional<Instant> trial_passed_at_;
+    std::atomic<std::size_t> sharing_trials_ = 1;
+    // While the coordinator keeps offering a map that is refused, trials are as large as that.
+    std::size_t refused_map_bytes_ = 0;
+    Instant map_refused_at_;
+    Backoff reading_backoff_;
+    Backoff swap_backoff_;
+    std::map<BoxId, std::string> failures_;  // By endpoint, since the last reading.
     std::optional<std::uint64_t> last_read_;
     std::atomic<std::uint64_t> own_version_ = 0;
 };
