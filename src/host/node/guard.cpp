@@ -118,11 +118,16 @@ public:
             report(too_much_memory_);
         }
         if (cpu - watched_.cpu >= cpu_limit + cpu_per_state_kib * state_kib) report("used over 1 s of CPU time");
+        if (!activity_->in_step()) return;
+        sampled_ = {.serial = activity_->serial, .cpu = os::cpu_time()};
+        activity_->before_change = before_change;
     }
 
     // Not in a signal handler.
     void on_change(Activity::Running next) {
         if (!options_.traces) activity_->before_change = nullptr;
+        if (activity_->in_step() && sampled_.serial == activity_->serial)
+            cpu_samples_.end_step(os::cpu_time() - sampled_.cpu);
         if (const void* const instruction = reseal_pages(); instruction != nullptr && in_user_code()) {
             write_reason(activity_->running, changed_global);
             write_frame(instruction);
@@ -228,6 +233,7 @@ private:
     os::File statm_{"/proc/self/statm", O_RDONLY};
     Watched watched_;
     CpuSamples cpu_samples_;
+    Watched sampled_;  // The step that the latest sample caught.
     std::atomic<bool> must_trim_ = false;
     std::atomic<bool> is_trimming_ = false;  // That time is not the step's.
     bool failed_in_step_ = false;

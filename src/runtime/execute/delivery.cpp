@@ -100,6 +100,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     tally.inputs += event.cause == Cause::input ? 1 : 0;
     tally.messages += event.cause == Cause::message ? 1 : 0;
     ++process.events;
+    process.instance.note_run();
     process.rate.count(shard.now);
     if (handled.fed_congestion) [[unlikely]] {
         if (handled.filled_backlog) reconsider(turn, process);

@@ -35,12 +35,49 @@ CpuSamples::Shares cpu_shares(const Turn& turn) {
     return samples == nullptr ? CpuSamples::Shares() : samples->shares(steady_now());
 }
 
+// Only saving a state tells its size, and the shard waits meanwhile. So one request saves only so many bytes, and the
+// states beyond that keep the size of their last audit or snapshot.
+class StateScale {
+public:
+    explicit StateScale(std::size_t bytes) : bytes_left_(bytes) {}
+
+    void weigh(const Process& process) {
+        constexpr std::size_t cost_of_a_call = 128;
+        const Instance& instance = process.instance;
+        if (!instance.has_run_since_saved() || instance.last_saved_size() >= bytes_left_) return;
+        if (instance.type().chores->distrusts(instance.type().saving(process.name))) return;
+        state_.clear();
+        process.save_state(state_);
+        bytes_left_ -= std::min(bytes_left_, state_.size() + cost_of_a_call);
+    }
+
+private:
+    std::size_t bytes_left_;
+    Buffer state_;
+};
+
+constexpr std::size_t bytes_weighed_to_show = limits::mib;
+constexpr std::size_t bytes_weighed_to_sort = 16 * limits::mib;
+
+// From another place each time, so that a large and busy shard is covered by a few listings.
+void weigh_changed_states(const ShardState& shard, std::string_view prefix) {
+    StateScale scale(bytes_weighed_to_sort);
+    const std::size_t count = shard.processes.size();
+    const std::size_t start = hash64({}, static_cast<std::uint64_t>(shard.position.index)) % (count + 1);
+    for (std::size_t step = 0; step < count; ++step) {
+        const Process* const process = shard.processes.awake_at((start + step) % count);
+        if (process != nullptr && process->name.starts_with(prefix)) scale.weigh(*process);
+    }
+}
+
 // All that a listing can be sorted by.
 ProcessSummary measure(const Turn& turn, const Process& process, const CpuSamples::Shares& cpu) {
+    const std::uint64_t state_bytes =
+        turn.shard.protocol >= protocol_of_0_6 ? process.instance.last_saved_size() : process.audited_size;
     return {.events = process.events,
             .events_per_second = process.rate.per_second(turn.shard.now),
             .cpu_per_second = cpu.of(process.name),
-            .memory_bytes = process.audited_size + (process.ties ? process.ties->mail_bytes : 0),
+            .memory_bytes = state_bytes + (process.ties ? process.ties->mail_bytes : 0),
             .mail = process.ties ? process.ties->mail.size() : 0};
 }
 
@@ -60,6 +97,7 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 
 ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail) {
     const CpuSamples* const samples = turn.workspace.activity.cpu_samples;
+    StateScale(bytes_weighed_to_show).weigh(process);
     ProcessSummary summary = summarize(turn, process, detail, {});
     if (samples != nullptr) summary.cpu_per_second = samples->share_of(process.name, steady_now());
     return summary;
@@ -67,6 +105,7 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 
 answer::Processes list_processes(const Turn& turn, const request::List& list) {
     const CpuSamples::Shares cpu = cpu_shares(turn);
+    if (list.order == ProcessOrder::most_memory) weigh_changed_states(turn.shard, list.prefix);
     answer::Processes page;
     std::vector<Candidate> candidates;
     turn.shard.processes.peek_at_each([&](const Process& process) {
@@ -80,8 +119,10 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
     const auto count = std::min<std::ptrdiff_t>({std::ssize(candidates), list.limit, limits::listed_processes});
     std::ranges::partial_sort(candidates, candidates.begin() + count);
     candidates.resize(static_cast<std::size_t>(count));
+    StateScale scale(bytes_weighed_to_show);
     for (const Candidate& candidate : candidates) {
         turn.shard.processes.peek(candidate.place, [&](const Process& process) {
+            scale.weigh(process);
             page.processes.push_back(summarize(turn, process, Detail::brief, cpu));
         });
     }

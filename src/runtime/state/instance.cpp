@@ -26,6 +26,7 @@ Instance& Instance::operator=(Instance&& other) noexcept {
     data_ = std::exchange(other.data_, nullptr);
     type_ = std::exchange(other.type_, nullptr);
     size_ = other.size_;
+    has_run_ = other.has_run_;
     form_ = other.form_;
     return *this;
 }
@@ -50,6 +51,7 @@ schema::Problem Instance::migrate(const ProcessType& type, ByteView state, const
     schema::Problem problem = start(type);
     if (!problem) {
         size_ = state.size();
+        note_run();
         problem = type.program->module().load_earlier_state(*type.description, data_, earlier.program->schema(),
                                                             *earlier.description, state, rules);
     }
@@ -104,6 +106,7 @@ void Instance::save(std::string_view process, Buffer& out) const {
         type_->code.save(data_, &output);
     }
     size_ = out.size() - start;
+    has_run_ = false;
 }
 
 void Instance::abandon() {

@@ -43,6 +43,11 @@ public:
     [[nodiscard]] void* object() const { return form_ == Form::object ? data_ : nullptr; }
     [[nodiscard]] const ProcessType& type() const { return *type_; }
 
+    // These three are for listings. They differ from copy to copy, so execution must not depend on them.
+    [[nodiscard]] std::uint64_t last_saved_size() const { return type_ == nullptr ? 0 : size_; }
+    [[nodiscard]] bool has_run_since_saved() const { return object() != nullptr && has_run_; }
+    void note_run() { has_run_ = true; }
+
 private:
     enum class Form : std::uint8_t { object, kept_bytes, borrowed_bytes };
 
@@ -51,7 +56,8 @@ private:
 
     void* data_ = nullptr;
     const ProcessType* type_ = nullptr;
-    mutable std::uint64_t size_ : 56 = 0;  // Of the bytes. For an object, as it was last saved or loaded.
+    mutable std::uint64_t size_ : 48 = 0;  // Of the bytes. For an object, as it was last saved or loaded.
+    mutable bool has_run_ = false;
     Form form_ : 8 = Form::object;
 };
 
