@@ -1,10 +1,10 @@
-# Open: the status says healthy just after a death, and while a stuck shard is idle
+# The status said healthy just after a death, and while a stuck shard was idle
 
 **Found by** the models that wrote that code, which noted it as a limit.
 
-**Cause.** A box that was heard within the last second counts though it does not answer. A shard counts as stuck only once it leaves a request
+**Cause.** A box that was heard within the last second counted though it did not answer. A shard counted as stuck only once it left a request
 unanswered.
 
-**Fix.** None was tried. Wanting an answer from every box would make the verdict flicker on a busy fleet.
+**Fix.** [Healthy needs fresh proof](../healthy-needs-fresh-proof.md).
 
-**Test.** `KnownBugStatus.IsNotHealthyInTheMomentAfterADeath`, which is expected to fail.
+**Tests.** `StatusTest.IsNotHealthyInTheMomentAfterADeath`, `StatusRoundsTest` and `Figures.ShowAStuckShardThatNobodyAsks`.

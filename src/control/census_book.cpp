@@ -25,6 +25,18 @@ void CensusBook::add(const from_node::Census& census) {
     }
 }
 
+void CensusBook::add_ended_names(const std::vector<ShardLoad>& shards) {
+    for (const ShardLoad& told : shards) {
+        if (told.ended_names_bytes) ended_names_bytes_[told.shard] = *told.ended_names_bytes;
+    }
+}
+
+std::uint64_t CensusBook::ended_names_bytes() const {
+    std::uint64_t sum = 0;
+    for (const auto& [shard, bytes] : ended_names_bytes_) sum += bytes;
+    return sum;
+}
+
 from_node::Census::Restore CensusBook::restore() const {
     auto worst = from_node::Census::Restore::none;
     for (const auto& [shard, restore] : restores_) worst = std::max(worst, restore);

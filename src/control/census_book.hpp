@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/load.hpp"
 #include "protocol/backlog_totals.hpp"
 #include "protocol/node_frames.hpp"
 
@@ -16,6 +17,8 @@ using CensusByType = std::map<std::string, TypeCensus>;
 class CensusBook {
 public:
     void add(const from_node::Census& census);
+    void add_ended_names(const std::vector<ShardLoad>& shards);
+    [[nodiscard]] std::uint64_t ended_names_bytes() const;
     [[nodiscard]] CensusByType totals() const;
     [[nodiscard]] BacklogTotals backlogs() const;
     [[nodiscard]] std::size_t shards_heard() const { return shards_.size(); }
@@ -26,6 +29,7 @@ private:
     std::map<ShardId, CensusByType> shards_;
     std::map<ShardId, from_node::Census::Restore> restores_;
     std::map<ShardId, std::vector<BacklogSummary>> backlogs_;
+    std::map<ShardId, std::uint64_t> ended_names_bytes_;
 };
 
 }  // namespace tandem

@@ -19,6 +19,7 @@ struct ClientWaits {
     std::optional<Instant> refusing_since;        // It has sent every client away since then.
     std::map<ShardId, Instant> unanswered_since;  // Only the shards that have been slow enough to be probed.
     EndedWait longest_ended;                      // Since the last report.
+    bool has_turned_away = false;  // Since then, an input has been refused as busy or has run out of time.
 };
 
 }  // namespace tandem

@@ -45,6 +45,14 @@ void Control::report(LaneId lane, LaneReport report) {
     plane_->report(lane, std::move(report));
 }
 
+void Control::report(LaneId lane, LoadFigures load, std::vector<pid_t> threads) {
+    plane_->errands().report(lane, std::move(load), std::move(threads));
+}
+
+bool Control::is_watched() const {
+    return plane_->errands().is_watched();
+}
+
 void Control::note_shards_time(WallTime time) {
     plane_->note_shards_time(time);
 }

@@ -12,6 +12,7 @@
 #include "base/ids.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/lane_report.hpp"
+#include "cluster/load.hpp"
 #include "cluster/map/map.hpp"
 #include "control/client_waits.hpp"
 #include "control/history/history.hpp"
@@ -68,6 +69,10 @@ public:
 
     void report(LaneId lane, LaneReport report);
     void report(LaneId lane, LaneFigures figures);
+    // `threads` are those that do the lane's work: its own, its gateway's and its nodes'.
+    void report(LaneId lane, LoadFigures load, std::vector<pid_t> threads);
+    // Whether somebody has just asked for the status, at any box.
+    [[nodiscard]] bool is_watched() const;
     void note_shards_time(WallTime time);
     // From that lane's gateway.
     void report(LaneId lane, const ClientWaits& waits);

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "control/history/historian.hpp"
+#include "control/history/symptoms.hpp"
 #include "control/status.hpp"
 #include "io/etcd/pumped_links.hpp"
 
@@ -18,6 +19,11 @@ struct AskFigures {
 struct Figures {
     std::uint64_t round = 0;
     BoxFigures figures;
+};
+// Just before Figures, since protocol 9.
+struct Load {
+    std::uint64_t round = 0;
+    LoadFigures load;
 };
 
 // Answered by HaveModule, or by WantModule and later HaveModule.
@@ -40,7 +46,7 @@ struct CannotKeepModule {
 };
 
 using Any = std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule, TellHistory, HistoryNews,
-                         CannotKeepModule>;
+                         CannotKeepModule, Load, TellSymptoms, SymptomsKept>;
 
 }  // namespace errand
 

@@ -5,24 +5,23 @@
 
 namespace tandem {
 
-constexpr Duration figures_patience = std::chrono::milliseconds(200);
+constexpr Duration watched_after_a_status = std::chrono::seconds(2);
 
-Errands::Errands(const BoxConfig& config, const std::filesystem::path& data, std::function<WallTime()> clock,
-                 std::uint64_t incarnation, net::Listener& listener, ModuleStore& modules,
-                 std::function<void()> on_module_arrival)
-    : clock_(std::move(clock)),
+Errands::Errands(const BoxConfig& config, const std::filesystem::path& data, std::uint64_t incarnation,
+                 net::Listener& listener, ModuleStore& modules, Wiring wiring)
+    : clock_(std::move(wiring.clock)),
       links_(loop_, listener, net::Service::transfer),
-      exchange_(config.self, modules, loop_, links_, std::move(on_module_arrival)),
+      exchange_(config.self, modules, loop_, links_, std::move(wiring.on_module_arrival)),
       history_(config.self, data, links_, disk_),
       machine_(data),
       own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)},
-      waits_(config.lanes) {
-    loop_.post([this] {
-        links_.watch([this] {
-            links_.poll(*this);
-            links_.flush();
-        });
-    });
+      waits_(config.lanes),
+      loads_(config.lanes),
+      rounds_({.ask = [this](BoxId box, std::uint64_t round) { links_.send(box, errand::AskFigures{round}); },
+               .ping = std::move(wiring.ping),
+               .answered_ping = std::move(wiring.answered_ping),
+               .finish = [this](StatusRounds::Round round) { answer_status(std::move(round)); }}) {
+    loop_.post([this] { links_.watch([this] { tend_links(); }); });
 }
 
 void Errands::start() {
@@ -32,12 +31,14 @@ void Errands::start() {
 void Errands::stop() {
     loop_.stop();
     disk_.stop();
+    history_.save_at_stop();
     exchange_.stop();
 }
 
 void Errands::on_newest_map(MapPtr map, WallTime now) {
     loop_.post([this, map = std::move(map), now] {
         history_.historian().on_milestones(timeline_.on_map(map, now), {steady_now(), now});
+        protocol_ = map->protocol;
         history_.set_map(map);
         exchange_.set_map(map);
     });
@@ -60,9 +61,26 @@ void Errands::report(LaneId lane, LaneFigures figures) {
 }
 
 void Errands::report(LaneId lane, const ClientWaits& waits) {
-    loop_.post([this, waits, told = now()] { history_.historian().on_waits(waits, told); });
+    loop_.post([this, waits, told = now()] {
+        history_.historian().on_waits(waits, told);
+        if (waits.has_turned_away && !waits.refusing_since) history_.symptoms().on_turned_away(told.wall);
+    });
     const std::lock_guard lock(own_mutex_);
     waits_.at(lane) = waits;
+}
+
+void Errands::report(LaneId lane, LoadFigures load, std::vector<pid_t> threads) {
+    const std::lock_guard lock(own_mutex_);
+    loads_.at(lane) = {std::move(load), std::move(threads)};
+}
+
+void Errands::report_unheard(std::vector<std::string> boxes) {
+    loop_.post([this, boxes = std::move(boxes), told = now()] { history_.symptoms().on_unheard(boxes, told); });
+}
+
+void Errands::alert_until_founded(std::string text) {
+    const std::lock_guard lock(own_mutex_);
+    alert_until_founded_ = std::move(text);
 }
 
 void Errands::upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done) {
@@ -73,9 +91,8 @@ void Errands::upload_module(std::string bytes, ModuleOrigin origin, std::functio
 
 void Errands::status(ClusterView view, std::function<void(std::string)> done) {
     loop_.post([this, view = std::move(view), done = std::move(done)] {
-        view_ = view;
-        askers_.push_back(done);
-        if (askers_.size() == 1) ask_for_figures();
+        rounds_.add(view, done, steady_now());
+        tend_links();
     });
 }
 
@@ -90,8 +107,9 @@ void Errands::record(OperatorAction action, std::function<void()> done) {
 }
 
 void Errands::history(WallTime since, std::function<void(std::string)> done) {
-    loop_.post(
-        [this, since, done = std::move(done)] { done(history_json(history_.historian().history(), since, clock_())); });
+    loop_.post([this, since, done = std::move(done)] {
+        done(history_json(history_.historian().history(), since, clock_(), history_.symptoms().all()));
+    });
 }
 
 void Errands::raise_alert(std::string text) {
@@ -108,31 +126,40 @@ void Errands::tick() {
         for (const LaneFigures& lane : own_.lanes) readings.events_logged += lane.events_logged;
     }
     history_.tick(readings);
-    disk_.post([this] {
-        const MachineFigures machine = machine_.read();
-        const std::lock_guard lock(own_mutex_);
-        own_.machine = machine;
-    });
+    disk_.post([this] { read_gauges(); });
     run_after(tick_timer_, Historian::interval, [this] { tick(); });
 }
 
+void Errands::read_gauges() {
+    std::vector<pid_t> threads;
+    {
+        const std::lock_guard lock(own_mutex_);
+        for (const LaneLoad& lane : loads_) std::ranges::copy(lane.threads, std::back_inserter(threads));
+    }
+    const std::uint32_t busiest = thread_gauge_.read_busiest_percent(threads, steady_now());
+    const MachineFigures machine = machine_.read();
+    const std::lock_guard lock(own_mutex_);
+    own_.machine = machine;
+    busiest_thread_percent_ = busiest;
+}
+
 void Errands::on_packet(Endpoint from, ByteView packet) {
-    const auto on_ask = [&](const errand::AskFigures& ask) {
-        links_.send(from.box, errand::Figures{.round = ask.round, .figures = own_figures()});
+    const auto on_other = [&](const auto& frame) {
+        if constexpr (requires { history_.on_frame(from.box, frame); }) {
+            history_.on_frame(from.box, frame);
+        } else {
+            exchange_.on_frame(from.box, frame);
+        }
     };
-    const auto on_figures = [&](const errand::Figures& answer) {
-        if (answer.round != round_) return;
-        figures_[from.box] = answer.figures;
-        stop_awaiting(from.box);
-    };
-    const auto on_told = [&](const errand::TellHistory& told) { history_.on_frame(from.box, told); };
-    const auto on_news = [&](const errand::HistoryNews& news) { history_.on_frame(from.box, news); };
-    const auto on_other = [&](const auto& frame) { exchange_.on_frame(from.box, frame); };
-    wire::for_each_frame<errand::Any>(packet, wire::Overloaded{on_ask, on_figures, on_told, on_news, on_other});
+    wire::for_each_frame<errand::Any>(
+        packet, wire::Overloaded{
+                    [&](const errand::AskFigures& ask) { answer_figures(from.box, ask.round); },
+                    [&](const errand::Figures& told) { rounds_.on_figures(from.box, told.round, told.figures); },
+                    [&](const errand::Load& told) { rounds_.on_load(from.box, told.round, told.load); }, on_other});
 }
 
 void Errands::on_link_fault(Endpoint peer, net::LinkFault fault) {
-    if (fault == net::LinkFault::refused) stop_awaiting(peer.box);
+    if (fault == net::LinkFault::refused) rounds_.on_refused(peer.box);
 }
 
 BoxFigures Errands::own_figures() {
@@ -140,6 +167,8 @@ BoxFigures Errands::own_figures() {
     const Instant now = steady_now();
     BoxFigures figures = own_;
     std::ranges::copy(alerts_, std::back_inserter(figures.lanes.front().alerts));
+    if (own_.map_version == 0 && !alert_until_founded_.empty())
+        figures.lanes.front().alerts.push_back(alert_until_founded_);
     for (const ClientWaits& waits : waits_) {
         figures.oldest_request = std::max(figures.oldest_request, now - waits.oldest_request.value_or(now));
         figures.refusing_for = std::max(figures.refusing_for, now - waits.refusing_since.value_or(now));
@@ -148,34 +177,42 @@ BoxFigures Errands::own_figures() {
     return figures;
 }
 
-// Without a quorum, the point of the status is to say exactly who is missing, so then every box is waited for.
-void Errands::ask_for_figures() {
-    ++round_;
-    figures_ = {{view_.self, own_figures()}};
-    awaited_.clear();
-    for (const BoxId box : box_ids(view_.map->boxes.size())) {
-        if (box == view_.self || view_.map->boxes[box].state == BoxState::removed) continue;
-        if (view_.quorum && !view_.heard[box]) continue;
-        awaited_.insert(box);
-        links_.send(box, errand::AskFigures{round_});
+LoadFigures Errands::own_load() {
+    const std::lock_guard lock(own_mutex_);
+    LoadFigures whole{busiest_thread_percent_};
+    for (const LaneLoad& lane : loads_) {
+        whole.percent = std::max(whole.percent, lane.load.percent);
+        std::ranges::copy(lane.load.shards, std::back_inserter(whole.shards));
     }
+    return whole;
+}
+
+void Errands::answer_figures(BoxId asker, std::uint64_t round) {
+    watched_until_ = steady_now() + watched_after_a_status;
+    if (protocol_ >= protocol_of_0_6) links_.send(asker, errand::Load{round, own_load()});
+    links_.send(asker, errand::Figures{round, own_figures()});
+}
+
+// The links are read first, so that no box is called silent while its answer lies unread.
+void Errands::tend_links() {
+    links_.poll(*this);
+    const Instant due = rounds_.tick(steady_now());
     links_.flush();
-    run_after(round_timer_, awaited_.empty() ? Duration() : figures_patience, [this] { answer_status(); });
+    if (due != Instant::max()) run_after(round_timer_, due - steady_now(), [this] { tend_links(); });
 }
 
-void Errands::stop_awaiting(BoxId box) {
-    if (awaited_.erase(box) > 0 && awaited_.empty()) answer_status();
-}
-
-void Errands::answer_status() {
-    if (askers_.empty()) return;
-    for (const auto& [box, figures] : figures_) {
+void Errands::answer_status(StatusRounds::Round round) {
+    watched_until_ = steady_now() + watched_after_a_status;
+    round.figures[round.view.self] = own_figures();
+    round.view.loads[round.view.self] = own_load();
+    for (const auto& [box, figures] : round.figures) {
         for (const LaneFigures& lane : figures.lanes) {
             for (const from_node::Census& census : lane.censuses) census_.add(census);
         }
     }
-    const std::string json = status_json(view_, figures_, census_, history_.historian().history().milestones);
-    for (const auto& done : std::exchange(askers_, {})) done(json);
+    for (const auto& [box, load] : round.view.loads) census_.add_ended_names(load.shards);
+    const std::string json = status_json(round.view, round.figures, census_, history_.historian().history().milestones);
+    for (const auto& done : round.askers) done(json);
 }
 
 }  // namespace tandem

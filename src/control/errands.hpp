@@ -2,21 +2,28 @@
 // cluster's status, keeping its history, and moving modules. Every public method may be called from any thread.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 
 #include "control/history/history_keeper.hpp"
 #include "control/module_exchange.hpp"
+#include "control/status_rounds.hpp"
 #include "control/timeline.hpp"
 
 namespace tandem {
 
 class Errands : private net::LinkHandler {
 public:
-    // `clock` is the cluster's.
-    Errands(const BoxConfig& config, const std::filesystem::path& data, std::function<WallTime()> clock,
-            std::uint64_t incarnation, net::Listener& listener, ModuleStore& modules,
-            std::function<void()> on_module_arrival);
+    struct Wiring {
+        std::function<WallTime()> clock;  // The cluster's.
+        std::function<void()> on_module_arrival;
+        std::function<void(BoxId, Instant stamp)> ping;
+        std::function<Instant(BoxId)> answered_ping;
+    };
+
+    Errands(const BoxConfig& config, const std::filesystem::path& data, std::uint64_t incarnation,
+            net::Listener& listener, ModuleStore& modules, Wiring wiring);
     Errands(const Errands&) = delete;
     Errands& operator=(const Errands&) = delete;
     ~Errands() override { stop(); }
@@ -29,21 +36,34 @@ public:
     void report(LaneId lane, LaneFigures figures);
     void report(LaneId lane, const ClientWaits& waits);
     void raise_alert(std::string text);
+    void report(LaneId lane, LoadFigures load, std::vector<pid_t> threads);
+    // Again and again, while this box is out of touch.
+    void report_unheard(std::vector<std::string> boxes);
+    // The status shows it until this box has a map.
+    void alert_until_founded(std::string text);
+    [[nodiscard]] bool is_watched() const { return steady_now() < watched_until_.load(); }
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
     void record(OperatorAction action, std::function<void()> done);
     void history(WallTime since, std::function<void(std::string)> done);
 
 private:
+    struct LaneLoad {
+        LoadFigures load;
+        std::vector<pid_t> threads;
+    };
+
     void on_packet(Endpoint from, ByteView packet) override;
     void on_link_fault(Endpoint peer, net::LinkFault fault) override;
 
     [[nodiscard]] Moment now() const { return {steady_now(), clock_()}; }
     void tick();
+    void read_gauges();
     BoxFigures own_figures();
-    void ask_for_figures();
-    void stop_awaiting(BoxId box);
-    void answer_status();
+    LoadFigures own_load();
+    void answer_figures(BoxId asker, std::uint64_t round);
+    void tend_links();
+    void answer_status(StatusRounds::Round round);
 
     Loop loop_{"errands", Loop::Priority::normal};
     Loop disk_{"history", Loop::Priority::normal};
@@ -51,7 +71,8 @@ private:
     ErrandLinks links_;
     ModuleExchange exchange_;
     HistoryKeeper history_;
-    MachineGauge machine_;  // The disk's.
+    MachineGauge machine_;  // These two are the disk's.
+    ThreadGauge thread_gauge_;
     boost::asio::steady_timer tick_timer_{loop_.context()};
     Timeline timeline_;
     CensusBook census_;
@@ -62,13 +83,13 @@ private:
     std::set<std::string> alerts_;
     std::optional<BoxId> coordinator_;
     std::vector<ClientWaits> waits_;  // By lane.
+    std::vector<LaneLoad> loads_;     // By lane.
+    std::uint32_t busiest_thread_percent_ = 0;
+    std::string alert_until_founded_;
+    std::atomic<Instant> watched_until_{};
 
-    // Requests for the status that overlap share one round of questions.
-    std::vector<std::function<void(std::string)>> askers_;
-    ClusterView view_;
-    std::uint64_t round_ = 0;
-    std::set<BoxId> awaited_;
-    std::map<BoxId, BoxFigures> figures_;
+    Protocol protocol_{};
+    StatusRounds rounds_;
     boost::asio::steady_timer round_timer_{loop_.context()};
 };
 

@@ -37,4 +37,19 @@ std::uint32_t MachineGauge::read_cpu_percent() {
     return passed == 0 ? 0 : static_cast<std::uint32_t>(100 * std::min(used, passed) / passed);
 }
 
+std::uint32_t ThreadGauge::read_busiest_percent(const std::vector<pid_t>& threads, Instant now) {
+    const auto before = std::exchange(awake_, {});
+    std::chrono::nanoseconds longest{};
+    for (const pid_t thread : threads) {
+        std::ifstream times("/proc/" + std::to_string(thread) + "/schedstat");
+        std::int64_t ran = 0;
+        std::int64_t waited = 0;
+        if (!(times >> ran >> waited)) continue;
+        const auto awake = awake_[thread] = std::chrono::nanoseconds(ran + waited);
+        if (before.contains(thread)) longest = std::max(longest, awake - before.at(thread));
+    }
+    const std::chrono::nanoseconds passed = std::max(now - std::exchange(read_at_, now), Duration(1));
+    return static_cast<std::uint32_t>(100 * std::min(longest, passed) / passed);
+}
+
 }  // namespace tandem

@@ -1,8 +1,14 @@
 // How much of its machine a box has left.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <vector>
+
+#include "base/ids.hpp"
 
 namespace tandem {
 
@@ -28,6 +34,18 @@ private:
     std::filesystem::path data_;
     std::uint64_t all_ticks_ = 0;
     std::uint64_t busy_ticks_ = 0;
+};
+
+// A thread is at its limit when it never sleeps, whether it has a core or waits for one. The machine's own figure does
+// not show that, since other cores may be idle.
+class ThreadGauge {
+public:
+    // The share of the time since the last reading in which the busiest of them was awake. It may wait for the kernel.
+    std::uint32_t read_busiest_percent(const std::vector<pid_t>& threads, Instant now);
+
+private:
+    std::map<pid_t, std::chrono::nanoseconds> awake_;
+    Instant read_at_;
 };
 
 }  // namespace tandem

@@ -52,15 +52,15 @@ MapPtr prepare_first_map(const BoxConfig& config, std::uint64_t incarnation, con
     return std::make_shared<const Map>(std::move(map));
 }
 
-bool may_have_run(const BoxConfig& config, const MapJournal& journal, const FoundingMark& mark) {
-    if (mark.find() || journal.damaged() || !journal.found().empty() || config.boxes.size() > config.founders)
-        return true;
-    if (mark.can_be_left()) return false;
-    spdlog::error(
+bool has_run(const BoxConfig& config, const MapJournal& journal, const FoundingMark& mark) {
+    return mark.find() || journal.damaged() || !journal.found().empty() || config.boxes.size() > config.founders;
+}
+
+std::string advice_without_mark(const BoxConfig& config) {
+    return fmt::format(
         "this box cannot record that its cluster has run, so it joins only boxes that have data. To start a new "
-        "cluster, let it write to {} or to $XDG_STATE_HOME",
+        "cluster, let it write to {} or to $XDG_STATE_HOME, and start it again",
         config.folder.string());
-    return true;
 }
 
 }  // namespace
@@ -72,6 +72,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       journal_(data, config),
       mark_(config),
       found_mark_(mark_.find()),
+      cannot_mark_(!has_run(config, journal_, mark_) && !mark_.can_be_left()),
       modules_(data / "modules", "/proc/self/exe"),
       first_map_(prepare_first_map(config, incarnation_, journal_, found_mark_.has_value(), modules_)),
       links_(loop_, listener, net::Service::control),
@@ -84,7 +85,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
              {.self = config.self,
               .incarnation = incarnation_,
               .first_map = *first_map_,
-              .had_map = may_have_run(config, journal_, mark_),
+              .had_map = cannot_mark_ || has_run(config, journal_, mark_),
               .site_etcd = first_map_->site_etcd},
              listener, agent_,
              {.send =
@@ -95,11 +96,18 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       search_(config.self, [this](BoxId to, const control_frame::Search& search) { links_.send(to, search); }),
       desk_(config_.self, agent_, store_.seats(), search_),
       departure_(config.self),
-      errands_(
-          config, data, [this] { return now(); }, incarnation_, listener, modules_, [this] { post([] {}); }),
+      errands_(config, data, incarnation_, listener, modules_,
+               {.clock = [this] { return now(); },
+                .on_module_arrival = [this] { post([] {}); },
+                .ping = [this](BoxId box, Instant stamp) { ping(box, stamp); },
+                .answered_ping = [this](BoxId box) { return answered_ping(box); }}),
       last_known_map_(decode_map(journal_.found())),
       reports_(config.lanes),
-      clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {}
+      clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {
+    if (!cannot_mark_) return;
+    spdlog::error("{}", advice_without_mark(config));
+    errands_.alert_until_founded(advice_without_mark(config));
+}
 
 void Control::Plane::start(std::function<void(MapPtr)> on_map) {
     post([this, on_map = std::move(on_map)] {
@@ -295,7 +303,9 @@ void Control::Plane::turn() {
     const bool may_serve = agent_.may_serve(now) && !began_again_ && !expulsions_.is_expelled();
     if (may_serve) clock_steps_.note(clock_offset_, now);  // Before that, it may be this box's clock alone.
     in_touch_until_ = may_serve ? now + ClusterTuning().out_of_touch : Instant();
+    has_served_ = has_served_ || may_serve;
     notice_newest_map();
+    notice_unheard(now);
     desk_.tick(now);
     links_.flush();
     hand_over_map();
@@ -339,6 +349,18 @@ MapPtr Control::Plane::last_known_map() const {
     return last_known_map_;
 }
 
+// A box that has only just started cannot tell who went missing, since it was missing itself.
+void Control::Plane::notice_unheard(Instant now) {
+    if (!has_served_ || in_touch() || agent_.in_touch(now)) return;
+    const std::vector<Box>& boxes = agent_.newest()->boxes;
+    std::vector<std::string> unheard;
+    for (const BoxId box : box_ids(boxes.size())) {
+        if (boxes[box].counts() && box != config_.self && !agent_.hears_of(box, now))
+            unheard.push_back(boxes[box].name);
+    }
+    errands_.report_unheard(std::move(unheard));
+}
+
 void Control::Plane::hand_over_map() {
     if (!awaiting_modules_ || !modules_.has_enough_for(awaiting_modules_->modules)) return;
     adopted_version_ = awaiting_modules_->version;
@@ -374,7 +396,7 @@ Surroundings Control::Plane::surroundings(Instant moment) {
             .cluster_clock_behind = std::max(latest - now(), Duration()),
             .cluster_clock_step = clock_steps_.recent(),
             .log_lines_dropped = os::log_lines_dropped(),
-            .seat_trouble = store_.seats().trouble(moment)};
+            .seat_trouble = store_.trouble(moment)};
 }
 
 ClusterView Control::Plane::view() {

@@ -48,7 +48,7 @@ private:
     void journal(Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
-    void on_pong(BoxId from, Instant stamp) override { answered_pings_[from] = stamp; }
+    void on_pong(BoxId from, Instant stamp) override { answered_pings_[from] = std::max(stamp, answered_ping(from)); }
     void note(std::string_view line) override;
 
     void on_packet(Endpoint from, ByteView packet) override;
@@ -65,6 +65,7 @@ private:
     void turn();
     void take_lane_reports(Instant now);
     void notice_newest_map();
+    void notice_unheard(Instant now);
     void hand_over_map();
     void depart(Instant now);
     [[nodiscard]] Surroundings surroundings(Instant moment);
@@ -78,6 +79,7 @@ private:
     MapJournal journal_;
     FoundingMark mark_;
     std::optional<std::filesystem::path> found_mark_;  // At the start.
+    bool cannot_mark_;                                 // And nothing else says whether the cluster has run.
     bool marked_ = false;                              // For the disk's thread.
     ModuleStore modules_;
     MapPtr first_map_;
@@ -96,6 +98,7 @@ private:
     MapPtr noticed_;
     std::set<BoxId> strangers_;
     bool began_again_ = false;  // This box is among founders that started empty while another box had data.
+    bool has_served_ = false;
     MapPtr awaiting_modules_;
     std::uint64_t adopted_version_ = 0;
     std::vector<std::function<void()>> on_drained_;

@@ -30,15 +30,28 @@ std::string second_cluster(const ClusterView& view) {
 
 }  // namespace
 
+std::string site_etcd_trouble(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures) {
+    if (!view.map->site_etcd) return {};
+    for (const BoxId box : {view.self, view.coordinator.value_or(view.self)}) {
+        const auto answer = figures.find(box);
+        if (answer != figures.end() && !answer->second.surroundings.seat_trouble.empty())
+            return answer->second.surroundings.seat_trouble;
+    }
+    return {};
+}
+
 std::vector<std::string> site_advice(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures) {
     std::vector<std::string> lines;
     if (!view.ran_apart.empty()) lines.push_back(second_cluster(view));
+    const bool is_site_etcd_named = !site_etcd_trouble(view, figures).empty();
     for (const auto& [box, of_box] : figures) {
         if (box >= view.map->boxes.size()) continue;
         const std::string& name = view.map->boxes[box].name;
         const Surroundings& around = of_box.surroundings;
-        if (!around.seat_trouble.empty())
-            lines.push_back(fmt::format("{} cannot run etcd: {}.", name, around.seat_trouble));
+        if (!around.seat_trouble.empty() && !is_site_etcd_named) {
+            lines.push_back(
+                fmt::format("{} cannot {} etcd: {}.", name, view.map->site_etcd ? "use" : "run", around.seat_trouble));
+        }
         if (std::chrono::abs(around.clock_error) >= far_off) {
             lines.push_back(fmt::format("The clock of {} is {} s {} the cluster's. Set it right.", name,
                                         seconds(around.clock_error),

@@ -7,4 +7,7 @@ namespace tandem {
 
 std::vector<std::string> site_advice(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures);
 
+// Why the operator's etcd fails this box, or else the coordinator, which is the one that writes there. Otherwise empty.
+std::string site_etcd_trouble(const ClusterView& view, const std::map<BoxId, BoxFigures>& figures);
+
 }  // namespace tandem

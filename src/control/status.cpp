@@ -9,6 +9,7 @@
 #include "cluster/health.hpp"
 #include "control/backlog_json.hpp"
 #include "control/history/milestone_json.hpp"
+#include "control/shard_loads.hpp"
 #include "control/site_advice.hpp"
 #include "io/config/founding_mark.hpp"
 
@@ -153,6 +154,7 @@ public:
                 {"takeovers", map_.takeovers},
                 {"processes", total(&TypeCensus::processes)},
                 {"parked", total(&TypeCensus::parked)},
+                {"ended_names_bytes", ended_names_bytes()},
                 {"advice", json::value_from(advice())},
                 {"alerts", alerts_},
                 {"shards", shards()},
@@ -194,7 +196,8 @@ private:
     }
     [[nodiscard]] bool is_as_mapped(BoxId box) const {
         const auto answer = figures_.find(box);
-        if (answer == figures_.end()) return is_heard(box);
+        // A box that has died is still heard of for a second.
+        if (answer == figures_.end()) return view_.answered_only_ping.contains(box);
         return answer->second.incarnation == map_.boxes[box].incarnation && answer->second.map_version != 0;
     }
     // One that is down but answers can hold a seat while it waits to be readmitted, unless its disk is stuck.
@@ -210,7 +213,8 @@ private:
         return answer == figures_.end() ? is_heard(seat.box) && map_.boxes[seat.box].serves()
                                         : answer->second.seat == seat.member;
     }
-    [[nodiscard]] bool is_current() const { return view_.in_touch && view_.quorum && doubted_.empty(); }
+    [[nodiscard]] bool has_quorum() const { return view_.quorum && site_etcd_trouble_.empty(); }
+    [[nodiscard]] bool is_current() const { return view_.in_touch && has_quorum() && doubted_.empty(); }
     [[nodiscard]] bool has_all_seats() const {
         return seats_filled_ >= seats_wanted_ && view_.roster.seats.size() <= etcd::most_seats;
     }
@@ -239,6 +243,10 @@ private:
         return sum;
     }
 
+    // Until protocol 9 the other boxes do not tell.
+    [[nodiscard]] json::value ended_names_bytes() const {
+        return map_.protocol >= protocol_of_0_6 ? json::value(census_.ended_names_bytes()) : json::value();
+    }
     [[nodiscard]] json::value name(BoxId box) const {
         return box < map_.boxes.size() ? json::value(map_.boxes[box].name) : json::value();
     }
@@ -252,10 +260,16 @@ private:
     [[nodiscard]] std::string advice_without_quorum() const {
         const char* trouble =
             view_.founded ? "etcd has no quorum, so no box can fail over or return" : "This box has no map yet";
+        // Before there is a map, the only alert is that of a box which cannot tell whether the cluster has run.
+        if (!view_.founded && !view_.mark && !alerts_.empty()) {
+            return "This box has no map. If the cluster is new, do as the alerts say. Otherwise it never starts empty "
+                   "by itself, so start every box whose disk is intact.";
+        }
         if (!view_.founded && view_.has_run_before) return "This box has no map. " + advice_for_lost_disks(view_.mark);
-        if (view_.site_etcd_is_away || (unheard_.empty() && map_.site_etcd)) {
+        if (view_.site_etcd_is_away || !site_etcd_trouble_.empty() || (unheard_.empty() && map_.site_etcd)) {
             return "The etcd under [etcd] does not answer this box or refuses its writes, so no box can join or "
-                   "leave. Check it, its keys and its space quota.";
+                   "leave. " +
+                   (site_etcd_trouble_.empty() ? "Check it, its keys and its space quota" : site_etcd_trouble_) + ".";
         }
         const auto is_unfit = [](const auto& box) { return !box.second.surroundings.seat_trouble.empty(); };
         if (unheard_.empty() && std::ranges::any_of(figures_, is_unfit)) return fmt::format("{}.", trouble);
@@ -269,11 +283,11 @@ private:
         if (!view_.in_touch && view_.founded) {
             lines.emplace_back("This box is out of touch with most boxes, so its view may be old. Ask another too.");
         }
-        if (!view_.quorum || !view_.founded) {
+        if (!has_quorum() || !view_.founded) {
             lines.push_back(advice_without_quorum());
         } else if (!doubted_.empty()) {
-            lines.push_back(
-                fmt::format("Waiting for {} to start serving, or to be taken out.", fmt::join(names(doubted_), ", ")));
+            lines.push_back(fmt::format("Waiting for {} to answer this box and serve, or to be taken out.",
+                                        fmt::join(names(doubted_), ", ")));
         } else if (!has_all_seats()) {
             lines.push_back(
                 fmt::format("etcd has {} of {} seats and is changing them. If this lasts, check that its "
@@ -282,7 +296,9 @@ private:
         }
         if (!restore_.advice.empty()) lines.push_back(restore_.advice);
         std::ranges::move(site_advice(view_, figures_), std::back_inserter(lines));
-        if (!unanswered_.empty()) {
+        if (!loads_.overloaded().empty()) {
+            lines.push_back(loads_.advice());
+        } else if (!unanswered_.empty()) {
             lines.push_back(
                 fmt::format("{} shards have left requests unanswered for up to {} s. If no box is missing, read the "
                             "logs of the boxes that hold them, and look for a slow or failing handler.",
@@ -308,6 +324,15 @@ private:
         return lines;
     }
 
+    // An operator may name these to `tandem recover`, so one missed answer is not enough.
+    [[nodiscard]] std::vector<BoxId> awaited() const {
+        if (!has_quorum() || !view_.in_touch) return unheard_;
+        std::vector<BoxId> awaited = health_.awaited;
+        std::erase_if(awaited,
+                      [&](BoxId box) { return map_.boxes[box].serves() && is_heard(box) && !figures_.contains(box); });
+        return awaited;
+    }
+
     [[nodiscard]] json::object shards() const {
         std::array<std::size_t, copies_per_shard + 1> by_copies{};
         for (const ShardPlan& plan : map_.owning_shards())
@@ -321,11 +346,13 @@ private:
                 {"stopped", health_.stopped},
                 {"lost", health_.lost},
                 {"unanswered", unanswered_.size()},
+                {"overloaded", loads_.overloaded().size()},
+                {"busiest", loads_.busiest(most_listed_shards)},
                 {"moving", mapped_.moving},
                 {"without_spare", mapped_.without_spare},
                 {"by_complete_copies", json::value_from(by_copies)},
                 {"stopped_ids", json::value_from(stopped)},
-                {"waiting_for", json::value_from(names(view_.quorum && view_.in_touch ? health_.awaited : unheard_))}};
+                {"waiting_for", json::value_from(names(awaited()))}};
     }
 
     [[nodiscard]] json::object etcd() const {
@@ -337,8 +364,8 @@ private:
             if (seat.learner || !is_down || is_filled(seat))
                 (seat.learner ? learners : voters).push_back(name(seat.box));
         }
-        return {{"quorum", view_.quorum},
-                {"leader", view_.quorum && !map_.site_etcd ? name(view_.roster.steward) : json::value()},
+        return {{"quorum", has_quorum()},
+                {"leader", has_quorum() && !map_.site_etcd ? name(view_.roster.steward) : json::value()},
                 {"seats", voters},
                 {"learners", learners},
                 {"wanted", seats_wanted_},
@@ -375,6 +402,7 @@ private:
                               {"primaries", mapped_.boxes[id].primaries},
                               {"backups", mapped_.boxes[id].backups}};
             if (box.state == BoxState::down && box.fault != BoxFault::none) item["fault"] = word_for(box.fault);
+            if (view_.loads.contains(id)) item["load_percent"] = view_.loads.at(id).percent;
             if (const auto answer = figures_.find(id); answer != figures_.end()) {
                 item["figures"] = figures_json(answer->second);
                 item["nodes"] = nodes_json(answer->second);
@@ -390,6 +418,8 @@ private:
     const CensusBook& census_;
     CensusByType types_ = census_.totals();
     RestoreWords restore_ = words_for(census_.restore());
+    ShardLoads loads_{view_};
+    std::string site_etcd_trouble_ = site_etcd_trouble(view_, figures_);
     Health mapped_;  // By the map alone.
     Health health_;  // By what is heard.
     std::set<ShardId> unanswered_;

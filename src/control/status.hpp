@@ -1,15 +1,17 @@
 // Turns what one box knows of the cluster into the JSON of docs/status.md. It calls the cluster healthy only on fresh
 // evidence: a map read from disk after a blackout may describe a perfect cluster that is long gone, and a shard
-// that the map calls safe has stopped if its boxes are silent or it leaves requests unanswered.
+// that the map calls safe has stopped if its boxes do not answer or it leaves requests unanswered.
 #pragma once
 
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/lane_report.hpp"
+#include "cluster/load.hpp"
 #include "cluster/map/map.hpp"
 #include "control/census_book.hpp"
 #include "control/history/history.hpp"
@@ -53,6 +55,9 @@ struct ClusterView {
     bool quorum = false;
     std::map<BoxId, WallTime> ran_apart;  // As in Expulsions.
     bool site_etcd_is_away = false;
+    // These two are added as the boxes answer.
+    std::set<BoxId> answered_only_ping;
+    std::map<BoxId, LoadFigures> loads;
 };
 
 // `figures` has those of the boxes that answered.

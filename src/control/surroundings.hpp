@@ -31,7 +31,8 @@ struct Surroundings {
     Duration cluster_clock_behind{};  // How far the cluster's clock is before the latest time in the map or a log.
     Duration cluster_clock_step{};    // How far it has jumped within the last hour.
     std::uint64_t log_lines_dropped = 0;
-    std::string seat_trouble;  // Why this box cannot run etcd, as a whole clause. Empty if it can.
+    std::string
+        seat_trouble;  // Why this box cannot run etcd, or use the operator's, as a whole clause. Empty if it can.
 };
 
 }  // namespace tandem

@@ -1,6 +1,7 @@
 #include "gateway/gateway.hpp"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -49,7 +50,8 @@ public:
                     gateway::register_figures()},
           port_(io_, services_),
           wait_watch_(std::make_shared<gateway::WaitWatch>(
-              services_.calls(), [&control, lane](const ClientWaits& waits) { control.report(lane, waits); })) {
+              services_.calls(), Endpoint{config.self, lane},
+              [&control, lane](const ClientWaits& waits) { control.report(lane, waits); })) {
         services_.calls().set_describable([&catalog = services_.catalog](ByteView message) {
             if (catalog.schema_of(message) != nullptr) return true;
             catalog.complete();
@@ -84,6 +86,8 @@ public:
         move_to_end(requests_, frames);
     }
 
+    [[nodiscard]] pid_t id() const { return id_; }
+
 private:
     struct Inbox {
         Buffer frames;
@@ -106,6 +110,7 @@ private:
 
     void run() {
         ::pthread_setname_np(::pthread_self(), "gateway");
+        id_ = ::gettid();
         while (io_.run_one() > 0) {
             port_.flush();
             pass_on_requests();
@@ -190,6 +195,8 @@ private:
             if (cancelled) return;
             services_.dispatcher.set_time(steady_now());
             wait_watch_->tick(services_.is_serving());
+            if (services_.is_serving())
+                wait_watch_->probe_idle(services_.control.now(), services_.control.is_watched());
             notice_cut();
             publish_waits();
             watch_waits();
@@ -222,6 +229,7 @@ private:
     std::mutex requests_mutex_;
     Buffer requests_;
     std::atomic<bool> has_requests_ = false;
+    std::atomic<pid_t> id_ = 0;
 
     // The rest belongs to the gateway's thread.
     std::function<void()> wake_lane_;
@@ -250,6 +258,10 @@ void Gateway::deliver(ByteView frames) {
 
 void Gateway::set_map(MapPtr map) {
     thread_->deliver({}, std::move(map));
+}
+
+pid_t Gateway::thread_id() const {
+    return thread_->id();
 }
 
 void Gateway::take_requests(Buffer& frames) {

@@ -2,6 +2,8 @@
 // of a box share its client port. Any of them serves any process, and none holds anything that matters when it dies.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <memory>
 
@@ -30,6 +32,8 @@ public:
     void set_map(MapPtr map);
     // Appends whole frames of from_gateway::Any. Takes no lock when there are none.
     void take_requests(Buffer& frames);
+    // The kernel's. Zero until the thread has started.
+    [[nodiscard]] pid_t thread_id() const;
 
 private:
     class Thread;

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/os/cpu_clock.hpp"
 #include "base/os/spill_file.hpp"
@@ -247,8 +248,9 @@ void LaneThread::report() {
         control_.report(id_, std::move(*report));
     }
     if (now_ >= check_nodes_at_) {
-        check_nodes_at_ = now_ + 100ms;
+        check_nodes_at_ = now_ + LoadMeter::interval;
         nodes_.kill_stuck(lane_);
+        load_meter_.look(lane_.look_at_led_shards(), store_.unsynced_age(now_), now_);
     }
     if (now_ < figures_at_) return;
     figures_at_ = now_ + 1s;
@@ -256,6 +258,9 @@ void LaneThread::report() {
     figures.replay_since = store_.counters().replay_since;
     figures.longest_turn = std::exchange(longest_turn_, {});
     control_.report(id_, std::move(figures));
+    std::vector<pid_t> threads = nodes_.pids();
+    threads.insert(threads.end(), {::gettid(), gateway_.thread_id()});
+    control_.report(id_, load_meter_.take(now_), std::move(threads));
     control_.note_shards_time(lane_.latest_time());
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/os/mailbox.hpp"
 #include "control/control.hpp"
+#include "control/load_meter.hpp"
 #include "gateway/gateway.hpp"
 #include "host/heap.hpp"
 #include "host/nodes.hpp"
@@ -94,6 +95,7 @@ private:
     bool orders_wait_ = false;
     HeapReserve heap_reserve_;
     Pace pace_;
+    LoadMeter load_meter_;
     std::chrono::nanoseconds cpu_time_{};
     Traffic polling_ = Traffic::log;  // Which links are being read.
     std::uint64_t node_wakeups_ = 0;

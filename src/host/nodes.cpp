@@ -69,6 +69,12 @@ void Nodes::restart_ended(Lane& lane) {
     });
 }
 
+std::vector<pid_t> Nodes::pids() const {
+    std::vector<pid_t> pids;
+    for (NodeId node = 0; node < launched_; ++node) pids.push_back(nodes_[node]->child().pid());
+    return pids;
+}
+
 void Nodes::kill_stuck(const Lane& lane) {
     constexpr Duration suspicious_lag{100'000};
     constexpr unsigned idle_checks_that_mean_stuck = 4;

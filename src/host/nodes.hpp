@@ -36,6 +36,7 @@ public:
     [[nodiscard]] int fd() const { return exits_.fd(); }
     void restart_ended(Lane& lane);
     void kill_stuck(const Lane& lane);
+    [[nodiscard]] std::vector<pid_t> pids() const;
 
 private:
     void launch(NodeId node, os::Command command);

@@ -239,8 +239,15 @@ struct Census {
     std::vector<BacklogSummary> backlogs;
 };
 
+// With each Census: what the shard keeps for good of the processes that have emitted records and ended.
+struct EndedNames {
+    ShardId shard = 0;
+    Generation generation = 0;
+    std::uint64_t bytes = 0;
+};
+
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs, Inherited, WantsSplit, ClockMoved>;
+                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames>;
 
 }  // namespace from_node
 }  // namespace tandem

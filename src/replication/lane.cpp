@@ -366,6 +366,8 @@ void Lane::handle_node(const Frame& frame) {
         replica.mark_damaged(frame.detail);
     } else if constexpr (std::is_same_v<Frame, from_node::Census>) {
         membership->census = frame;
+    } else if constexpr (std::is_same_v<Frame, from_node::EndedNames>) {
+        membership->ended_names_bytes = frame.bytes;
     }
     if constexpr (requires { replica.on(frame); }) replica.on(frame);
     if constexpr (requires { membership->primary->on(frame); }) {
@@ -435,6 +437,20 @@ LaneFigures Lane::take_figures() {
         if (membership->primary && membership->census) figures.censuses.push_back(*membership->census);
     }
     return figures;
+}
+
+std::vector<LedShard> Lane::look_at_led_shards() {
+    std::vector<LedShard> led;
+    for (const Membership* membership : memberships_) {
+        if (!membership->primary) continue;
+        const Replica& replica = membership->replica;
+        led.push_back({.shard = replica.shard(),
+                       .events = membership->primary->take_event_count(),
+                       .done = std::min(replica.log().committed(), replica.executed()),
+                       .pushes_back = membership->primary->pushes_back(),
+                       .ended_names_bytes = membership->ended_names_bytes});
+    }
+    return led;
 }
 
 WallTime Lane::latest_time() const {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/load.hpp"
 #include "replication/context.hpp"
 #include "replication/repair/eraser.hpp"
 #include "replication/repair/old_disks.hpp"
@@ -45,6 +46,7 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
+    std::vector<LedShard> look_at_led_shards();
     // Of any copy here. It is after the cluster's time if that has gone back.
     [[nodiscard]] WallTime latest_time() const;
     [[nodiscard]] bool is_copying() const { return lane_.downloads > 0 || !uploads_.empty(); }

@@ -45,6 +45,7 @@ public:
     std::unique_ptr<Primary> primary;
     Replica replica;
     std::optional<from_node::Census> census;
+    std::optional<std::uint64_t> ended_names_bytes;
 
 private:
     // When a primary first saw an epoch beyond its term's.

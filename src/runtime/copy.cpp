@@ -165,6 +165,7 @@ void Copy::report_census(Buffer& out) {
     restore_in_census_ = restore_of(state_);
     reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_,
                                         summarize_backlogs(state_, workspace_)});
+    reports_.put(out, from_node::EndedNames{state_.id, generation_, state_.last_records.bytes()});
 }
 
 void Copy::ask_for_tick(Buffer& out) {

@@ -206,6 +206,8 @@ TEST_F(Site, FoundersStartNoClusterWhileOneCannotRecordThatItHasRun) {
         return run_tandem({"status", "--cluster", cluster.folder().cluster_file()}).out.find("never starts empty") !=
                std::string::npos;
     }));
+    EXPECT_THAT(run_tandem({"status", "--cluster", cluster.folder().cluster_file()}).out,
+                testing::AllOf(testing::HasSubstr("let it write to"), testing::Not(testing::HasSubstr("new folder"))));
 }
 
 TEST_F(Site, ABoxMindsItsFolders) {

@@ -206,11 +206,47 @@ TEST_F(StatusTest, AnOperatorsEtcdThatIsAwayIsNamedEvenIfBoxesAreMissing) {
     EXPECT_THAT(serialize(status().at("advice").at(0)), HasSubstr("under [etcd]"));
 }
 
-using KnownBugStatus = StatusTest;
+TEST_F(StatusTest, AnOperatorsEtcdThatRefusesTheCoordinatorIsOfNoUseToAnyBox) {
+    map->site_etcd = true;
+    view.coordinator = 2;
+    figures[3].surroundings.seat_trouble = "e1:2379 answers 403";
+    EXPECT_EQ(status().at("healthy"), true);
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("b3 cannot use etcd: e1:2379 answers 403"));
+    figures[2].surroundings.seat_trouble = "e1:2379 answers 429";
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_THAT(serialize(status().at("advice").at(0)), HasSubstr("e1:2379 answers 429"));
+}
 
-TEST_F(KnownBugStatus, IsNotHealthyInTheMomentAfterADeath) {
+TEST_F(StatusTest, IsNotHealthyInTheMomentAfterADeath) {
     figures.erase(0);
     EXPECT_EQ(status().at("healthy"), false);
+}
+
+TEST_F(StatusTest, ABoxThatIsLateWithItsFiguresButAnswersAPingIsAlive) {
+    figures.erase(1);
+    view.answered_only_ping = {1};
+    EXPECT_EQ(status().at("healthy"), true);
+    EXPECT_EQ(status().at("can_lose"), 2);
+}
+
+TEST_F(StatusTest, AnOverloadIsNamedWithItsShardsAndNotBlamedOnAFailingHandler) {
+    view.loads[1] = {97, {{.shard = 0, .is_overloaded = true, .events_per_second = 300}}};
+    view.loads[2] = {40, {{.shard = 0, .is_led = true, .events_per_second = 500}}};
+    figures[3].unanswered = {{0, 4s}};
+    EXPECT_EQ(status().at_pointer("/boxes/1/load_percent"), 97);
+    EXPECT_EQ(serialize(status().at_pointer("/shards/busiest")),
+              R"([{"shard":0,"box":"b2","events_per_second":800,"overloaded":true}])");
+    EXPECT_THAT(serialize(status().at("advice")),
+                testing::AllOf(HasSubstr("Overloaded shards: 0."), testing::Not(HasSubstr("failing handler"))));
+}
+
+TEST_F(StatusTest, TheBytesOfEndedNamesAreThoseThatEachShardLastTold) {
+    census.add_ended_names({{.shard = 0, .ended_names_bytes = 12}, {.shard = 1, .ended_names_bytes = 120}});
+    census.add_ended_names({{.shard = 0, .ended_names_bytes = 24}, {.shard = 1}});
+    map->protocol = protocol_of_0_6;
+    EXPECT_EQ(status().at("ended_names_bytes"), 144);
+    map->protocol = protocol_of_0_6 - 1;
+    EXPECT_EQ(status().at("ended_names_bytes"), nullptr);
 }
 
 }  // namespace

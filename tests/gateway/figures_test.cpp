@@ -86,6 +86,16 @@ TEST_F(Figures, ShowAShardThatAnswersNothingThoughEveryBoxIsHeard) {
     EXPECT_TRUE(eventually([&] { return metric("healthy") == 1; }));
 }
 
+TEST_F(Figures, ShowAStuckShardThatNobodyAsks) {
+    const std::jthread stopper([&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) signal_nodes(SIGSTOP);
+    });
+    EXPECT_TRUE(eventually([&] {
+        const boost::json::value seen = status();
+        return seen.at("healthy") == false && seen.at("shards").at("unanswered") != 0;
+    }));
+}
+
 TEST_F(Figures, HaveOneSeriesForANameThatWasUsedAgain) {
     cluster.kill(4);
     cluster.wait_healthy();

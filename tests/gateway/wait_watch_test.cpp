@@ -40,7 +40,7 @@ struct Waits : testing::Test {
     RequestId request = 0;
     ClientWaits waits;
     std::shared_ptr<WaitWatch> watch =
-        std::make_shared<WaitWatch>(calls, [this](const ClientWaits& told) { waits = told; });
+        std::make_shared<WaitWatch>(calls, Endpoint{}, [this](const ClientWaits& told) { waits = told; });
 };
 
 TEST_F(Waits, OutlastTheRequestThatBeganThemAndEndWhenTheShardAnswers) {
@@ -62,6 +62,38 @@ TEST_F(Waits, BlameNoShardFromABoxThatDoesNotServe) {
     pass(5s, false, false);
     EXPECT_THAT(waits.unanswered_since, testing::IsEmpty());
     EXPECT_EQ(waits.refusing_since, start);
+}
+
+TEST_F(Waits, TellOnceOfAnInputThatRanOutOfTime) {
+    ASSERT_TRUE(calls.send_input({.process = "meter/1"}, std::make_shared<Client>(), 0));
+    pass(CallLimits().patience - WaitWatch::interval);
+    EXPECT_FALSE(waits.has_turned_away);
+    pass(WaitWatch::interval);
+    EXPECT_TRUE(waits.has_turned_away);
+    pass(WaitWatch::interval);
+    EXPECT_FALSE(waits.has_turned_away);
+}
+
+TEST_F(Waits, FindAStuckShardThatNobodyAsksAndCountNoProbeAsAClient) {
+    calls.on_answer(request, answer::Done{});
+    const auto map = std::make_shared<Map>();
+    map->lanes = 1;
+    map->boxes.assign(3, {.state = BoxState::up});
+    map->shards.emplace_back().line_ups = {{Epoch{1}, {{0, true, true}, {1, true, true}, {2, true, true}}}};
+    calls.set_map(map);
+    pass(1s);
+    watch->probe_idle(WallTime(1h), false);
+    pass(3s);
+    EXPECT_THAT(waits.unanswered_since, testing::ElementsAre(std::pair{ShardId{0}, start + 1s}));
+    EXPECT_EQ(waits.oldest_request, std::nullopt);
+
+    pass(11s, true);
+    EXPECT_THAT(waits.unanswered_since, testing::IsEmpty());
+    EXPECT_EQ(calls.waits().sum, 0s);
+    watch->probe_idle(WallTime(1h + 1s), false);
+    EXPECT_EQ(calls.pending(), 0);
+    watch->probe_idle(WallTime(1h + 1s), true);
+    EXPECT_EQ(calls.pending(), 1);
 }
 
 }  // namespace

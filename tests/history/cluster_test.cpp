@@ -162,6 +162,33 @@ TEST(FindingTheCause, TopNamesTheSlowHandlerAndNotItsBusyNeighboursThroughAKill)
     EXPECT_THAT(cluster.tandem({"top", "--interval", "0.1"}).out, ContainsRegex("MAIL +STATE\nplodder/slow"));
 }
 
+TEST(FindingTheCause, AnOverloadedShardIsNamedAndItsBoxIsAtItsLimit) {
+    TestCluster cluster({.module = PLODDER_MODULE, .boxes = 3});
+    cluster.send("plodder/{hot}", "Work", R"({"rounds":1,"keep":""})");
+    const std::string shard = json::serialize(cluster.inspect("plodder/{hot}").at("shard"));
+    std::vector<std::jthread> clients;
+    clients.reserve(40);
+    for (int client = 0; client < 40; ++client) {
+        clients.emplace_back([&cluster, client](const std::stop_token& stop) {
+            for (int key = 0; !stop.stop_requested(); ++key) {
+                try {
+                    std::ignore = cluster.call(0, {"POST",
+                                                   fmt::format("/v1/processes/plodder/%7Bhot%7D{}/inputs/Work", client),
+                                                   R"({"rounds":20000000,"keep":""})",
+                                                   {{"Idempotency-Key", std::to_string(key)}}});
+                } catch (const rest::Unreachable&) {
+                }
+            }
+        });
+    }
+    const auto comes_to_print = [&](const std::vector<std::string>& command, const std::string& pattern) {
+        return eventually([&] { return testing::Value(cluster.tandem(command).out, ContainsRegex(pattern)); });
+    };
+    EXPECT_TRUE(comes_to_print({"status"}, "Overloaded shards: " + shard));
+    EXPECT_TRUE(comes_to_print({"top", "--shards", "--interval", "0.1"},
+                               " ms +(9.|100)%.*STATE\n *" + shard + " +b[0-9] +[0-9]+ +overloaded"));
+}
+
 TEST(FindingTheCause, TheMetricsHaveTheMachineAndEveryWait) {
     TestCluster cluster({.module = PLODDER_MODULE, .boxes = 3});
     for (int count = 0; count < 7; ++count) {

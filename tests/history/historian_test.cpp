@@ -7,6 +7,7 @@
 #include "base/os/file.hpp"
 #include "control/history/history_file.hpp"
 #include "control/history/incidents.hpp"
+#include "control/history/symptoms.hpp"
 #include "support/temp_folder.hpp"
 
 namespace tandem {
@@ -165,6 +166,43 @@ TEST(Incidents, AGapBetweenTheNotesOfTwoBoxesIsNoOutage) {
     };
     EXPECT_THAT(with_gap(250ms), testing::IsEmpty());
     EXPECT_THAT(with_gap(500ms), testing::ElementsAre(testing::Field(&Incident::outage, 500ms)));
+}
+
+TEST_F(HistorianTest, AnOverloadIsToldWithItsLengthAndNotOnlyARequestsTimeLimit) {
+    SymptomBook book;
+    for (Duration into = 1s; into <= 65s; into += 250ms) book.on_turned_away(now.wall + into);
+    EXPECT_EQ(book.all().turned_away.size(), 1);
+    const ClusterHistory history{.waits = {{now.wall, now.wall + 65s, 10'200ms}}};
+    const auto told = boost::json::parse(history_json(history, {}, now.wall, book.all()));
+    EXPECT_EQ(told.at_pointer("/incidents/0/text"),
+              "It lasted 65.0 s. Inputs were turned away, so a client that kept trying waited up to 65.0 s, and up to "
+              "10.2 s for one answer.");
+}
+
+TEST_F(HistorianTest, AnOutageNamesTheBoxesThatTheSurvivorsMissed) {
+    SymptomBook survivor;
+    SymptomBook cut_off;
+    SymptomBook coordinator;
+    SymptomBook bystander;
+    const auto misses = [&](SymptomBook& book, const std::vector<std::string>& names, Duration from, Duration to) {
+        for (Duration at = from; at < to; at += 40ms) book.on_unheard(names, {now.steady + at, now.wall + at});
+    };
+    misses(survivor, {"b2", "b3", "b4"}, 1s, 12s);
+    misses(cut_off, {"b0", "b1", "b3", "b4"}, 1s, 12s);
+    misses(coordinator, {"b0"}, 11s, 11'200ms);  // It has just thawed.
+    std::ignore = survivor.tell();               // That frame is lost.
+    for (int round = 0; round < 2; ++round) {
+        for (SymptomBook* const book : {&cut_off, &survivor, &bystander}) {
+            if (const auto kept = coordinator.answer(book->tell())) book->on_answer(*kept);
+        }
+    }
+    EXPECT_FALSE(coordinator.answer(bystander.tell()).has_value());
+
+    const support::TempFolder folder;
+    HistoryFile(folder.path()).save_symptoms(bystander.all());
+    const ClusterHistory history{.served = {{now.wall - 1h, now.wall + 1s}, {now.wall + 12s, now.wall + 1h}}};
+    EXPECT_THAT(history_json(history, {}, now.wall, HistoryFile(folder.path()).load_symptoms()),
+                testing::HasSubstr("No box served for 11.0 s. b2, b3, b4 were not heard. Clients waited"));
 }
 
 TEST(HistoryMerge, LeavesOutTimesThatCannotBe) {

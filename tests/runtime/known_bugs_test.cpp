@@ -15,17 +15,6 @@ TEST_F(KnownBugRuntime, AStateThatCannotBeLoadedParksItsProcessAtOnce) {
     EXPECT_NE(rig.summary(a).parked, std::nullopt);
 }
 
-TEST_F(KnownBugRuntime, NothingIsKeptForGoodOfProcessesThatHaveEnded) {
-    const auto bytes_after_lives = [&](int first, int count) {
-        for (int key = first; key < first + count; ++key)
-            rig.run(b, {{send, 0, "w/x" + std::to_string(key)}, {emit, 1}, {exit}});
-        rig.serve(10min);
-        return rig.snapshot_of(0, true).size();
-    };
-    const std::size_t after_few = bytes_after_lives(0, 20);
-    EXPECT_LT(bytes_after_lives(20, 400), after_few + 100);
-}
-
 TEST_F(KnownBugRuntime, AShortBurstOfVerySlowMessagesIsPaced) {
     const Instant before = handler_clock();
     rig.run(b, {{send_each, 250, a}, {toil, 50'000}});

@@ -133,6 +133,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
                 if (saved.bin && saved.bin->number() == returned.bin) saved.bin.reset();
             }
         },
+        [&](const from_node::EndedNames& names) { shards[names.shard].ended_names_bytes = names.bytes; },
         [&](const from_node::Faulted& faulted) {
             fault_ = {faulted.shard, {faulted.step, std::string(faulted.reason)}};
         },

@@ -39,6 +39,7 @@ public:
         bool needs_confirmation = false;
         std::map<ShardId, SendNumber> taken;
         std::vector<from_node::Census::OfType> census;
+        std::uint64_t ended_names_bytes = 0;
         std::size_t sends_when_leading = 0;
     };
 

@@ -50,6 +50,7 @@ private:
     std::vector<BoxId> coordinators_;
     agent_frame::Report last_;
     Instant sent_ = long_ago;
+    Instant woke_at_ = long_ago;
     SlowSyncs slow_syncs_;
     std::uint64_t sequence_ = 0;
 };

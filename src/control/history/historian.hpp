@@ -31,12 +31,6 @@ struct HistoryNews {
 
 }  // namespace errand
 
-// A time on this box's own clock, and on the cluster's.
-struct Moment {
-    Instant steady;
-    WallTime wall;
-};
-
 class Historian {
 public:
     static constexpr Duration interval = std::chrono::seconds(1);

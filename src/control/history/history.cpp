@@ -35,6 +35,11 @@ void merge_lists(std::vector<Entry>& ours, const std::vector<Entry>& theirs, std
     if (ours.size() > most) ours.erase(ours.begin(), ours.end() - static_cast<std::ptrdiff_t>(most));
 }
 
+template <class Entry>
+bool absorb_equal(const Entry* kept, const Entry& next) {
+    return kept != nullptr && *kept == next;
+}
+
 bool absorb_period(Period* kept, const Period& next) {
     if (kept == nullptr || next.from > kept->to) return false;
     kept->to = std::max(kept->to, next.to);
@@ -55,13 +60,16 @@ void ClusterHistory::merge(const ClusterHistory& other) {
     merge_lists(milestones, other.milestones, most_entries, [&](const Milestone* /*kept*/, const Milestone& next) {
         return !seen.emplace(next.map_version, next.kind, next.box).second;
     });
-    merge_lists(actions, other.actions, most_entries, [](const OperatorAction* kept, const OperatorAction& next) {
-        return kept != nullptr && *kept == next;
-    });
+    merge_lists(actions, other.actions, most_entries, absorb_equal<OperatorAction>);
     merge_lists(served, other.served, most_entries, absorb_period);
     merge_lists(waits, other.waits, most_entries, absorb_period);
     merge_lists(fine, other.fine, fine_span / fine_step, absorb_sample);
     merge_lists(coarse, other.coarse, coarse_span / coarse_step, absorb_sample);
+}
+
+void Symptoms::merge(const Symptoms& other) {
+    merge_lists(turned_away, other.turned_away, ClusterHistory::most_entries, absorb_period);
+    merge_lists(absences, other.absences, most_absences, absorb_equal<Absence>);
 }
 
 }  // namespace tandem

@@ -11,6 +11,15 @@
 
 namespace tandem {
 
+// What goes wrong within this time of something else is part of the same incident.
+inline constexpr Duration same_incident = std::chrono::seconds(2);
+
+// A time on this box's own clock, and on the cluster's.
+struct Moment {
+    Instant steady;
+    WallTime wall;
+};
+
 // A turn in the cluster's life.
 struct Milestone {
     WallTime at;
@@ -68,6 +77,24 @@ struct ClusterHistory {
 
     void merge(const ClusterHistory& other);
     friend bool operator==(const ClusterHistory&, const ClusterHistory&) = default;
+};
+
+// The boxes that some box did not hear when it lost touch with most.
+struct Absence {
+    WallTime at;
+    std::vector<std::string> boxes;
+    friend auto operator<=>(const Absence&, const Absence&) = default;
+};
+
+// Each list is in the order of time.
+struct Symptoms {
+    static constexpr std::size_t most_absences = 100;
+
+    std::vector<Period> turned_away;  // When a box that served refused inputs as busy, or let them run out of time.
+    std::vector<Absence> absences;
+
+    void merge(const Symptoms& other);
+    friend bool operator==(const Symptoms&, const Symptoms&) = default;
 };
 
 }  // namespace tandem

@@ -17,18 +17,20 @@ struct Sealed {
     ByteView history;
 };
 
-std::string sealed(const ClusterHistory& history) {
+template <class Record>
+std::string sealed(const Record& history) {
     const std::string bytes = wire::encode(history);
     return wire::encode(Sealed{wire::Fixed64{hash64(bytes, format)}, bytes});
 }
 
-ClusterHistory read_sealed(const std::filesystem::path& file) {
+template <class Record>
+Record read_sealed(const std::filesystem::path& file) {
     try {
         if (!std::filesystem::exists(file)) return {};
         const std::string bytes = os::read_file(file);
         const auto found = wire::Reader(bytes).get<Sealed>();
         if (found.checksum == wire::Fixed64{hash64(found.history, format)}) {
-            return wire::decode<ClusterHistory>(found.history).value_or(ClusterHistory{});
+            return wire::decode<Record>(found.history).value_or(Record{});
         }
         spdlog::warn("{} is damaged; this box takes the history from the others", file.native());
     } catch (const std::system_error& error) {
@@ -46,8 +48,8 @@ std::vector<ChartSample> last_minute_of(const std::vector<ChartSample>& samples,
 
 ClusterHistory HistoryFile::load() const {
     ClusterHistory history;
-    history.merge(read_sealed(whole_));
-    history.merge(read_sealed(latest_));
+    history.merge(read_sealed<ClusterHistory>(whole_));
+    history.merge(read_sealed<ClusterHistory>(latest_));
     return history;
 }
 
@@ -62,14 +64,34 @@ void HistoryFile::save(const ClusterHistory& history) {
             saved_at_ = steady_now();
         } else {
             os::File(latest_, O_WRONLY | O_CREAT)
-                .write_at(0, sealed({.served = {history.served.back()},
-                                     .fine = last_minute_of(history.fine, ClusterHistory::fine_step),
-                                     .coarse = last_minute_of(history.coarse, ClusterHistory::coarse_step)}));
+                .write_at(
+                    0, sealed(ClusterHistory{.served = {history.served.back()},
+                                             .fine = last_minute_of(history.fine, ClusterHistory::fine_step),
+                                             .coarse = last_minute_of(history.coarse, ClusterHistory::coarse_step)}));
         }
         has_failed_ = false;
     } catch (const std::system_error& error) {
-        if (!std::exchange(has_failed_, true)) spdlog::warn("the history is not being saved: {}", error.what());
+        note_failure(error);
     }
+}
+
+Symptoms HistoryFile::load_symptoms() {
+    saved_symptoms_.merge(read_sealed<Symptoms>(symptoms_));
+    return saved_symptoms_;
+}
+
+void HistoryFile::save_symptoms(const Symptoms& symptoms) {
+    if (symptoms == saved_symptoms_) return;
+    try {
+        os::replace_file(symptoms_, sealed(symptoms));
+        saved_symptoms_ = symptoms;
+    } catch (const std::system_error& error) {
+        note_failure(error);
+    }
+}
+
+void HistoryFile::note_failure(const std::system_error& error) {
+    if (!std::exchange(has_failed_, true)) spdlog::warn("the history is not being saved: {}", error.what());
 }
 
 }  // namespace tandem

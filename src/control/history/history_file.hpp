@@ -11,16 +11,22 @@ namespace tandem {
 class HistoryFile {
 public:
     explicit HistoryFile(const std::filesystem::path& data)
-        : whole_(data / "history"), latest_(data / "history.last") {}
+        : whole_(data / "history"), latest_(data / "history.last"), symptoms_(data / "history.symptoms") {}
 
     [[nodiscard]] ClusterHistory load() const;
     // Writes all of it only if something has happened, or a minute has passed. Otherwise it writes a few bytes, without
     // a sync, which say when a blackout began.
     void save(const ClusterHistory& history);
+    [[nodiscard]] Symptoms load_symptoms();
+    void save_symptoms(const Symptoms& symptoms);
 
 private:
+    void note_failure(const std::system_error& error);
+
     std::filesystem::path whole_;
     std::filesystem::path latest_;
+    std::filesystem::path symptoms_;
+    Symptoms saved_symptoms_;
     ClusterHistory saved_;
     Instant saved_at_;
     bool has_failed_ = false;

@@ -34,18 +34,28 @@ void HistoryKeeper::on_frame(BoxId /*from*/, const errand::HistoryNews& answer) 
     historian_.on_answer(answer);
 }
 
+void HistoryKeeper::on_frame(BoxId from, const errand::TellSymptoms& told) {
+    if (const auto kept = symptoms_.answer(told)) links_.send(from, *kept);
+}
+
 void HistoryKeeper::tell() {
     if (!latest_.coordinator) return;
     const errand::TellHistory told = historian_.tell(events_per_second_);
     if (latest_.coordinator == self_) return historian_.on_answer(historian_.answer(self_, told, steady_now()));
     links_.send(*latest_.coordinator, told);
+    if (map_ && map_->protocol >= protocol_of_0_6) links_.send(*latest_.coordinator, symptoms_.tell());
     links_.flush();
+}
+
+void HistoryKeeper::save_at_stop() {
+    if (std::exchange(map_, nullptr)) file_.save(historian_.history());
 }
 
 void HistoryKeeper::save() {
     if (is_saving_.exchange(true)) return;
-    disk_.post([this, history = historian_.history()] {
+    disk_.post([this, history = historian_.history(), symptoms = symptoms_.all()] {
         file_.save(history);
+        file_.save_symptoms(symptoms);
         is_saving_ = false;
     });
 }

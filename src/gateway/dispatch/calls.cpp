@@ -71,6 +71,7 @@ bool Calls::admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint
         }
     }
     if (has_room(queue)) return true;
+    has_turned_away_ = true;
     Caller::Setbacks& setbacks = caller.setbacks();
     if (now_ >= setbacks.turned_away_until) setbacks.turned_away_until = now_ + turning_away_time;
     setbacks.turned_away.emplace(series, seq);
@@ -196,8 +197,10 @@ void Calls::leave_series(const Call& call) {
 
 std::shared_ptr<Caller> Calls::release(Slot slot) {
     Call& call = slots_[slot];
-    waits_.add(now_ - call.made);
-    if (now_ - call.made > longest_wait_.second - longest_wait_.first) longest_wait_ = {call.made, now_};
+    if (call.caller.get() != prober_) {
+        waits_.add(now_ - call.made);
+        if (now_ - call.made > longest_wait_.second - longest_wait_.first) longest_wait_ = {call.made, now_};
+    }
     leave_queue(call);
     if (call.series != 0) leave_series(call);
     bytes_ -= call.payload.size();
@@ -442,6 +445,7 @@ void Calls::expire(ShardId shard) {
         const Duration patience = had_no_effect && !call.awaits_link ? limits_.busy_patience : limits_.patience;
         if (waited >= patience || (call.series != 0 && call.caller->has_left())) {
             const std::uint64_t tag = call.tag;
+            has_turned_away_ |= call.series != 0;
             release(slot)->on_failure(tag, had_no_effect ? Failure::busy : Failure::unknown);
         } else if (!call.deferred) {
             return;  // Scanning past it would cost a stopped shard's whole queue on every tick.

@@ -111,6 +111,10 @@ public:
     [[nodiscard]] const WaitHistogram& waits() const { return waits_; }
     // When the call that waited longest was made and ended, of those that have ended since this was last called.
     std::pair<Instant, Instant> take_longest_wait() { return std::exchange(longest_wait_, {}); }
+    // Whether an input has found no room, or has run out of time, since this was last called.
+    bool take_turned_away() { return std::exchange(has_turned_away_, false); }
+    // No client waits for this caller, so the waits leave its calls out. It has one at most with each shard.
+    void set_prober(const Caller* prober) { prober_ = prober; }
     [[nodiscard]] Instant now() const { return now_; }
     // The shard has a primary, and has not let a request time out since it last answered.
     [[nodiscard]] bool in_touch(ShardId shard) const;
@@ -118,7 +122,8 @@ public:
     [[nodiscard]] Instant last_answer(ShardId shard) const { return shards_[shard].answered; }
     // When the oldest pending call to the shard was made.
     [[nodiscard]] std::optional<Instant> oldest_call(ShardId shard) {
-        const Slot slot = shards_[shard].oldest;
+        Slot slot = shards_[shard].oldest;
+        if (slot != no_slot && slots_[slot].caller.get() == prober_) slot = slots_[slot].in_shard.later;
         return slot == no_slot ? std::nullopt : std::optional(slots_[slot].made);
     }
 
@@ -275,6 +280,8 @@ private:
     std::uint64_t resends_ = 0;
     std::pair<Instant, Instant> longest_wait_;
     WaitHistogram waits_;
+    const Caller* prober_ = nullptr;
+    bool has_turned_away_ = false;
     Buffer payload_;
     Buffer outbox_;
 };

@@ -100,6 +100,8 @@ constexpr auto cluster_metrics = std::to_array<Metric>({
     {"clock_seconds", "/now_ms", "The cluster's clock, as Unix time."},
     {"etcd_quorum", "/etcd/quorum", "1 if etcd has a quorum."},
     {"shards_unanswered", "/shards/unanswered", "Shards that have answered nothing for three seconds."},
+    {"shards_overloaded", "/shards/overloaded", "Shards that get more work than they can do."},
+    {"ended_names_bytes", "/ended_names_bytes", "Kept for good, in one copy, of names that emitted and ended."},
     {"shards_moving", "/shards/moving", "Shards that are safe, and are being copied to another box."},
     {"shards_without_spare", "/shards/without_spare", "Shards whose fourth member is missing or being filled."},
 });
@@ -121,6 +123,7 @@ constexpr auto consumer_metrics = std::to_array<Metric>({
 
 constexpr auto box_metrics = std::to_array<Metric>({
     {"box_reachable", "/reachable", "1 if the box has been heard of in the last second."},
+    {"box_load_percent", "/load_percent", "How near the box's busiest lane, node or disk is to its limit."},
     {"box_primaries", "/primaries", "Shards that the box leads."},
     {"box_backups", "/backups", "Other shards of which the box has a copy."},
     {"box_uptime_seconds", "/figures/uptime_ms", "Time since the host started."},
@@ -146,7 +149,7 @@ constexpr auto box_metrics = std::to_array<Metric>({
 void add_if_present(Exposition& out, const Metric& metric, const json::value& from, std::string_view labels = {}) {
     json::error_code missing;
     const json::value* value = from.find_pointer(metric.pointer, missing);
-    if (value == nullptr) return;
+    if (value == nullptr || value->is_null()) return;
     const double number = value->is_bool() ? static_cast<double>(value->get_bool()) : value->to_number<double>();
     out.add(metric.pointer.ends_with("_ms") ? number / 1000 : number, labels);
 }

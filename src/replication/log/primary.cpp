@@ -75,10 +75,11 @@ bool Primary::full() const {
 }
 
 template <class Event>
-void Primary::log(const Event& event) {
+void Primary::log(const Event& event, std::uint64_t count) {
     if (events_.size() >= lane_.tuning.entry_bytes) seal();
     wire::put_frame<event::Any>(events_, event);
-    ++lane_.figures.events_logged;
+    lane_.figures.events_logged += count;
+    event_count_ += count;
 }
 
 void Primary::log_draft() {
@@ -275,13 +276,12 @@ void Primary::take(Service& service, const peer::Message& message) {
         return;
     }
     highest = message.number;
-    log(event::Message{message.from, message.number, message.payload});
+    log(event::Message{message.from, message.number, message.payload}, parcel.count);
     const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : open_index();
     service.gate.hold(cause, Gate::Confirmation{message.from, message.number});
     const std::uint64_t letters = parcel.count;
     service.window.on_logged(open_index(), letters);
     lane_.figures.messages_taken += letters;
-    lane_.figures.events_logged += letters - 1;
 }
 
 void Primary::confirm_highest(Service& service, ShardId sender) {
@@ -327,7 +327,10 @@ void Primary::on(Endpoint from, const peer::Request& request) {
         wire::put_frame<answer::Any>(held, answer::Held{});
         return lane_.send(from, peer::Answer{request.id, held.view()});
     }
-    log(event::Request{from, request.id, *payload});
+    // Gateways probe idle shards, which must not look like work.
+    const bool is_probe =
+        !request.is_input && wire::Reader(*payload).varint() == wire::tag_of<request::Any, request::WhichModules>;
+    log(event::Request{from, request.id, *payload}, is_probe ? 0 : 1);
     const LogIndex entry = open_index();
     if (!uncommitted_requests_.empty() && uncommitted_requests_.back().first == entry) uncommitted_requests_.pop_back();
     uncommitted_requests_.push_back({entry, replica_.time()});

@@ -62,6 +62,9 @@ public:
     void sweep();
     // For the map: what is committed of this shard's birth, and its wish to split.
     void add_to(Petition& petition) const;
+    // These two are for the status. The first counts since it was last called.
+    std::uint64_t take_event_count() { return std::exchange(event_count_, 0); }
+    [[nodiscard]] bool pushes_back() const { return service_ && overloaded(*service_); }
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
     [[nodiscard]] Duration lead_lag() const {
         return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
@@ -83,8 +86,9 @@ private:
         std::optional<SendNumber> child_awaits;  // It sends nothing until the log has that these are confirmed.
     };
 
+    // The figures count it as so many events.
     template <class Event>
-    void log(const Event& event);
+    void log(const Event& event, std::uint64_t count = 1);
     template <class Frame>
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
@@ -116,6 +120,7 @@ private:
     WallTime draft_time_;
     Instant draft_due_;
     LogIndex inherited_;  // An earlier primary may have run the log up to here.
+    std::uint64_t event_count_ = 0;
     Generation lead_generation_ = 0;
     LogIndex led_from_{};
     Instant lead_ordered_at_;

@@ -247,6 +247,7 @@ void execute(Turn& turn, Entry entry) {
     if (shard.now >= shard.next_sweep) {
         const std::size_t before = shard.last_records.size();
         sweep(turn);
+        turn.killed |= shard.last_records.size() != before;  // The census has changed.
         turn.workspace.has_freed_much |=
             shard.last_records.size() - before > std::max(shard.processes.size() / 4, limits::kib);
         turn.workspace.held_state.drop_if_abandoned(shard.now);

@@ -20,6 +20,7 @@ public:
     void add(std::string_view process, RecordNumber last);
     void merge();
     [[nodiscard]] std::size_t size() const { return sorted_.size(); }
+    [[nodiscard]] std::size_t bytes() const { return size() * sizeof(Item); }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);

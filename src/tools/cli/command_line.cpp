@@ -169,6 +169,16 @@ private:
         add_file("--etcd-ca", etcd.keys.ca, "Its authority; by default the system's");
         CLI::Option* key = add_file("--etcd-key", etcd.keys.private_key, "The key of the boxes' certificate for it");
         key->needs(add_file("--etcd-certificate", etcd.keys.certificate, "That certificate")->needs(key));
+        CLI::Option* user = command.add_option("--etcd-user", etcd.user, "If its authentication is on")->needs(urls);
+        const auto read_password = [&etcd](const std::string& file) {
+            const std::string text = read_text_file(file);
+            etcd.password = text.substr(0, text.find_first_of("\r\n"));
+            if (etcd.password.empty()) throw std::runtime_error(file + " has no password on its first line");
+        };
+        user->needs(
+            command.add_option_function<std::string>("--etcd-password-file", read_password, "That user's password")
+                ->type_name("FILE")
+                ->needs(user));
     }
 
     void add_local_commands() {
@@ -239,6 +249,7 @@ private:
                                [this](Session& session) { cli::top(session, top_); });
         top.add_option("PREFIX,--prefix", top_.prefix, "Only names that start so");
         top.add_option("--sort", top_.sort, "The order of the processes")->check(orders)->capture_default_str();
+        top.add_flag("--shards", top_.shards, "The busiest shards, in place of the processes");
         top.add_option("--limit", top_.limit, "How many of each")
             ->check(CLI::Range(1U, most_listed))
             ->capture_default_str();

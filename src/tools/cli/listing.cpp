@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "base/version.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/cli/watch_commands.hpp"
 
@@ -69,6 +70,7 @@ json::array busiest_boxes(const json::value& before, const json::value& now, std
                          {"events_per_second", rate_of(then, box, "events_logged")},
                          {"journal_bytes_per_second", rate_of(then, box, "journal_bytes")},
                          {"longest_commit_ms", count_at(field(box, "figures"), "longest_commit_ms")},
+                         {"load_percent", field(box, "load_percent")},
                          {"cpu_percent", count_at(field(box, "figures"), "cpu_percent")},
                          {"memory_percent", percent_used(box, "memory")},
                          {"disk_percent", percent_used(box, "disk")}});
@@ -79,20 +81,40 @@ json::array busiest_boxes(const json::value& before, const json::value& now, std
     return boxes;
 }
 
-void print_picture(const json::value& status, const json::array& boxes, const json::value& listing) {
+void print_shards(const json::array& shards) {
+    Table table;
+    table.add({"SHARD", "BOX", "EVENTS/S", "STATE"});
+    for (const json::value& shard : shards) {
+        table.add({text_at(shard, "shard"), text_at(shard, "box"), grouped(count_at(shard, "events_per_second")),
+                   field(shard, "overloaded") == true ? "overloaded" : "keeps up"});
+    }
+    table.print();
+}
+
+json::array busiest_shards(const json::value& status, std::size_t limit) {
+    if (count_at(status, "protocol") < protocol_of_0_6)
+        throw std::runtime_error("boxes tell of their shards' load only after `tandem upgrade`");
+    json::array shards = list_at(field(status, "shards"), "busiest");
+    shards.resize(std::min(shards.size(), limit));
+    return shards;
+}
+
+void print_busiest_boxes(const json::value& status, const json::array& boxes) {
     say("{} {}.", verdict_of(status), count_of(count_at(status, "processes"), "process", "processes"));
     say_line("");
     Table table;
-    table.add({"BOX", "STATE", "PRIMARIES", "EVENTS/S", "JOURNAL B/S", "LONGEST COMMIT", "CPU", "MEMORY", "DISK"});
+    table.add(
+        {"BOX", "STATE", "PRIMARIES", "EVENTS/S", "JOURNAL B/S", "LONGEST COMMIT", "LOAD", "CPU", "MEMORY", "DISK"});
     for (const json::value& box : boxes) {
         table.add({text_at(box, "name"), text_at(box, "state"), grouped(count_at(box, "primaries")),
                    grouped(count_at(box, "events_per_second")), grouped(count_at(box, "journal_bytes_per_second")),
-                   text_at(box, "longest_commit_ms") + " ms", text_at(box, "cpu_percent") + "%",
-                   text_at(box, "memory_percent") + "%", text_at(box, "disk_percent") + "%"});
+                   text_at(box, "longest_commit_ms") + " ms",
+                   field(box, "load_percent").is_null() ? "" : text_at(box, "load_percent") + "%",
+                   text_at(box, "cpu_percent") + "%", text_at(box, "memory_percent") + "%",
+                   text_at(box, "disk_percent") + "%"});
     }
     table.print();
     say_line("");
-    print_processes(listing);
 }
 
 void print_page(const json::value& listing) {
@@ -123,16 +145,20 @@ void top(Session& session, const TopOptions& options) {
     for (std::uint64_t picture = 0; picture < pictures; ++picture) {
         std::this_thread::sleep_for(std::chrono::duration<double>(options.interval_seconds));
         json::value status = session.status();
+        // The shards' figures come with the status, so they can be had while no shard has time for a listing.
+        const char* const listed = options.shards ? "shards" : "processes";
         const json::value listing =
-            list_processes(session, {.prefix = options.prefix, .sort = options.sort, .limit = options.limit}).json();
+            options.shards
+                ? json::object{{listed, busiest_shards(status, options.limit)}}
+                : list_processes(session, {.prefix = options.prefix, .sort = options.sort, .limit = options.limit})
+                      .json();
         const json::array boxes = busiest_boxes(before, status, options.limit);
         if (session.wants_json()) {
-            say_json({{"healthy", field(status, "healthy")},
-                      {"boxes", boxes},
-                      {"processes", list_at(listing, "processes")}});
+            say_json({{"healthy", field(status, "healthy")}, {"boxes", boxes}, {listed, list_at(listing, listed)}});
         } else {
             if (is_live) clear_screen();
-            print_picture(status, boxes, listing);
+            print_busiest_boxes(status, boxes);
+            options.shards ? print_shards(list_at(listing, listed)) : print_processes(listing);
         }
         before = std::move(status);
     }

@@ -28,7 +28,7 @@ bool misses_a_drained_box(const json::value& status) {
 std::string shards_in_words(const json::value& shards) {
     std::string words = fmt::format("{} of {} have three complete copies", grouped(count_at(shards, "safe")),
                                     grouped(count_at(shards, "total")));
-    for (const char* state : {"degraded", "stopped", "lost", "moving"}) {
+    for (const char* state : {"degraded", "stopped", "lost", "overloaded", "moving"}) {
         if (count_at(shards, state) > 0) words += fmt::format(", {} {}", grouped(count_at(shards, state)), state);
     }
     if (const std::uint64_t count = count_at(shards, "without_spare"); count > 0)
@@ -116,11 +116,17 @@ std::string verdict_of(const json::value& status) {
                    : fmt::format("It can lose {} at once and carry on.", count_of(spare, "box", "boxes"));
     if (is_healthy(status) && !field(status, "restore").is_null())
         return "The cluster is healthy, but a restore holds it, so nothing runs. " + margin;
+    const bool is_overloaded = count_at(shards, "overloaded") > 0;
+    if (is_healthy(status) && is_overloaded) return "The cluster is healthy, but overloaded. " + margin;
     if (is_healthy(status)) return "The cluster is healthy. " + margin;
     if (count_at(status, "map_version") == 0) return "The cluster is NOT healthy: it has not started yet.";
     if (field(status, "in_touch") == false) {
         return fmt::format("The cluster is NOT healthy: it has stopped, or {} is cut off from it.",
                            text_at(status, "answered_by"));
+    }
+    if (is_overloaded && stopped > 0 && stopped == count_at(shards, "unanswered")) {
+        return fmt::format("The cluster is NOT healthy: it is overloaded, and {} left requests unanswered for seconds.",
+                           count_of(stopped, "shard has", "shards have"));
     }
     if (stopped > 0)
         return fmt::format("The cluster is NOT healthy: {} stopped.", count_of(stopped, "shard has", "shards have"));

@@ -28,6 +28,7 @@ struct TopOptions {
     std::string prefix;
     std::string sort = "cpu";
     std::uint32_t limit = 10;
+    bool shards = false;
     double interval_seconds = 1;
     std::optional<std::uint64_t> count;  // By default one picture, or at a terminal no end.
 };

@@ -1,0 +1,34 @@
+// How busy a box and its shards are. It is only shown, and decides nothing.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tandem {
+
+// One look at a shard that a lane leads.
+struct LedShard {
+    ShardId shard = 0;
+    std::uint64_t events = 0;  // Logged since the last look.
+    LogIndex done{};           // Committed and executed.
+    bool pushes_back = false;  // It takes no inputs and fires no timers for now.
+    std::optional<std::uint64_t> ended_names_bytes;
+};
+
+struct ShardLoad {
+    ShardId shard = 0;
+    bool is_led = false;  // False if it has just been handed to another box.
+    bool is_overloaded = false;
+    std::uint64_t events_per_second = 0;
+    std::optional<std::uint64_t> ended_names_bytes;
+};
+
+// Of a lane, or of a whole box.
+struct LoadFigures {
+    std::uint32_t percent = 0;  // How near the busiest part is to its limit.
+    std::vector<ShardLoad> shards;
+};
+
+}  // namespace tandem
