@@ -111,6 +111,47 @@ test("an erased process's records leave the page, and all of them count as no lo
     await page.sees("#output", /^121 Note { "text": "new" }\s+120 no longer kept$/);
 });
 
+test("a process that is held still is read when that is asked for, and goes when it is erased", async () => {
+    await client.send("tally/held", "Note", { text: "first secret" });
+    await page.enter("#prefix", "tally/held");
+    await page.sees("#output", "first secret");
+    await page.sees("#listing", "tally/held");
+    await page.click("#hold-process");
+    await page.click("#hold-listing");
+    await client.send("tally/held", "Note", { text: "second secret" });
+    await page.click("#read-now");
+    await page.sees("#state", "second secret");
+    await eventually(async () => {
+        await administer("POST", "/v1/processes/tally/held/erase");
+    });
+    assert.doesNotMatch(await page.sees("#process", "No process named"), /secret/);
+    await page.sees("#listing", "No running process matches");
+    await page.click("#hold-listing");
+});
+
+test("an empty search opens nothing, and a reload keeps the period and the search", async () => {
+    await page.enter("#prefix", " ");
+    await page.sees("#listing", "tally/watched");
+    await page.sees("#process h2", "tally/held");
+    await page.enter("#prefix", "tally/wat");
+    await page.evaluate(`span.value = "300000", span.dispatchEvent(new Event("change")), prefix.value = "old"`);
+    await page.call("Page.reload");
+    await eventually(async () => {
+        assert.deepEqual(await page.evaluate("[span.value, prefix.value]"), ["300000", "tally/wat"]);
+    });
+    await page.evaluate(`span.value = "3600000", span.dispatchEvent(new Event("change"))`);
+});
+
+test("the busiest shard and each box's load show", async () => {
+    const shard = String((await client.inspect("tally/other"))?.shard);
+    await eventually(async () => {
+        await client.send("tally/other", "Add", { amount: 1 });
+        assert.match(await page.sees("#shards"), new RegExp(`^Busiest shards\\s+Shard ${shard} on b\\d`, "i"));
+    });
+    await page.sees(".box", /load \d+%/);
+    await page.screenshot("load");
+});
+
 test("the module shows, and a box's card takes the focus and says how its machine is doing", async () => {
     await page.sees("#verdict", String((await client.status()).module));
     await page.evaluate("document.querySelector('.box').focus()");

@@ -41,6 +41,9 @@ test("only a healthy cluster is called safe", () => {
     assert.equal(titleOf({}), "At risk");
     assert.equal(titleOf({ shards: { ...shards, lost: 1 } }), "Partly stopped");
     assert.equal(titleOf({ shards: { ...shards, stopped: shards.total } }), "Stopped");
+    assert.equal(titleOf({ healthy: true, shards: { ...shards, overloaded: 3 } }), "Overloaded");
+    assert.equal(titleOf({ shards: { ...shards, overloaded: 3, stopped: 2, unanswered: 2 } }), "Overloaded");
+    assert.equal(titleOf({ shards: { ...shards, overloaded: 3, stopped: 2 } }), "Partly stopped");
     assert.equal(titleOf({ in_touch: false }), "Stopped, or cut off");
     assert.equal(verdictOf(status({ parked: 33 })).tone, "warn");
 });

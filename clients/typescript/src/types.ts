@@ -127,6 +127,7 @@ export interface BoxStatus {
     reachable: boolean;
     primaries: number;
     backups: number;
+    load_percent?: number;
     nodes?: NodeStatus[];
     figures?: BoxFigures;
 }
@@ -145,6 +146,8 @@ export interface Incident {
     longest_wait_ms: number;
     outage_ms: number;
     boxes: string[];
+    unheard: string[];
+    turned_away: boolean;
     text: string;
 }
 
@@ -172,6 +175,26 @@ export interface ClusterHistory {
     samples: ChartSample[];
 }
 
+export interface ShardLoad {
+    shard: number;
+    box: string;
+    events_per_second: number;
+    overloaded: boolean;
+}
+
+export interface ShardsStatus {
+    total: number;
+    safe: number;
+    degraded: number;
+    stopped: number;
+    lost: number;
+    unanswered: number;
+    overloaded: number;
+    moving: number;
+    /** A box of 0.5 leaves this out. */
+    busiest?: ShardLoad[];
+}
+
 export interface Status {
     healthy: boolean;
     can_lose: number;
@@ -189,7 +212,7 @@ export interface Status {
     processes: number;
     parked: number;
     types: { type: string; processes: number; parked: number; inputs: Int64; messages: Int64; records: Int64 }[];
-    shards: Record<"total" | "safe" | "degraded" | "stopped" | "lost" | "moving", number>;
+    shards: ShardsStatus;
     etcd: { quorum: boolean; leader: string | null; seats: string[]; wanted: number };
     boxes: BoxStatus[];
     timeline: Milestone[];

@@ -10,9 +10,20 @@ const mostTallCards = 18;
 const shades = 3;
 const nearlyFull = 90;
 
-function conditionOf(box: BoxStatus): { label: string; tone: string; rank: number } {
+interface Condition {
+    label: string;
+    tone: string;
+    rank: number;
+}
+
+/** A box that has just died is still heard of, but gives no figures. */
+export function isSilent(box: BoxStatus, { healthy }: Status): boolean {
+    return !box.reachable || (!healthy && !box.figures);
+}
+
+function conditionOf(box: BoxStatus, status: Status): Condition {
     if (box.state === "down") return { label: "down", tone: "bad", rank: 0 };
-    if (!box.reachable && box.state !== "drained") return { label: "silent", tone: "warn", rank: 1 };
+    if (isSilent(box, status) && box.state !== "drained") return { label: "silent", tone: "warn", rank: 1 };
     return box.state === "up" ? { label: "up", tone: "good", rank: 3 } : { label: box.state, tone: "warn", rank: 2 };
 }
 
@@ -30,20 +41,26 @@ export function switchingOff({ state }: BoxStatus, { healthy, can_lose }: Status
     return can_lose > 0 ? "Drain it before switching off" : "Keep it on: none can be spared";
 }
 
-function machineUse(figures: BoxFigures): Element {
+function machineUse(figures: BoxFigures, loadPercent: number | undefined): Element {
     const share = (label: string, percent: number): Element =>
         html("span", { class: percent >= nearlyFull ? "warn" : "" }, `${label} ${Math.round(percent) || 0}% `);
     return html(
         "small",
         {},
+        loadPercent !== undefined && share("load", loadPercent),
         share("CPU", figures.cpu_percent),
         share("memory", 100 - (100 * figures.memory_available_bytes) / figures.memory_bytes),
         share("disk", 100 - (100 * figures.disk_available_bytes) / figures.disk_bytes),
     );
 }
 
-function card(box: BoxStatus, status: Status, rate: number | undefined, mostPrimaries: number): Element {
-    const { label, tone } = conditionOf(box);
+function card(
+    box: BoxStatus,
+    { label, tone }: Condition,
+    status: Status,
+    rate: number | undefined,
+    mostPrimaries: number,
+): Element {
     const roles = [box.name === status.coordinator && "coordinator", status.etcd.seats.includes(box.name) && "etcd"];
     const note = box.state === "up" ? roles.filter(Boolean).join(" · ") : "";
     const load =
@@ -65,14 +82,23 @@ function card(box: BoxStatus, status: Status, rate: number | undefined, mostPrim
         html("div", {}, html("b", {}, box.name), html("span", { class: "condition" }, label), html("small", {}, note)),
         html("div", { class: "nodes" }, ...(box.nodes ?? []).map((node, place) => square(node, place, mostPrimaries))),
         html("small", {}, [box.fault, load].filter(Boolean).join(" ")),
-        box.figures && machineUse(box.figures),
+        box.figures && machineUse(box.figures, box.load_percent),
         html("small", { class: "switching" }, switchingOff(box, status)),
     );
 }
 
 export function showBoxes(status: Status, rates: ReadonlyMap<string, number>): void {
+    showCards(status, rates, (box) => conditionOf(box, status));
+}
+
+/** For a status that is out of date, by which no box may be called up or safe to switch off. */
+export function showBoxesAsUnknown(last: Status): void {
+    showCards({ ...last, healthy: false, can_lose: 0 }, new Map(), () => ({ label: "unknown", tone: "warn", rank: 0 }));
+}
+
+function showCards(status: Status, rates: ReadonlyMap<string, number>, judge: (box: BoxStatus) => Condition): void {
     const boxes = status.boxes.filter((box) => box.state !== "removed");
-    boxes.sort((a, b) => conditionOf(a).rank - conditionOf(b).rank);
+    boxes.sort((a, b) => judge(a).rank - judge(b).rank);
     const nodes = boxes.flatMap((box) => box.nodes ?? []);
     const mostPrimaries = nodes.reduce((most, node) => Math.max(most, node.primaries), 1);
     const key = (shade: string): Element => html("i", { class: `node ${shade}` });
@@ -85,7 +111,7 @@ export function showBoxes(status: Status, rates: ReadonlyMap<string, number>): v
         key("restarted"),
         "restarted",
     );
-    const cards = boxes.map((box) => card(box, status, rates.get(box.name), mostPrimaries));
+    const cards = boxes.map((box) => card(box, judge(box), status, rates.get(box.name), mostPrimaries));
     const crowding = boxes.length > mostFullCards ? "dense" : boxes.length > mostTallCards ? "many" : "";
     show("#boxes", heading("Boxes and nodes", legend), html("ul", { class: crowding }, ...cards));
 }

@@ -56,7 +56,7 @@ export class HistoryView {
         timeline: [],
     };
     private next = { spanMs: 0, readAt: 0 };
-    private ongoing: string | undefined;
+    private ongoing: { text: string; sinceMs: number } | undefined;
 
     drawCharts(headlines: Headlines): void {
         this.headlines = headlines;
@@ -64,11 +64,16 @@ export class HistoryView {
     }
 
     /** The history has an outage only once it is over, so the caller describes any that goes on. */
-    drawIncidents(ongoing: string | undefined): void {
-        this.ongoing = ongoing;
+    noteTrouble(text: string | undefined, sinceMs: number): void {
+        this.ongoing = text === undefined ? undefined : { text, sinceMs: this.ongoing?.sinceMs ?? sinceMs };
+        this.drawIncidents();
+    }
+
+    private drawIncidents(): void {
+        const { ongoing } = this;
         const { incidents, now_ms } = this.latest;
         const entries = incidents.map(incidentEntry);
-        if (ongoing !== undefined) entries.push({ atMs: now_ms, tone: "bad", content: [`Still going on: ${ongoing}`] });
+        if (ongoing) entries.push({ atMs: ongoing.sinceMs, tone: "bad", content: [`Still going on: ${ongoing.text}`] });
         const isUnread = this.latest.step_ms === 0;
         show(
             "#incidents",
@@ -89,7 +94,7 @@ export class HistoryView {
         if (!history || signal.aborted) return;
         this.latest = history;
         this.drawCharts(this.headlines);
-        this.drawIncidents(this.ongoing);
+        this.drawIncidents();
         const { actions, timeline, now_ms } = history;
         const events = [...actions.map(actionEntry), ...timeline.map(milestoneEntry)];
         show("#timeline", heading("What operators and boxes did"), list(events, now_ms));

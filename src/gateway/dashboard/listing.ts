@@ -61,8 +61,8 @@ export function offerSorting(relist: () => void): void {
     };
 }
 
-/** Keeps the listing current, for what the search says now, until the signal fires. */
-export function watchListing(client: Client, signal: AbortSignal): void {
+/** Keeps the listing of the present search current, until the signal fires. A new `edition` overrides a hold. */
+export function watchListing(client: Client, edition: () => string, signal: AbortSignal): void {
     const parked = find("#parked", HTMLInputElement).checked;
     const options: ListOptions = {
         prefix: searchedName(),
@@ -70,16 +70,17 @@ export function watchListing(client: Client, signal: AbortSignal): void {
         parked,
         limit: parked ? parkedRows : usualRows,
     };
-    let isShown = false;
-    const isHeld = (): boolean => isShown && find("#hold-listing", HTMLInputElement).checked;
+    let shownEdition: string | undefined;
+    const isHeld = (): boolean => shownEdition === edition() && find("#hold-listing", HTMLInputElement).checked;
     void repeat(pauseMs, signal, async () => {
         if (document.hidden || isHeld()) return;
+        const askedEdition = edition();
         const content = await client.list(options).then(
             (listing) => table(listing, parked),
-            (error: unknown) => [muted(messageOf(error))],
+            (error: unknown) => [muted(`The shards gave no list. The last try: ${messageOf(error)}`)],
         );
         if (signal.aborted || isHeld()) return;
         show("#listing", ...content);
-        isShown = true;
+        shownEdition = askedEdition;
     });
 }

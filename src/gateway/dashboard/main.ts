@@ -1,6 +1,6 @@
 // Signs in, and then keeps every panel current through whichever box answers.
 import { Client, type Status, TandemError } from "tandem-client";
-import { showBoxes } from "./boxes.js";
+import { showBoxes, showBoxesAsUnknown } from "./boxes.js";
 import { find, html, show } from "./dom.js";
 import { endpointOf, Fallbacks } from "./fallbacks.js";
 import { duration, grouped, messageOf } from "./format.js";
@@ -10,10 +10,14 @@ import { ParkedView } from "./parked.js";
 import { linkTo, watchProcess } from "./process.js";
 import { Rates } from "./rates.js";
 import { repeat, restartable } from "./repeat.js";
+import { rememberSettings } from "./settings.js";
+import { showBusiestShards } from "./shards.js";
 import { type Credentials, keep, offerSignIn, showSignedIn, signOut } from "./sign_in.js";
-import { showNoAnswer, showVerdict, verdictOf } from "./verdict.js";
+import { showLateAnswer, showNoAnswer, showVerdict, verdictOf } from "./verdict.js";
 
 const statusPauseMs = 900;
+// A box answers within a third of a second. With the pause before it, "Safe" is never shown two seconds too long.
+const lateAfterMs = 900;
 const typingPauseMs = 200;
 // Long enough to try three boxes, and short enough that a stale verdict does not stand for long.
 const patienceMs = 3000;
@@ -43,14 +47,19 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
         // The last figures before a silence are the most misleading, so they give way to its length.
         const wait = `no answer for ${duration(performance.now() - answeredAt)}`;
         history.drawCharts({ throughput: "unknown", wait });
-        history.drawIncidents(wait);
+        history.noteTrouble(wait, last?.now_ms ?? Date.now());
         show("#source", last && `Last heard from ${last.answered_by}`);
-        if (last) showBoxes({ ...last, healthy: false, can_lose: 0 }, new Map());
+        if (last) showBoxesAsUnknown(last);
         find("main", HTMLElement).classList.add("stale");
     };
     void repeat(statusPauseMs, signal, async () => {
         // One try at a silent box can outlast the client's patience.
         const overdue = setInterval(() => showSilence("No box has answered yet."), patienceMs);
+        const late = setTimeout(() => {
+            if (!last?.healthy || signal.aborted || performance.now() - answeredAt >= patienceMs) return;
+            showLateAnswer(last, fallbacks);
+            showBoxesAsUnknown(last);
+        }, lateAfterMs);
         try {
             client ??= new Client({ endpoints: [location.origin], token }, { patienceMs });
             client.setEndpoints(endpoints);
@@ -73,6 +82,7 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             showSilence(messageOf(error));
         } finally {
             clearInterval(overdue);
+            clearTimeout(late);
         }
         keep({ token, endpoints });
         if (isShown) return;
@@ -92,13 +102,14 @@ function showCluster(status: Status, rates: Rates, history: HistoryView, fallbac
         wait: duration(status.longest_wait_ms),
     });
     const { tone, detail } = verdictOf(status);
-    history.drawIncidents(tone === "bad" ? detail : undefined);
+    history.noteTrouble(tone === "bad" ? detail : undefined, status.now_ms - status.longest_wait_ms);
     showBoxes(status, rates.byBox);
+    showBusiestShards(status);
     find("main", HTMLElement).classList.remove("stale");
 }
 
 function watchProcesses(client: Client, edition: () => string, session: AbortSignal): void {
-    const relist = restartable(session, (signal) => watchListing(client, signal));
+    const relist = restartable(session, (signal) => watchListing(client, edition, signal));
     const reopen = restartable(session, (signal) => watchProcess(client, edition, signal));
     const search = find("#search", HTMLFormElement);
     let typing: ReturnType<typeof setTimeout> | undefined;
@@ -109,7 +120,8 @@ function watchProcesses(client: Client, edition: () => string, session: AbortSig
     };
     search.onsubmit = (event) => {
         event.preventDefault();
-        location.hash = linkTo(searchedName());
+        // Anything else is only a prefix, which the listing already shows.
+        if (/^[^/]+\/./.test(searchedName())) location.hash = linkTo(searchedName());
     };
     offerSorting(relist);
     window.onhashchange = () => {
@@ -120,4 +132,5 @@ function watchProcesses(client: Client, edition: () => string, session: AbortSig
     reopen();
 }
 
+rememberSettings();
 offerSignIn(watchCluster);

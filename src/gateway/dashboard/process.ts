@@ -37,6 +37,8 @@ class ProcessView {
     private readonly output: RecentRecords;
     private edition = "";
     private changed = true;
+    /** "Hold still" keeps out what changes by itself, but not a reading that was asked for, nor an erasure. */
+    private isAskedFor = false;
 
     constructor(
         private readonly client: Client,
@@ -51,16 +53,21 @@ class ProcessView {
     }
 
     readSoon(): void {
-        this.nextReadAt = 0;
+        this.isAskedFor = true;
     }
 
     async read(edition: string): Promise<void> {
         if (edition !== this.edition) {
             this.edition = edition;
             this.output.forget();
+            this.process = undefined;
+            this.stateText = "";
             this.readSoon();
+            this.draw();
         }
-        if (document.hidden || performance.now() < this.nextReadAt) return;
+        if (document.hidden || (!this.isAskedFor && performance.now() < this.nextReadAt)) return;
+        const { isAskedFor } = this;
+        this.isAskedFor = false;
         try {
             this.process = await this.client.inspect(this.name);
             this.trouble = this.process
@@ -77,10 +84,15 @@ class ProcessView {
             this.trouble = messageOf(error);
         }
         this.changed = true;
+        if (isAskedFor) this.draw();
     }
 
-    draw(): void {
-        if (!this.changed || find("#hold-process", HTMLInputElement).checked) return;
+    drawChanges(): void {
+        if (this.changed && !find("#hold-process", HTMLInputElement).checked) this.draw();
+    }
+
+    private draw(): void {
+        if (this.signal.aborted) return;
         this.changed = false;
         const { process } = this;
         const summary =
@@ -127,5 +139,5 @@ export function watchProcess(client: Client, edition: () => string, signal: Abor
     const view = new ProcessView(client, name as `${string}/${string}`, signal);
     find("#read-now", HTMLElement).onclick = () => view.readSoon();
     void repeat(statePauseMs, signal, () => view.read(edition()));
-    void repeat(redrawMs, signal, () => view.draw());
+    void repeat(redrawMs, signal, () => view.drawChanges());
 }

@@ -17,6 +17,7 @@ const panels = [
     "parked-reasons",
     "timeline",
     "boxes",
+    "shards",
     "listing",
     "process",
 ];

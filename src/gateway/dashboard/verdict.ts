@@ -1,5 +1,6 @@
 // "Is it safe, how many more boxes can I lose, and what do I do?"
 import type { Status } from "tandem-client";
+import { isSilent } from "./boxes.js";
 import { type Child, facts, find, html, show } from "./dom.js";
 import type { Fallbacks } from "./fallbacks.js";
 import { clock, countOf, grouped } from "./format.js";
@@ -16,6 +17,11 @@ export function verdictOf({ healthy, in_touch, can_lose, shards, parked, restore
         return { tone: "bad", title: "Stopped, or cut off", detail };
     }
     const halted = shards.stopped + shards.lost;
+    // An overloaded cluster is slow to answer, which is no sign that a shard has stopped.
+    if (shards.overloaded > 0 && halted === shards.unanswered && (healthy || halted > 0)) {
+        const detail = `${grouped(shards.overloaded)} of ${grouped(shards.total)} shards cannot keep up with their work.`;
+        return { tone: "bad", title: "Overloaded", detail };
+    }
     if (halted > 0) {
         const detail = `${grouped(halted)} of ${grouped(shards.total)} shards do not answer.`;
         return { tone: "bad", title: halted === shards.total ? "Stopped" : "Partly stopped", detail };
@@ -49,7 +55,7 @@ function showBanner({ tone, title, detail }: Verdict, advice: string[], fallback
 export function showVerdict(status: Status, fallbacks: Fallbacks): void {
     const { shards, etcd } = status;
     const boxes = status.boxes.filter((box) => box.state !== "removed");
-    const up = boxes.filter((box) => box.state !== "down" && box.reachable);
+    const up = boxes.filter((box) => box.state !== "down" && !isSilent(box, status));
     const advice = [...status.advice, ...status.alerts.map(({ box, text }) => `${box}: ${text}`)];
     if (status.deploying !== null) advice.push(`Deploying module ${status.deploying}.`);
     if (shards.moving > 0) advice.push(`Moving ${countOf(shards.moving, "shard", "shards")}.`);
@@ -62,6 +68,11 @@ export function showVerdict(status: Status, fallbacks: Fallbacks): void {
         Module: status.module ?? "none",
     });
     showBanner(verdictOf(status), advice, fallbacks, figures);
+}
+
+export function showLateAnswer(last: Status, fallbacks: Fallbacks): void {
+    const detail = `No box has answered since ${clock(last.now_ms)}.`;
+    showBanner({ tone: "warn", title: "Waiting for an answer", detail }, [], fallbacks);
 }
 
 /** An old "Safe" must never stay on the screen. */
