@@ -25,7 +25,7 @@ void Reporter::on_lane_report(LaneId lane, LaneReport report, Instant now) {
 
 void Reporter::excuse(Duration own_stall, Instant now) {
     for (auto& [id, lane] : lanes_) lane.received = std::min(now, lane.received + own_stall);
-    if (own_stall >= config_.tuning.silence) woke_at_ = now;
+    if (own_stall >= config_.tuning.silence) pause_ = {own_stall, now};
 }
 
 Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
@@ -62,7 +62,8 @@ Duration Reporter::weigh_syncs(Duration latest, Instant now) {
 Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& coordinators, Instant now) {
     add_lanes(seen, now);
     // A write that was under way when the whole box froze is as old as that pause, through no fault of the disk.
-    seen.disk_stall = weigh_syncs(std::min(seen.disk_stall, now - woke_at_), now);
+    const Duration excused = std::clamp(seen.disk_stall - (now - pause_.ended), Duration{}, pause_.length);
+    seen.disk_stall = weigh_syncs(seen.disk_stall - excused, now);
     const Instant due = sent_ + gap_before(seen, coordinators);
     if (now < due && callers_.empty()) return due;
     seen.incarnation = config_.incarnation;

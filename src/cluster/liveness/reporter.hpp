@@ -31,6 +31,11 @@ private:
         Instant received;
     };
 
+    struct Pause {
+        Duration length{};
+        Instant ended = long_ago;
+    };
+
     struct SlowSyncs {
         Instant first_began = far_ahead;
         Instant last_seen = long_ago;
@@ -50,7 +55,7 @@ private:
     std::vector<BoxId> coordinators_;
     agent_frame::Report last_;
     Instant sent_ = long_ago;
-    Instant woke_at_ = long_ago;
+    Pause pause_;  // The latest of this whole box.
     SlowSyncs slow_syncs_;
     std::uint64_t sequence_ = 0;
 };

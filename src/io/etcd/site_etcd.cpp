@@ -144,6 +144,7 @@ void SiteEtcd::note_failure(BoxId endpoint, const Client::Outcome& outcome) {
     if (std::exchange(failures_[endpoint], failure) == failure) return;
     spdlog::warn("etcd at {}", failure);
     std::vector<std::string_view> all;
+    all.reserve(failures_.size());
     for (const auto& [each, text] : failures_) all.emplace_back(text);
     if (callbacks_.on_trouble) callbacks_.on_trouble(fmt::format("{}", fmt::join(all, "; ")));
 }
