@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "client/session.hpp"
-#include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/walk.hpp"
 
@@ -22,15 +21,13 @@ std::string bytes_in(std::string_view hexadecimal) try {
     throw rest::Unreachable("a value is not in hexadecimal");
 }
 
-// A value comes encoded if it is of the running module, and otherwise as JSON.
+// A value comes encoded, in the running module's type. One that the box cannot convert to that comes as JSON.
 struct Line {
     explicit Line(std::string_view text) {
         schema::JsonReader reader(text, schema::max_trusted_depth + 1);
         reader.object([&](std::string_view key) {
             if (key == "process") {
                 process = reader.string();
-            } else if (key == "state" || key == "body") {
-                value = reader.skip();
             } else if (key == "encoded") {
                 encoded = bytes_in(reader.string());
             } else if (key == "from") {
@@ -53,7 +50,6 @@ struct Line {
     std::string to;
     std::string type;
     std::string encoded;
-    std::string_view value;
     bool is_end = false;
 };
 
@@ -79,6 +75,15 @@ void require_ok(const rest::Response& response) {
     if (response.asks_to_retry()) throw rest::Unreachable(response.problem());
     const bool is_denied = response.status == unknown_token || response.status == forbidden;
     throw ClientError("cannot scan: " + response.problem(), is_denied ? Kind::denied : Kind::refused);
+}
+
+ClientError of_earlier_module(const Line& line) {
+    const std::string what = line.process.empty() ? fmt::format("a {} to {}", line.type, line.to) : line.process;
+    return ClientError(
+        fmt::format(
+            "cannot read {}: it is of an earlier module, and does not fit the running one by the names of its fields",
+            what),
+        Kind::mismatch);
 }
 
 ClientError broken_off(const std::exception& cause) {
@@ -110,13 +115,12 @@ std::uint64_t Scan::run(std::string_view prefix) {
     for (std::uint64_t states = 0;;) {
         const Line line = read_line();
         if (line.is_end) return states;
+        if (line.encoded.empty()) throw of_earlier_module(line);
         if (!line.process.empty()) {
-            line.encoded.empty() ? take_state(line.process, line.value) : give_state(line.process, line.encoded);
+            on_state_(line.process, catalogue_.convert_state(line.process, {.state = line.encoded}, wanted_));
             ++states;
-        } else if (on_mail_ && !line.encoded.empty()) {
-            on_mail_({line.from, line.to, {line.encoded, catalogue_}});
         } else if (on_mail_) {
-            take_mail(line.from, line.to, line.type, line.value);
+            on_mail_({line.from, line.to, {line.encoded, catalogue_}});
         }
     }
 }
@@ -148,7 +152,6 @@ void Scan::try_to_open(const std::string& target) {
     const Line first(next_line());
     line_start_ = 0;
     if (fetch_description() != description) throw rest::Unreachable("a deploy is under way");
-    module_.emplace(description);
     catalogue_.learn(description);
 }
 
@@ -168,32 +171,6 @@ std::string_view Scan::next_line() {
     }
     const std::size_t start = std::exchange(line_start_, end + 1);
     return std::string_view(text_).substr(start, end - start);
-}
-
-void Scan::take_state(std::string_view process, std::string_view json) {
-    const schema::Process* const type = module_->find_process(process.substr(0, process.find('/')));
-    encoded_.clear();
-    const schema::Problem problem =
-        type == nullptr ? "the module has no such type" : value_from_json(*module_, type->state, json, encoded_);
-    if (problem) throw ClientError(fmt::format("cannot read {}: {}", process, *problem), Kind::mismatch);
-    give_state(process, encoded_.view());
-}
-
-void Scan::give_state(std::string_view process, ByteView state) {
-    on_state_(process, catalogue_.convert_state(process, {.state = state}, wanted_));
-}
-
-void Scan::take_mail(const std::string& from, const std::string& to, std::string_view type, std::string_view json) {
-    const schema::Process* const receiver = module_->find_process(to.substr(0, to.find('/')));
-    const schema::Message* const message = receiver == nullptr ? nullptr : schema::find_accepted(*receiver, type);
-    schema::Problem problem = "the module no longer has it";
-    if (message != nullptr) {
-        encoded_.clear();
-        schema::write_raw(encoded_, message->fingerprint);
-        problem = value_from_json(*module_, message->type, json, encoded_);
-    }
-    if (problem) throw ClientError(fmt::format("cannot read a {} to {}: {}", type, to, *problem), Kind::mismatch);
-    on_mail_({from, to, {encoded_.view(), catalogue_}});
 }
 
 }  // namespace tandem::client

@@ -22,9 +22,6 @@ private:
     void try_to_open(const std::string& target);
     std::string fetch_description();
     std::string_view next_line();
-    void take_state(std::string_view process, std::string_view json);
-    void give_state(std::string_view process, ByteView state);
-    void take_mail(const std::string& from, const std::string& to, std::string_view type, std::string_view json);
 
     const Duration patience_;
     const std::map<std::string, std::string> headers_;
@@ -35,9 +32,7 @@ private:
     std::optional<rest::Connection> connection_;
     std::string text_;
     std::size_t line_start_ = 0;
-    std::optional<schema::Schema> module_;
     Catalogue catalogue_;
-    Buffer encoded_;
 };
 
 }  // namespace tandem::client

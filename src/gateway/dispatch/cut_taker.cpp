@@ -79,6 +79,7 @@ private:
         is_lost_ |= contents_.is_backup() && has_parts_ && part.tables != tables_;
         tables_ = part.tables;
         has_parts_ = true;
+        cut_.running.insert(latest_of(part.modules));
         // A shard that has lost entries may have missed a module which has since been replaced.
         std::vector<ModuleHash> fewer = part.modules;
         if (fewer.size() >= cut_.modules.size()) fewer.swap(cut_.modules);

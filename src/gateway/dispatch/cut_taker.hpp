@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "gateway/dispatch/calls.hpp"
 
@@ -14,6 +15,7 @@ struct TakenCut {
     std::string problem;               // If it is not empty there is no cut, and trying again is safe.
     std::vector<std::uint64_t> units;  // For each shard, how far its cursor will go.
     std::vector<ModuleHash> modules;   // Those that a backup may need. The last is running.
+    std::set<ModuleHash> running;      // On any shard. There are two in the middle of a deploy.
 };
 
 // `id` must be random. A split undoes a cut that is being taken, and the next id is then tried.

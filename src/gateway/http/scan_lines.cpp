@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
+#include <tandem/asking.hpp>
 
+#include "module/schema/evolution.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/walk.hpp"
 
@@ -12,6 +14,7 @@ namespace tandem::gateway {
 namespace {
 
 constexpr std::string_view unknown_module = "this box has not yet heard of a module. Try again";
+constexpr auto lossless = schema::Conversion::Removed::refused_unless_default;
 
 schema::Problem keep_fields(const schema::Schema& schema, schema::TypeId id, ByteView state,
                             const std::vector<std::string>& names, Buffer& out) {
@@ -25,6 +28,36 @@ schema::Problem keep_fields(const schema::Schema& schema, schema::TypeId id, Byt
             std::ranges::count(names, field.name) != 0 ? out.append(bytes) : write_initial(schema, field, out);
         }
     });
+}
+
+// These two append a value in the type that the module `to` has for it. They are false if that would take a hook, which
+// a gateway cannot run, or would lose data.
+bool convert_scanned_state(const schema::Schema& from, const schema::Process& type, ByteView state,
+                           const schema::Schema& to, const std::vector<std::string>& wanted, Buffer& out) {
+    if (&from == &to) return !keep_fields(to, type.state, state, wanted, out);
+    const schema::Process* const later = to.find_process(type.name);
+    if (later == nullptr || find_upgrade_hook(from, type.state, to, *later, schema::Edition::current) ||
+        check_rollback(from, type, to, *later, {}, schema::Edition::current))
+        return false;
+    const schema::Type& earlier = from.type(type.state);
+    std::vector<std::string> unwanted;
+    for (const auto& field : earlier.parts) {
+        if (!wanted.empty() && std::ranges::count(wanted, field.name) == 0)
+            unwanted.push_back(earlier.name + '.' + field.name);
+    }
+    return !transcode(from, type.state, state, to, later->state, out, {.removed = lossless, .drops = unwanted});
+}
+
+bool convert_scanned_mail(const schema::Schema& from, const item::Mail& mail, const schema::Schema& to, Buffer& out) {
+    const std::uint32_t fingerprint = schema::fingerprint_in(mail.message);
+    if (to.find_message(fingerprint) != nullptr || fingerprint == fingerprint_of<Undelivered>) {
+        out.append(mail.message);
+        return true;
+    }
+    const schema::Process* const receiver = to.find_process(mail.to.substr(0, mail.to.find('/')));
+    return receiver != nullptr &&
+           !find_message_hook(from, *from.find_message(fingerprint), to, *receiver, schema::Edition::current) &&
+           !transcode_message(from, mail.message, to, *receiver, out, {.removed = lossless});
 }
 
 }  // namespace
@@ -58,17 +91,11 @@ schema::Problem ScanLines::write(const item::State& state, const schema::Schema*
     const std::string_view type_name = state.process.substr(0, state.process.find('/'));
     const schema::Process* const type = schema == nullptr ? nullptr : schema->find_process(type_name);
     if (type == nullptr) return std::string(unknown_module);
-    const bool is_encoded = encoded_fields_ && schema == current_;
-    schema::Problem problem;
-    if (!encoded_fields_) {
-        problem = value_to_json(*schema, type->state, state.state, value_, current_);
-    } else if (is_encoded) {
-        problem = keep_fields(*schema, type->state, state.state, *encoded_fields_, value_);
-    } else {
-        problem = fields_to_json(*schema, type->state, state.state, *encoded_fields_, value_, current_);
+    if (!encoded_fields_ || !convert_scanned_state(*schema, *type, state.state, *current_, *encoded_fields_, value_)) {
+        if (const schema::Problem problem = value_to_json(*schema, type->state, state.state, value_, current_))
+            return fmt::format("{}: {}", state.process, *problem);
+        return write(item::Fields{state.process, value_.view()}, nullptr);
     }
-    if (problem) return fmt::format("{}: {}", state.process, *problem);
-    if (!is_encoded) return write(item::Fields{state.process, value_.view()}, nullptr);
     text_.append(R"({"process":)");
     schema::append_json_string(state.process, text_);
     end_with_encoded(value_.view());
@@ -96,17 +123,16 @@ schema::Problem ScanLines::write(const item::Fields& fields, const schema::Schem
 
 schema::Problem ScanLines::write(const item::Mail& mail, const schema::Schema* schema) {
     if (schema == nullptr) return std::string(unknown_module);
-    if (const schema::Problem problem = message_to_json(*schema, mail.message, value_, current_)) {
-        return fmt::format("a message from {} to {}: {}", mail.from, mail.to, *problem);
-    }
     text_.append(R"({"from":)");
     schema::append_json_string(mail.from, text_);
     text_.append(R"(,"to":)");
     schema::append_json_string(mail.to, text_);
-    if (encoded_fields_ && current_ != nullptr &&
-        current_->find_message(schema::fingerprint_in(mail.message)) != nullptr) {
-        end_with_encoded(mail.message);
+    if (encoded_fields_ && convert_scanned_mail(*schema, mail, *current_, value_)) {
+        end_with_encoded(value_.view());
         return std::nullopt;
+    }
+    if (const schema::Problem problem = message_to_json(*schema, mail.message, value_, current_)) {
+        return fmt::format("a message from {} to {}: {}", mail.from, mail.to, *problem);
     }
     text_.append(",");
     text_.append(value_.view().substr(1));  // Its members, and the closing brace.

@@ -15,8 +15,9 @@ public:
     ScanLines& operator=(const ScanLines&) = delete;
     ~ScanLines() = default;
 
-    // For the C++ client, since JSON cannot hold every value exactly. A value of the running module is written as its
-    // bytes in hexadecimal. Unless `fields` is empty, a state's other fields have their defaults.
+    // For the C++ client, since JSON cannot hold every value exactly. A value is converted to its type in `numbering`,
+    // which must not be null, and written in hexadecimal. Unless `fields` is empty, a state's other fields may be
+    // reset.
     void encode_values(std::vector<std::string> fields) { encoded_fields_ = std::move(fields); }
 
     // On any thread.

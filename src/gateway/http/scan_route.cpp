@@ -39,6 +39,7 @@ public:
             self->is_taken_ = true;
             self->cut_ = cut.id;
             self->shards_ = cut.layout.size();
+            self->choose_numbering(cut);
             self->is_open() ? self->read_on() : self->drop_cut();
         });
     }
@@ -80,11 +81,23 @@ private:
 
     [[nodiscard]] bool is_open() const { return attached() && !has_ended_; }
 
+    // The cut says which module runs, since this box's map may be behind. The C++ client reads the values by the
+    // description that this box has given it, so for that one they must agree.
+    void choose_numbering(const TakenCut& cut) {
+        const Catalog& catalog = services_.catalog;
+        const bool is_mixed = cut.running.size() != 1;
+        began_in_deploy_ |= is_mixed;
+        numbering_ = is_mixed ? catalog.current() : catalog.find(*cut.running.begin());
+        if (cut.running == std::set{ModuleHash{}}) return;  // With no code there are no values.
+        if (numbering_ == nullptr || (encoded_fields_ && (is_mixed || numbering_ != catalog.current())))
+            break_off("a deploy is under way, or has only just ended. Try again");
+    }
+
     // Chosen fields are put into JSON by the shards, each with the enumerators of the module that it runs just then.
     [[nodiscard]] bool may_mix_numberings() const {
         const Modules& modules = services_.map().modules;
         return has_fields_ && numbering_ != nullptr && !numbering_->enums().empty() &&
-               (began_in_deploy_ || modules.began != latest_deploy_);
+               (began_in_deploy_ || modules.began != latest_deploy_ || services_.catalog.running() != numbering_);
     }
 
     void read_on() {
@@ -153,9 +166,9 @@ private:
     Services& services_;
     const Grant token_;
     const bool chunked_;
-    const schema::Schema* const numbering_ = services_.catalog.current();  // For the whole scan, whatever is deployed.
+    const schema::Schema* numbering_ = nullptr;  // For the whole scan, whatever is deployed.
     const std::uint64_t latest_deploy_ = services_.map().modules.began;
-    const bool began_in_deploy_ = !services_.map().modules.deploying.empty();
+    bool began_in_deploy_ = !services_.map().modules.deploying.empty();
     bool has_fields_ = false;
     std::optional<std::vector<std::string>> encoded_fields_;
     std::uint32_t shards_ = 0;  // At the cut.
