@@ -122,8 +122,8 @@ struct Module {
     const ProcessType* processes;  // In the order of the description's.
     Refusal failure;               // Set if TANDEM_MODULE's body threw. Then the pointers are not valid.
     Sizes sizes;
-    // One for each of the description's `message_hooks`. Then one for each `reloaded` remark, which only decodes the
-    // message and encodes it again.
+    // One for each of the description's `message_hooks`. Then one for each `reloaded` or `vetted` remark, in their
+    // order. The first kind decodes the message and encodes it again. The second fails if a SavedAs changes a value.
     const UpgradeMessage* message_upgrades;
     const ProcessType* tables;  // In the order of the description's. They handle nothing.
 };

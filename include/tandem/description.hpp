@@ -111,6 +111,8 @@ inline constexpr std::string_view clock = "clock";                  // A time of
 inline constexpr std::string_view unlisted_enum = "unlisted enum";  // Named `initial`. No enumerator of it was found.
 inline constexpr std::string_view only_in_asks = "only in asks";  // The process `initial` has no plain handler for it.
 inline constexpr std::string_view reloaded = "reloaded";          // See abi::Module::message_upgrades.
+inline constexpr std::string_view vetted = "vetted";              // Likewise.
+inline constexpr std::string_view always_loads = "always loads";  // Loading this state calls none of the author's code.
 }  // namespace remark
 
 struct Module {

@@ -16,7 +16,7 @@
 #include <memory>
 
 #include "tandem/abi.hpp"
-#include "tandem/kinds.hpp"
+#include "tandem/same_value.hpp"
 #include "tandem/varint.hpp"
 
 namespace tandem::detail {
@@ -109,11 +109,19 @@ void put(abi::Output& out, const T& value) {
     }
 }
 
+// Asks that every SavedAs keep the value that it is given, and tells where one has not.
+struct Vetting {
+    std::string_view field;    // The innermost one that failed.
+    bool was_changed = false;  // Otherwise `load` threw.
+};
+
 // Once it has failed, an Input is empty and yields zeros.
 class Input {
 public:
-    explicit Input(std::string_view bytes) : at_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+    explicit Input(std::string_view bytes, Vetting* vetting = nullptr)
+        : at_(bytes.data()), end_(bytes.data() + bytes.size()), vetting_(vetting) {}
 
+    [[nodiscard]] Vetting* vetting() const { return vetting_; }
     [[nodiscard]] bool ok() const { return ok_; }
     [[nodiscard]] std::size_t left() const { return static_cast<std::size_t>(end_ - at_); }
     [[nodiscard]] const char* position() const { return at_; }
@@ -157,6 +165,7 @@ public:
 private:
     const char* at_;
     const char* end_;
+    Vetting* vetting_;
     bool ok_ = true;
 };
 
@@ -166,6 +175,7 @@ void get(Input& in, T& value);
 // `get_saved(in, saved)` reads what `save` returned.
 template <Adapted T, class Get>
 void get_adapted(Input& in, T& value, Get get_saved) {
+    [[maybe_unused]] Input again({in.position(), in.left()});
     Saved<T> saved{};
     get_saved(in, saved);
     try {
@@ -174,6 +184,13 @@ void get_adapted(Input& in, T& value, Get get_saved) {
         throw;
     } catch (const std::exception&) {
         in.fail();
+    }
+    if constexpr (IsOwnSavedAs<T>::value && !Normalized<T>) {
+        if (in.vetting() == nullptr || !in.ok()) return;
+        Saved<T> sent{};
+        get_saved(again, sent);
+        in.vetting()->was_changed = !is_same_value<Saved<T>>(sent, SavedAs<T>::save(value));
+        if (in.vetting()->was_changed) in.fail();
     }
 }
 
@@ -225,6 +242,14 @@ void get_items(Input& in, T& items) {
 }
 
 template <class T>
+void get_field(Input& in, [[maybe_unused]] std::string_view name, T& value) {
+    detail::get(in, value);
+    if constexpr (holds<IsOwnSavedAs, T>()) {
+        if (!in.ok() && in.vetting() != nullptr && in.vetting()->field.empty()) in.vetting()->field = name;
+    }
+}
+
+template <class T>
 void get(Input& in, T& value) {
     constexpr Kind kind = kind_of<T>;
     if constexpr (Adapted<T>) {
@@ -250,7 +275,7 @@ void get(Input& in, T& value) {
         get_alternative(in, value, std::make_index_sequence<std::variant_size_v<T>>());
     } else if constexpr (kind == Kind::structure) {
         if (std::is_empty_v<T> && in.flag()) in.fail();
-        for_each_field<T>([&](const auto& field) { detail::get(in, value.*field.member); });
+        for_each_field<T>([&](const auto& field) { get_field(in, field.name, value.*field.member); });
     } else {
         get_items(in, value);
     }

@@ -203,6 +203,40 @@ constexpr void for_each_part(Visitor&& visit) {
     }
 }
 
+// Whether `Test` is true of T, or of any type that a T is made of.
+template <template <class> class Test, class T, class... Enclosing>
+constexpr bool holds() {
+    if constexpr (Test<T>::value) {
+        return true;
+    } else if constexpr (Adapted<T>) {
+        return holds<Test, Saved<T>, Enclosing...>();
+    } else if constexpr ((std::is_same_v<T, Enclosing> || ...)) {
+        return false;
+    } else {
+        bool found = false;
+        for_each_part<T>(
+            [&]<class Part>(std::string_view /*name*/, Tag<Part>) { found |= holds<Test, Part, T, Enclosing...>(); });
+        return found;
+    }
+}
+
+// The tests for `holds`. The first is for a type whose SavedAs the module's author wrote.
+template <class T>
+struct IsOwnSavedAs : std::bool_constant<Adapted<T> && !Calendar<T>> {};
+
+template <class T>
+struct IsOwnType : std::bool_constant<IsOwnSavedAs<T>::value || HasFields<T>> {};
+
+// Loading it calls the author's code, which may fail: SavedAs::load, or the order of a map or a set.
+template <class T>
+struct HasOwnLoading : IsOwnSavedAs<T> {};
+template <class T>
+requires(is_a<T, std::map> || is_a<T, std::set>) struct HasOwnLoading<T> {
+    using Order = typename T::key_compare;
+    static constexpr bool value = Adapted<T> || !(is_a<Order, std::less> || is_a<Order, std::greater>) ||
+                                  holds<IsOwnType, typename T::key_type>();
+};
+
 // FNV-1a, which is short enough to run in the compiler.
 class ShapeHash {
 public:

@@ -59,6 +59,21 @@ abi::Status reload_message(abi::Bytes body, abi::Output* same, abi::Output* erro
     });
 }
 
+// For a client's message or a table's value. If it is malformed, `error` has the field and what its SavedAs did.
+template <class Message>
+abi::Status vet_message(abi::Bytes body, abi::Output* /*nothing*/, abi::Output* error) noexcept {
+    return guarded(error, [&] {
+        Vetting vetting;
+        Input in({body.data, body.size}, &vetting);
+        detail::get(in, *std::make_unique<Message>());
+        if (in.ok()) return abi::Status::ok;
+        const std::string why = std::string(vetting.field) + ": the module refuses this value: its SavedAs::load " +
+                                (vetting.was_changed ? "would change it, or lose a part of it" : "threw");
+        put_bytes(*error, why.data(), why.size());
+        return abi::Status::malformed;
+    });
+}
+
 template <class Process>
 struct ProcessCode {
     static abi::Status construct(void* place, abi::Output* error) noexcept {

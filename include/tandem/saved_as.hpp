@@ -18,7 +18,8 @@ namespace tandem {
 //     };
 //
 // To clients and deploys the field then has the type that `save` returns. `load` must give back exactly what was saved.
-// If it throws, an input is refused.
+// An input is refused if `load` throws, or if `save` then gives another value than was sent. Where `load` is meant to
+// change what it is given, add `static constexpr bool normalizes = true;`.
 template <class T>
 struct SavedAs {};
 

@@ -146,6 +146,8 @@ public:
                             nullptr};
             (note_rules<Process, Messages>(defined.rules), ...);
             (remark_on<Process, Messages>(name), ...);
+            if (!detail::holds<detail::HasOwnLoading, Process>())
+                describer_.remark(description::remark::always_loads, defined.description.state);
             return ProcessOptions<Process, Messages...>(describer_, defined);
         }
     }
@@ -163,6 +165,7 @@ public:
         describer_.module().tables.push_back({std::string(name), describer_.message<Table>()});
         tables_.push_back({sizeof(Table), alignof(Table), &Code::construct, &Code::destroy, &Code::save, &Code::load,
                            nullptr, nullptr});
+        offer_vetting<Table>();
     }
 
 private:
@@ -182,6 +185,15 @@ private:
         if (!detail::Handles<Process, Message>) describer_.remark(description::remark::only_in_asks, type, process);
         describer_.remark(description::remark::reloaded, type);
         reloads_.push_back(&detail::reload_message<Message>);
+        offer_vetting<Message>();
+    }
+
+    template <class Message>
+    void offer_vetting() {
+        if constexpr (detail::holds<detail::IsOwnSavedAs, Message>()) {
+            describer_.remark(description::remark::vetted, describer_.type<Message>());
+            reloads_.push_back(&detail::vet_message<Message>);
+        }
     }
 
     template <class Process>

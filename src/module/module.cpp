@@ -71,6 +71,7 @@ Module::Module(Library library, abi::Entry entry)
     std::size_t place = schema_.message_hooks().size();
     for (const description::Part& remark : schema_.remarks()) {
         if (remark.name == description::remark::reloaded) reloads_[remark.type] = exports_.message_upgrades[place++];
+        if (remark.name == description::remark::vetted) vettings_[remark.type] = exports_.message_upgrades[place++];
     }
 }
 
@@ -104,18 +105,18 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
         state = converted.view();
     }
     if (auto problem = run_load(code(process).load, object, state)) return problem;
-    return is_current ? check_loaded(code(process), object, process.state, state, rules.drops) : std::nullopt;
+    return is_current ? check_loaded(code(process), object, process.state, state, rules) : std::nullopt;
 }
 
 schema::Problem Module::check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
-                                     ByteView loaded, schema::Drops drops) const {
+                                     ByteView loaded, const schema::Conversion& rules) const {
     if (!schema::holds_map_or_set(schema_, type)) return std::nullopt;
     Buffer saved;
     {
         BufferOutput output(saved);
         code.save(object, &output);
     }
-    return schema::check_entries_kept(schema_, type, loaded, saved.view(), drops);
+    return schema::check_entries_kept(schema_, type, loaded, saved.view(), rules);
 }
 
 schema::Problem Module::reload_message(ByteView message, Buffer& out) const {
@@ -130,6 +131,23 @@ schema::Problem Module::reload_message(ByteView message, Buffer& out) const {
     if (reload->second(to_abi(message.substr(schema::fingerprint_size)), &same, &error) == abi::Status::ok)
         return std::nullopt;
     return std::string(unloadable_value);
+}
+
+bool Module::may_arrive_changed(schema::TypeId type) const {
+    return vettings_.contains(type) || schema::holds_map_or_set(schema_, type);
+}
+
+schema::Problem Module::vet_message(ByteView message) const {
+    const schema::Message& described = *schema_.find_message(schema::fingerprint_in(message));
+    const auto vet = vettings_.find(described.type);
+    if (vet == vettings_.end()) return std::nullopt;
+    Buffer reason;
+    {
+        BufferOutput error(reason);
+        if (vet->second(to_abi(message.substr(schema::fingerprint_size)), nullptr, &error) == abi::Status::ok)
+            return std::nullopt;
+    }
+    return fmt::format("in {}, {}", described.name, reason.view());
 }
 
 schema::Problem Module::upgrade_message(std::size_t hook, ByteView message, Buffer& out) const {

@@ -66,9 +66,13 @@ public:
     // Appends one of this module's messages as a handler would be given it. A module that was built before 0.5.1
     // cannot show that, and the message is then appended as it is.
     [[nodiscard]] schema::Problem reload_message(ByteView message, Buffer& out) const;
+    // Whether a message or table of this type can be decoded into less than its bytes say, or into another value.
+    [[nodiscard]] bool may_arrive_changed(schema::TypeId type) const;
+    // Whether every SavedAs in the message keeps the value that it is given. A module from before 0.6.0 cannot tell.
+    [[nodiscard]] schema::Problem vet_message(ByteView message) const;
     // Whether a state or a table, which has just been `loaded`, holds all that it was given.
     [[nodiscard]] schema::Problem check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
-                                               ByteView loaded, schema::Drops drops) const;
+                                               ByteView loaded, const schema::Conversion& rules) const;
 
 private:
     Module(Library library, abi::Entry entry);
@@ -78,6 +82,7 @@ private:
     schema::Schema schema_;
     std::vector<abi::ProcessType> code_;
     std::map<schema::TypeId, abi::UpgradeMessage> reloads_;
+    std::map<schema::TypeId, abi::UpgradeMessage> vettings_;
 };
 
 }  // namespace tandem

@@ -52,16 +52,6 @@ bool json_message(ByteView input) {
     return true;
 }
 
-// A state in a scan, as the C++ client reads it.
-bool json_state(ByteView input) {
-    const Schema& schema = sample_schema();
-    Buffer state;
-    if (schema::value_from_json(schema, schema.processes().front().state, input, state)) return false;
-    Buffer json;
-    TANDEM_CHECK(!schema::value_to_json(schema, schema.processes().front().state, state.view(), json));
-    return true;
-}
-
 // The same as json_message, for a message from a binary client.
 bool fields(ByteView input) {
     const Schema& schema = sample_schema();
@@ -112,7 +102,6 @@ Seeds json_seeds() {
 std::vector<Target> field_targets() {
     return {{"json_syntax", json_syntax, json_seeds},
             {"json_message", json_message, json_seeds},
-            {"json_state", json_state, json_seeds},
             {"fields", fields, [] { return Seeds{encode_message(samples::filled())}; }},
             {"description", description,
              [] { return Seeds{wire::encode(sample_schema().encoded()) + encode_message(samples::filled())}; }}};

@@ -38,14 +38,21 @@ TEST_F(Json, EveryKindOfFieldHasTheBytesThatCppGivesIt) {
     EXPECT_EQ(shown(filled()), filled_json);
 }
 
-TEST_F(Json, WhatIsShownCanBeReadBackThoughNoClientMaySendIt) {
+TEST_F(Json, NoClientMaySendAllThatCanBeShown) {
     Everything odd = filled();
     odd.ratio = -std::numeric_limits<double>::infinity();
     odd.phases[0].volts = std::numeric_limits<float>::quiet_NaN();
     odd.mode = static_cast<Mode>(9);
     EXPECT_NE(convert(shown(odd)), std::nullopt);
-    ASSERT_EQ(value_from_json(schema, schema.processes()[0].state, shown(odd), out), std::nullopt);
-    EXPECT_EQ(out.view(), encode_value(odd));
+}
+
+TEST_F(Json, AFloatingFieldRoundsAFractionButNoWholeNumber) {
+    const auto volts = [&](const std::string& number) { return convert(R"({"phases":[{"volts":)" + number + "}]}"); };
+    for (const char* number : {"0.1", "16777216", "16777217.0", "-34000000000", "33999998976"})
+        EXPECT_EQ(volts(number), std::nullopt) << number;
+    EXPECT_THAT(volts("16777217").value_or(""), testing::HasSubstr("a float cannot hold the whole number 16777217"));
+    EXPECT_NE(volts("1e-50"), std::nullopt);
+    EXPECT_NE(convert(R"({"ratio":-9007199254740993})"), std::nullopt);
 }
 
 TEST_F(Json, RecordNamesItsType) {

@@ -60,6 +60,13 @@ test("what JSON would change without a word is refused by name", () => {
         new Uint8Array(1),
         /1/,
         new Error(),
+        Object.create({ phase: 1 }) as object,
+        new (class {
+            readonly #phase = 1;
+            get phase() {
+                return this.#phase;
+            }
+        })(),
     ];
     assert.throws(() => stringifyJson({ phases: [1, undefined] }), { kind: "refused" });
     for (const volts of [NaN, Infinity, new Map(), new Set(), ...others]) {

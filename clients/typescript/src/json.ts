@@ -19,6 +19,19 @@ export function parseJson(text: string): unknown {
     );
 }
 
+/** JSON.stringify sees only an object's own fields, and not those that it inherits or keeps behind getters. */
+function hidesFields(value: object): boolean {
+    const isBare = Object.keys(value).length === 0;
+    const parentOf = (child: object) => Object.getPrototypeOf(child) as object | null;
+    for (let parent = parentOf(value); parent !== null && parentOf(parent) !== null; parent = parentOf(parent)) {
+        const hides = (field: PropertyDescriptor) =>
+            "get" in field ? isBare : field.enumerable === true && typeof field.value !== "function";
+        const fields = Object.entries(Object.getOwnPropertyDescriptors(parent));
+        if (fields.some(([name, field]) => hides(field) && !Object.keys(value).includes(name))) return true;
+    }
+    return false;
+}
+
 /** What JSON.stringify would leave out, or turn into null or {} without a word. `value` is `given` after its toJSON. */
 function describeLoss(given: unknown, value: unknown): string | undefined {
     if (value === undefined) return "undefined";
@@ -27,7 +40,8 @@ function describeLoss(given: unknown, value: unknown): string | undefined {
     if (value === null) return given instanceof Date ? "an invalid Date" : undefined;
     if (typeof value !== "object" || Array.isArray(value)) return undefined;
     const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
-    return kind === "Object" ? undefined : `a ${kind}`;
+    if (kind !== "Object") return `a ${kind}`;
+    return hidesFields(value) ? "an object whose fields are inherited or private" : undefined;
 }
 
 /** A number that stands for several integers, and is within the 64 bits of an integer field. */

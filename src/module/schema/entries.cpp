@@ -75,14 +75,19 @@ bool holds_map_or_set(const Schema& schema, TypeId type) {
     return false;
 }
 
-Problem check_entries_kept(const Schema& schema, TypeId type, ByteView given, ByteView kept, Drops drops) {
+Problem check_entries_kept(const Schema& schema, TypeId type, ByteView given, ByteView kept, const Conversion& rules) {
     if (given == kept) return std::nullopt;
     Path path(Origin::module);
     Buffer nothing;
     return attempt(schema.type(type).name, path, nothing, [&] {
         auto after = Counter(schema, kept, path).count(type);
         for (const auto& [field, before] : Counter(schema, given, path).count(type)) {
-            if (after[field] >= before || is_dropped(drops, *field.first, field.second->name)) continue;
+            if (after[field] >= before || is_dropped(rules.drops, *field.first, field.second->name)) continue;
+            if (rules.origin == Origin::client) {
+                throw BadValue(
+                    fmt::format("{}.{} would lose {} of its {} entries, since the module takes their keys for equal",
+                                field.first->name, field.second->name, before - after[field], before));
+            }
             throw BadValue(fmt::format(
                 "{0}.{1} would lose {2} of its {3} entries, since their keys have become equal. Merge them in an "
                 "upgrade_from<>() hook, or allow the loss with --drop {0}.{1}",

@@ -65,7 +65,8 @@ struct Conversion {
 
 // Loading a map or a set merges the keys that are equal in its order, which no description shows. `kept` is what a
 // module saved once it had loaded `given`.
-[[nodiscard]] Problem check_entries_kept(const Schema& schema, TypeId type, ByteView given, ByteView kept, Drops drops);
+[[nodiscard]] Problem check_entries_kept(const Schema& schema, TypeId type, ByteView given, ByteView kept,
+                                         const Conversion& rules);
 [[nodiscard]] bool holds_map_or_set(const Schema& schema, TypeId type);
 
 }  // namespace tandem::schema

@@ -14,7 +14,6 @@ namespace {
 
 // Fields that are left out can make a short text a long message.
 constexpr std::size_t largest_encoding = std::size_t{8} << 20U;
-constexpr std::size_t largest_value = std::size_t{1} << 30U;
 
 // Spells "1.50e2" as "150", working on the digits so that none is lost. Empty if the number is not whole.
 std::string as_plain_integer(std::string_view number) {
@@ -57,14 +56,31 @@ std::string shortened(std::string_view number) {
     return fmt::format("{}{}", number.substr(0, longest), number.size() > longest ? "..." : "");
 }
 
+// A fraction is expected to be rounded, but a count or an id is not. The shortest spelling of the result passes too,
+// since that is what JSON shows of it.
+template <class Floating>
+bool is_whole_number_changed(std::string_view text, Floating value) {
+    constexpr auto exact_below = static_cast<Floating>(std::uint64_t{1} << std::numeric_limits<Floating>::digits);
+    if (std::abs(value) < exact_below || text.find_first_of(".eE") != std::string_view::npos) return false;
+    return text != fmt::format("{:.0f}", double{value}) && text != as_plain_integer(fmt::format("{}", value));
+}
+
+template <class Floating>
+Floating floating_from(std::string_view text, const Type& type) {
+    Floating value = 0;
+    if (!parse_all(text, value))
+        throw BadValue(fmt::format("{} is out of range for a {}", shortened(text), describe(type)));
+    if (is_whole_number_changed(text, value)) {
+        throw BadValue(fmt::format("a {} cannot hold the whole number {}. To have it rounded, write it with a point",
+                                   describe(type), shortened(text)));
+    }
+    return value;
+}
+
 class JsonDecoder {
 public:
     JsonDecoder(const Schema& schema, std::string_view json, Path& path, Buffer& out)
-        : schema_(schema),
-          json_(json, path.origin() == Origin::client ? max_input_depth : max_trusted_depth),
-          path_(path),
-          out_(out),
-          start_(out.size()) {}
+        : schema_(schema), json_(json, max_input_depth), path_(path), out_(out), start_(out.size()) {}
 
     void whole_value(TypeId id) {
         value(id, Width::compact);
@@ -91,14 +107,12 @@ private:
     };
     using Spans = boost::container::small_vector<Span, 16>;
 
-    [[nodiscard]] bool is_from_client() const { return path_.origin() == Origin::client; }
-
     void value(TypeId id, Width width) {
         const Type& type = schema_.type(id);
         if (const Enum* const named = schema_.enum_of(id)) {
             const bool by_name = json_.peek() == JsonKind::string;
             const std::uint64_t bits = by_name ? number_named(*named, json_.string()) : integer(type);
-            if (is_from_client()) require_enumerator(schema_, *named, bits);
+            require_enumerator(schema_, *named, bits);
             write_integer(out_, type, width, bits);
         } else if (is_integer(type) && is_calendar(type)) {
             write_integer(out_, type, width, calendar(type));
@@ -177,15 +191,11 @@ private:
     }
 
     void floating(const Type& type) {
-        const bool is_named = !is_from_client() && json_.peek() == JsonKind::string;  // Such as "NaN".
-        if (!is_named) expect(JsonKind::number, type);
-        const std::string_view text = is_named ? json_.string() : json_.number();
-        float narrow = 0;
-        double wide = 0;
-        if (!(type.size == sizeof narrow ? parse_all(text, narrow) : parse_all(text, wide))) {
-            throw BadValue(fmt::format("{} is out of range for a {}", shortened(text), describe(type)));
-        }
-        write_floating(out_, type, type.size == sizeof narrow ? narrow : wide);
+        expect(JsonKind::number, type);
+        const std::string_view text = json_.number();
+        write_floating(
+            out_, type,
+            type.size == sizeof(float) ? floating_from<float>(text, type) : floating_from<double>(text, type));
     }
 
     void structure(const Type& type) {
@@ -228,8 +238,7 @@ private:
         const std::size_t size = out_.size() - end;
         std::memmove(out_.data() + start, out_.data() + end, size);
         out_.truncate(start + size);
-        if (out_.size() - start_ > (is_from_client() ? largest_encoding : largest_value))
-            throw BadValue("the message is too large once defaults fill it");
+        if (out_.size() - start_ > largest_encoding) throw BadValue("the message is too large once defaults fill it");
     }
 
     // A tuple, or one entry of a map.
@@ -302,7 +311,7 @@ private:
         if (bits && is_calendar(schema_.type(id))) require_in_calendar(schema_.type(id), *bits);
         if (const Enum* const named = schema_.enum_of(id)) {
             if (!bits) return number_named(*named, key);
-            if (is_from_client()) require_enumerator(schema_, *named, *bits);
+            require_enumerator(schema_, *named, *bits);
         }
         if (bits) return *bits;
         throw BadValue(fmt::format("the key {} is not a valid {}", in_quotes(key), describe(schema_.type(id))));
@@ -324,11 +333,6 @@ private:
 Problem message_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
     Path path(Origin::client);
     return attempt(message.name, path, out, [&] { JsonDecoder(schema, json, path, out).message(message); });
-}
-
-Problem value_from_json(const Schema& schema, TypeId type, std::string_view json, Buffer& out) {
-    Path path(Origin::module);
-    return attempt(schema.type(type).name, path, out, [&] { JsonDecoder(schema, json, path, out).whole_value(type); });
 }
 
 }  // namespace tandem::schema

@@ -14,9 +14,6 @@ namespace tandem::schema {
 [[nodiscard]] Problem message_from_json(const Schema& schema, const Message& message, std::string_view json,
                                         Buffer& out);
 
-// Reads back what `value_to_json` or `fields_to_json` wrote, so it also takes what no client may send, such as "NaN".
-[[nodiscard]] Problem value_from_json(const Schema& schema, TypeId type, std::string_view json, Buffer& out);
-
 // These write valid JSON on one line, whatever the strings and numbers hold. An enumerator gets the number that it has
 // in `current`, if that is given, since that is how a reader will take it. One that `current` lacks is given by name.
 // `value` has no fingerprint: it is a process's state or a message's body.

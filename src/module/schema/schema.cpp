@@ -190,6 +190,12 @@ bool Schema::is_only_for_asks(const Process& process, const Message& message) co
     });
 }
 
+bool Schema::may_fail_to_load(const Process& process) const {
+    return std::ranges::none_of(remarks(), [&](const description::Part& remark) {
+        return remark.type == process.state && remark.name == description::remark::always_loads;
+    });
+}
+
 bool Schema::may_send(const Message& message) const {
     return is_of_0_4() || message.fingerprint == fingerprint_of<Exited> ||
            std::ranges::count(module_.sendable, message.fingerprint) != 0;

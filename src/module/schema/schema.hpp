@@ -74,6 +74,9 @@ public:
     // Whether the process handles the message only as a reply to an ask, or as its purpose.
     [[nodiscard]] bool is_only_for_asks(const Process& process, const Message& message) const;
 
+    // Whether loading the process's state may run its author's code. Of a module from before 0.6.0, any may.
+    [[nodiscard]] bool may_fail_to_load(const Process& process) const;
+
     // Each is null if there is none.
     [[nodiscard]] const Enum* enum_of(TypeId id) const {
         return enum_places_[id] == 0 ? nullptr : &module_.enums[enum_places_[id] - 1];

@@ -64,9 +64,9 @@ schema::Problem transcode(Turn& turn, const item::SharedTable& table, const Prog
                              converted, loss.conversion(edition_of(turn.shard)));
 }
 
-// A step, since SavedAs::load is user code. With `drops`, all entries of maps and sets but those must be kept as well.
+// A step, since SavedAs::load is user code. With `rules`, it must also lose nothing that they do not allow.
 schema::Problem check_loadable(Turn& turn, const ProcessType& type, ByteView message,
-                               std::optional<schema::Drops> drops) {
+                               const std::optional<schema::Conversion>& rules) {
     if (turn.shard.protocol < protocol_of_true_answers) return std::nullopt;
     if (const event::Park* const park = turn.take_park()) return park->reason;
     const RunningStep step(turn, type.name, "being loaded");
@@ -74,9 +74,12 @@ schema::Problem check_loadable(Turn& turn, const ProcessType& type, ByteView mes
     Instance loaded;
     loaded.keep({&type, value});
     if (loaded.load_kept()) return std::string(unloadable_value);
-    if (!drops) return std::nullopt;
+    if (!rules) return std::nullopt;
+    if (rules->origin == schema::Origin::client) {
+        if (schema::Problem problem = type.program->module().vet_message(message)) return problem;
+    }
     const schema::TypeId described = type.program->schema().find_table(type.name)->value.type;
-    return type.program->module().check_loaded(type.code, loaded.object(), described, value, *drops);
+    return type.program->module().check_loaded(type.code, loaded.object(), described, value, *rules);
 }
 
 // Into the workspace, and only if the module can load the result.
@@ -85,11 +88,12 @@ schema::Problem convert(Turn& turn, const item::SharedTable& table, const Progra
     return check_loadable(turn, *program.table_named(table.name), turn.workspace.converted.view(), std::nullopt);
 }
 
-// A value as it was set may repeat a key, and then loses that entry under the running module too.
+// A value that was set before protocol 9 may repeat a key, and then loses that entry under the running module too.
 schema::Problem check_entries(Turn& turn, const Tables::Table& table, const ProcessType& type, schema::Drops drops) {
-    schema::Problem cause = check_loadable(turn, type, turn.workspace.converted.view(), drops);
+    const schema::Conversion rules{.drops = drops};
+    schema::Problem cause = check_loadable(turn, type, turn.workspace.converted.view(), rules);
     const TableValue& value = *table.value;
-    if (cause && value.type != nullptr && check_loadable(turn, *value.type, value.message, drops) == cause)
+    if (cause && value.type != nullptr && check_loadable(turn, *value.type, value.message, rules) == cause)
         return std::nullopt;
     return cause;
 }
@@ -177,7 +181,7 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
     if (is_changing_a_table(shard) || set.version != (table == nullptr ? 0 : table->version) + 1)
         return turn.answer(client, answer::NotFound{});
     if (const schema::Problem problem =
-            check_loadable(turn, *shard.program->table_named(set.name), set.message, std::nullopt))
+            check_loadable(turn, *shard.program->table_named(set.name), set.message, rules_for_clients(shard)))
         return turn.answer(client, answer::Refused{fmt::format("the table cannot be loaded: {}", *problem)});
     if (would_escape_check(turn, set)) return turn.answer(client, answer::Busy{});
     // Each change takes roll calls, so no two have the same id.

@@ -24,7 +24,8 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.name = process.name;
         type.code = module_->code(process);
         for (const schema::Message& message : process.accepts) {
-            type.accepts.push_back({message.fingerprint, schema().is_only_for_asks(process, message), message.name});
+            type.accepts.push_back({message.fingerprint, schema().is_only_for_asks(process, message),
+                                    module_->may_arrive_changed(message.type), message.name});
         }
         type.retention = retention_of(process);
         type.program = this;
@@ -32,6 +33,7 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.rules = &schema().rules(process);
         type.module = hash;
         type.chores = &chores;
+        type.may_fail_to_load = schema().may_fail_to_load(process);
     }
     for (const schema::Table& table : schema().tables()) {
         tables_.push_back(

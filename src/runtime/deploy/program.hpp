@@ -21,7 +21,8 @@ class Program;
 struct ProcessType {
     struct Accepted {
         std::uint32_t fingerprint = 0;
-        bool is_only_for_asks = false;  // It has no plain handler.
+        bool is_only_for_asks = false;    // It has no plain handler.
+        bool may_arrive_changed = false;  // As Module::may_arrive_changed.
         std::string_view name;
     };
 
@@ -34,6 +35,7 @@ struct ProcessType {
     const schema::Rules* rules = nullptr;
     ModuleHash module{};
     Chores* chores = nullptr;
+    bool may_fail_to_load = false;
 
     [[nodiscard]] Chore destroying() const { return {Chore::Kind::destroying, module, name}; }
     [[nodiscard]] Chore loading() const { return {Chore::Kind::loading, module, name}; }

@@ -10,6 +10,12 @@ inline schema::Edition edition_of(const ShardState& shard) {
     return shard.protocol >= protocol_of_true_answers ? schema::Edition::current : schema::Edition::of_0_5_0;
 }
 
+// A client's input or table must arrive whole. Before protocol 9 it only had to be decodable.
+inline std::optional<schema::Conversion> rules_for_clients(const ShardState& shard) {
+    if (shard.protocol < protocol_of_0_6) return std::nullopt;
+    return schema::Conversion{.origin = schema::Origin::client};
+}
+
 // The module that knows this version of a message, or null.
 const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint);
 // The name of the message's type.
@@ -30,8 +36,8 @@ std::string name_of_message(const ShardState& shard, Programs& programs, std::ui
 bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss);
 
 // Whether the module can decode a message that `type` accepts as it is. A step, since SavedAs::load is user code. With
-// `drops`, it must also keep all the entries of maps and sets but those.
+// `rules`, it must also lose nothing that they do not allow.
 [[nodiscard]] schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
-                                              std::optional<schema::Drops> drops = std::nullopt);
+                                              const std::optional<schema::Conversion>& rules);
 
 }  // namespace tandem::runtime

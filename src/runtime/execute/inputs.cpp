@@ -40,10 +40,16 @@ schema::Problem check_input(Turn& turn, const request::Input& input) {
     return schema::validate_input(type->program->schema(), *type->description, input.message);
 }
 
+bool must_be_vetted(const ShardState& shard, const ProcessType::Accepted& accepted) {
+    return accepted.may_arrive_changed && shard.protocol >= protocol_of_0_6;
+}
+
 // Whether the handler would see the input at once. Its own decoding is then the only check needed.
-bool is_ready_for(const Process* process, ByteView message) {
-    return process != nullptr && process->instance && !process->is_behind() &&
-           message.size() <= limits::message_bytes && process->instance.type().find_accepted(message) != nullptr;
+bool is_ready_for(const ShardState& shard, const Process* process, ByteView message) {
+    if (process == nullptr || !process->instance || process->is_behind() || message.size() > limits::message_bytes)
+        return false;
+    const ProcessType::Accepted* const accepted = process->instance.type().find_accepted(message);
+    return accepted != nullptr && !must_be_vetted(shard, *accepted);
 }
 
 class Arrival {
@@ -72,10 +78,10 @@ public:
         if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) {
             return answer(answer::Busy{});
         }
-        if (!is_ready_for(process_, input_.message)) {
+        if (!is_ready_for(shard_, process_, input_.message)) {
             if (shard_.consumers && has_full_backlog_for(turn_, input_.process)) return answer(answer::Busy{});
             if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
-            if (const schema::Problem problem = check_before_keeping()) return answer(answer::Refused{*problem});
+            if (const schema::Problem problem = decode_on_trial()) return answer(answer::Refused{*problem});
             if (!finds_it_running() && !starts_on(turn_, *shard_.type_of(input_.process), input_.message)) {
                 return answer(answer::NotFound{});
             }
@@ -115,12 +121,15 @@ private:
         return process_ != nullptr && (runs_at_once() ? process_->is_running() : process_->is_alive());
     }
 
-    // After `check_input`. A parked process's handler would decode the input only once it had been acknowledged.
-    schema::Problem check_before_keeping() {
-        if (process_ == nullptr || !process_->is_parked() || !runs_at_once()) return std::nullopt;
+    // After `check_input`. A handler's own decoding would not notice that it loses something, and that of a parked
+    // process would come only once the input had been acknowledged.
+    schema::Problem decode_on_trial() {
         const ProcessType& type = *shard_.type_of(input_.process);
         const bool is_accepted = type.find_accepted(input_.message) != nullptr;
-        return check_decodable(turn_, type, is_accepted ? input_.message : turn_.workspace.converted.view());
+        const ByteView message = is_accepted ? input_.message : turn_.workspace.converted.view();
+        const bool will_be_kept = process_ != nullptr && process_->is_parked() && runs_at_once();
+        if (!will_be_kept && !must_be_vetted(shard_, *type.find_accepted(message))) return std::nullopt;
+        return check_decodable(turn_, type, message, rules_for_clients(shard_));
     }
 
     // With no reply kept, it may be among the inputs that have yet to run.

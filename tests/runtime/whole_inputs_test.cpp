@@ -1,0 +1,128 @@
+// An input or a table's value reaches a handler as it was sent, or is refused.
+#include <bitset>
+
+#include "runtime/versions.hpp"
+
+namespace tandem::rig::whole {
+
+// Like many a library's type, it reads only as far as it understands.
+template <bool Normalizes>
+struct Lax {
+    double value = 0;
+};
+
+// Keeps the two highest, in order.
+struct Peaks {
+    std::vector<int> values;
+};
+
+}  // namespace tandem::rig::whole
+
+template <bool Normalizes>
+struct tandem::SavedAs<tandem::rig::whole::Lax<Normalizes>> {
+    static constexpr bool normalizes = Normalizes;
+    static std::string save(const rig::whole::Lax<Normalizes>& lax) { return std::to_string(lax.value); }
+    static rig::whole::Lax<Normalizes> load(const std::string& text) { return {std::stod(text)}; }
+};
+
+template <>
+struct tandem::SavedAs<tandem::rig::whole::Peaks> {
+    static std::vector<int> save(const rig::whole::Peaks& peaks) { return peaks.values; }
+    static rig::whole::Peaks load(std::vector<int> values) {
+        std::ranges::sort(values, std::greater());
+        values.resize(std::min<std::size_t>(values.size(), 2));
+        return {values};
+    }
+};
+
+template <>
+struct tandem::SavedAs<std::bitset<3>> {
+    static std::string save(const std::bitset<3>& bits) { return bits.to_string(); }
+    static std::bitset<3> load(const std::string& text) { return std::bitset<3>(text); }
+};
+
+namespace tandem::rig::whole {
+
+template <class Value>
+struct Give {
+    Value value{};
+};
+template <class Value>
+constexpr auto tandem_fields(detail::Tag<Give<Value>> /*type*/) {
+    return detail::list_fields("Give", detail::Field{"value", &Give<Value>::value});
+}
+
+struct Taker {
+    template <class Value>
+    void on(Context& /*context*/, const Give<Value>& /*given*/) {}
+};
+TANDEM_FIELDS(Taker)
+
+template <class Value>
+void takes(Types& types) {
+    types.process<Taker, Give<Value>>("p");
+    types.table<Give<Value>>("t");
+}
+
+class WholeInput : public Versions {
+protected:
+    // The refusal, which must be the same for a table. The client's type has the same bytes as the module's.
+    template <class Sent>
+    std::string give(const Sent& value) {
+        const Give<Sent> message{value};
+        const answer::Any input = rig.input(p, message);
+        const answer::Any table = rig.ask(0, request::SetTable{"t", tables_ + 1, encode_message(message)});
+        rig.pass(1s);
+        tables_ += is<answer::Done>(table) ? 1 : 0;
+        EXPECT_EQ(is<answer::Refused>(table), is<answer::Refused>(input));
+        return is<answer::Saved>(input) ? "" : refusal(input);
+    }
+
+private:
+    std::uint64_t tables_ = 0;
+};
+
+struct ByMagnitude {
+    bool operator()(int one, int other) const { return one * one < other * other; }
+};
+
+TEST_F(WholeInput, AMapLosesNoEntryToItsOrder) {
+    deploy(version<takes<std::map<int, int, ByMagnitude>>>());
+    EXPECT_THAT(give(std::map<int, int>{{-1, 5}, {1, 7}}), HasSubstr("value would lose 1 of its 2 entries"));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{p})));
+    EXPECT_EQ(give(std::map<int, int>{{-2, 5}, {1, 7}}), "");
+    EXPECT_THAT(give(std::map<int, int>{{-1, 5}, {1, 7}}), HasSubstr("would lose"));
+}
+
+TEST_F(WholeInput, ASetLosesNoItemToTheLoadingOfItsKeys) {
+    struct ByValue {
+        bool operator()(const Lax<false>& one, const Lax<false>& other) const { return one.value < other.value; }
+    };
+    deploy(version<takes<std::set<Lax<false>, ByValue>>>());
+    EXPECT_EQ(give(std::set<std::string>{"10", "9"}), "");
+    EXPECT_THAT(give(std::set<std::string>{"1.5", "1.50"}), HasSubstr("would lose"));
+}
+
+TEST_F(WholeInput, TextMayBeSpeltOtherwiseButNotMisread) {
+    deploy(version<takes<Lax<false>>>());
+    for (const std::string text : {"1250.40", " 0.31\r", "+1E3", "-0", ".5"}) EXPECT_EQ(give(text), "") << text;
+    for (const std::string text : {"1,250.40", "1 250", "31.45p", "0.07-", "0.0000001", "1e"})
+        EXPECT_THAT(give(text), HasSubstr("value: the module refuses this value: its SavedAs::load would change"))
+            << text;
+    EXPECT_THAT(give(std::string("free")), HasSubstr("its SavedAs::load threw"));
+}
+
+TEST_F(WholeInput, ALoadThatIsMeantToNormalizeMay) {
+    deploy(version<takes<Lax<true>>>());
+    EXPECT_EQ(give(std::string("31.45p")), "");
+}
+
+TEST_F(WholeInput, ABoundedContainerDropsNothing) {
+    deploy(version<takes<std::pair<Peaks, std::bitset<3>>>>());
+    using Sent = std::pair<std::vector<int>, std::string>;
+    EXPECT_EQ(give(Sent{{1, 2}, "11"}), "");
+    EXPECT_THAT(give(Sent{{1, 2, 3}, "101"}), HasSubstr("lose a part"));
+    EXPECT_THAT(give(Sent{{1, 2}, "1010"}), HasSubstr("lose a part"));
+}
+
+}  // namespace tandem::rig::whole
