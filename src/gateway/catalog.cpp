@@ -48,6 +48,7 @@ void Catalog::add_lacking() {
         for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
         return true;
     });
+    choose_running();
 }
 
 void Catalog::set_modules(const Modules& modules, Source source) {
@@ -60,6 +61,27 @@ void Catalog::set_modules(const Modules& modules, Source source) {
     if (find(current_hash_) == nullptr) std::swap(current_hash_, deploying_hash_);
     current_ = find(current_hash_);
     deploying_ = find(deploying_hash_);
+    deploy_began_ = modules.began;
+    choose_running();
+}
+
+void Catalog::set_map_version(std::uint64_t version) {
+    map_version_ = version;
+    choose_running();
+}
+
+void Catalog::note_switch(const answer::Switched& switched) {
+    if (switched.version <= latest_switch_.version) return;
+    latest_switch_ = switched;
+    choose_running();
+}
+
+// The shard's word counts until the map shows the end of its deploy.
+void Catalog::choose_running() {
+    const auto [module, version] = latest_switch_;
+    const bool is_ahead = version > map_version_ || (version >= deploy_began_ && module == deploying_hash_);
+    running_ = is_ahead && module != ModuleHash{} ? find(module) : current_;
+    last_record_json_.clear();
 }
 
 const Schema* Catalog::find(ModuleHash module) const {
@@ -71,6 +93,13 @@ const Schema* Catalog::schema_of(ByteView message) const {
     const auto found = by_fingerprint_.find(schema::fingerprint_in(message));
     if (found != by_fingerprint_.end()) return found->second;
     return runtimes_schema().find_message(schema::fingerprint_in(message)) == nullptr ? nullptr : &runtimes_schema();
+}
+
+bool Catalog::can_describe(ByteView message) const {
+    const Schema* const schema = schema_of(message);
+    const bool lacks_running =
+        running_ == nullptr && latest_switch_.module != ModuleHash{} && find(latest_switch_.module) == nullptr;
+    return schema != nullptr && (!lacks_running || schema->enums().empty());
 }
 
 // During a deploy the input's shard may run either module, so each of them reads the input, and the shard chooses.
@@ -145,7 +174,7 @@ ByteView Catalog::input_from_binary(std::string_view process, ByteView message, 
 
 // A message that only the module being deployed has comes from a shard that has switched, and the deploy may be over.
 const Schema* Catalog::numbering_for(ByteView message) const {
-    if (deploying_ == nullptr) return current_;
+    if (deploying_ == nullptr || running_ != current_) return running_;
     const std::uint32_t fingerprint = schema::fingerprint_in(message);
     const bool is_new =
         current_->find_message(fingerprint) == nullptr && deploying_->find_message(fingerprint) != nullptr;

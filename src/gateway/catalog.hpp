@@ -22,6 +22,9 @@ public:
 
     // Schemas are never dropped, so pointers to them last.
     void set_modules(const Modules& modules, Source source);
+    void set_map_version(std::uint64_t version);
+    // A map reaches the gateway only by way of its box's disk, so a shard's word of a deploy can come long before it.
+    void note_switch(const answer::Switched& switched);
     // Takes any description that has reached the box later than the map did.
     void complete() {
         if (!lacking_.empty()) add_lacking();
@@ -29,8 +32,12 @@ public:
 
     // Each is null if there is none.
     [[nodiscard]] const schema::Schema* current() const { return current_; }
+    // The latest that some shard is known to have switched to. Enumerators are shown with its numbers.
+    [[nodiscard]] const schema::Schema* running() const { return running_; }
     [[nodiscard]] const schema::Schema* find(ModuleHash module) const;
     [[nodiscard]] const schema::Schema* schema_of(ByteView message) const;
+    // False while this box lacks the module of the message, or the one that numbers its enumerators.
+    [[nodiscard]] bool can_describe(ByteView message) const;
 
     // These two return the message to log, which lasts until the next call, or throw a Refusal.
     ByteView input_from_json(std::string_view process, std::string_view message_name, std::string_view json);
@@ -53,6 +60,7 @@ private:
     };
 
     void add_lacking();
+    void choose_running();
     template <class Convert>
     ByteView convert_input(std::string_view process, ByteView original, Convert convert);
     // The module by whose numbers the message's enumerators are shown.
@@ -64,8 +72,12 @@ private:
     boost::unordered_flat_map<std::uint32_t, const schema::Schema*> by_fingerprint_;
     const schema::Schema* current_ = nullptr;
     const schema::Schema* deploying_ = nullptr;
+    const schema::Schema* running_ = nullptr;
     ModuleHash current_hash_{};
     ModuleHash deploying_hash_{};
+    std::uint64_t map_version_ = 0;
+    std::uint64_t deploy_began_ = 0;
+    answer::Switched latest_switch_;
     // These five are of the latest input.
     ModuleHash read_by_{};
     input_note::Alternative alternative_;

@@ -34,7 +34,7 @@ std::shared_ptr<BacklogReader> start_reader(Services& services, const Token& tok
 
 // Sent without its body, a record of a module that has not reached this box would be lost once acknowledged.
 inline bool can_describe(const Services& services, const KeptRecord& record) {
-    return services.catalog.schema_of(record.message) != nullptr;
+    return services.catalog.can_describe(record.message);
 }
 
 Refusal no_such_consumer();

@@ -53,10 +53,11 @@ public:
               services_.calls(), Endpoint{config.self, lane},
               [&control, lane](const ClientWaits& waits) { control.report(lane, waits); })) {
         services_.calls().set_describable([&catalog = services_.catalog](ByteView message) {
-            if (catalog.schema_of(message) != nullptr) return true;
+            if (catalog.can_describe(message)) return true;
             catalog.complete();
-            return catalog.schema_of(message) != nullptr;
+            return catalog.can_describe(message);
         });
+        services_.dispatcher.set_on_switched(std::bind_front(&gateway::Catalog::note_switch, &services_.catalog));
         watch_waits();
         thread_ = std::thread([this] { run(); });
     }
@@ -144,6 +145,7 @@ private:
                 return module ? std::optional(module->description) : std::nullopt;
             });
         }
+        services_.catalog.set_map_version(map->version);
         services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));
         if (before && !grant_the_same(*before, services_.map())) port_.on_cluster_change();

@@ -398,10 +398,17 @@ struct Expired {
     bool is_forgotten = false;  // Its numbers may be gone, so an earlier copy of the input may have been applied.
 };
 
+// From protocol 9 on, it comes first in the payload of an answer that has messages, if the shard runs a deployed
+// module with enums. A gateway whose map is behind could not tell otherwise how to number their enumerators.
+struct Switched {
+    ModuleHash module{};
+    std::uint64_t version = 0;  // As in request::Prepare.
+};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
-                         TableList, Pauses, MayBeRepeat, Uncompared, Expired>;
+                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -40,5 +40,53 @@ TEST(Catalog, DuringARollbackReadsAnInputByBothModules) {
     EXPECT_THAT(std::string(notes.alternative.problem), HasSubstr(R"(unknown field "estimated")"));
 }
 
+namespace open_first {
+enum class Position : std::uint8_t { open, closed };
+struct Moved {
+    Position to = Position::open;
+};
+TANDEM_FIELDS(Moved, to)
+}  // namespace open_first
+
+namespace closed_first {
+enum class Position : std::uint8_t { closed, open };
+struct Moved {
+    Position to = Position::open;
+};
+TANDEM_FIELDS(Moved, to)
+}  // namespace closed_first
+
+TEST(Catalog, NumbersEnumeratorsByAShardsWordWhileItsMapIsBehind) {
+    const Schema first = schema_of<Nothing, open_first::Moved>();
+    const Schema second = schema_of<Nothing, closed_first::Moved>();
+    const std::string record = encode_message(open_first::Moved{});
+    gateway::Catalog catalog;
+    const auto adopt = [&](std::uint64_t version, Modules modules) {
+        modules.known = {"01", "02"};
+        catalog.set_modules(modules,
+                            [&](const std::string& name) { return (name == "01" ? first : second).encoded(); });
+        catalog.set_map_version(version);
+    };
+    const auto shown = [&] {
+        Buffer json;
+        catalog.append_record_json(record, json);
+        return std::string(json.view());
+    };
+    adopt(6, {.current = "02", .began = 5});
+    EXPECT_THAT(shown(), HasSubstr(R"("to":1)"));
+
+    catalog.note_switch({ModuleHash{1}, 7});
+    catalog.note_switch({ModuleHash{2}, 5});  // An answer that was held up.
+    EXPECT_THAT(shown(), HasSubstr(R"("to":0)"));
+    adopt(7, {.current = "02", .deploying = "01", .began = 7});
+    EXPECT_THAT(shown(), HasSubstr(R"("to":0)"));
+    adopt(10, {.current = "02", .began = 9});
+    EXPECT_THAT(shown(), HasSubstr(R"("to":1)"));
+
+    EXPECT_TRUE(catalog.can_describe(record));
+    catalog.note_switch({ModuleHash{3}, 11});
+    EXPECT_FALSE(catalog.can_describe(record));
+}
+
 }  // namespace
 }  // namespace samples

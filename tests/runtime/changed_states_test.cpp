@@ -43,6 +43,21 @@ TEST_F(ChangedState, AHookFromAnIntegerToAnEnumIsNeededAndRunsOnce) {
     EXPECT_EQ(rig.state<Coded>(p).position, Coded().position);
 }
 
+struct Replier {
+    Position position = Position::open;
+    static void on(Context& context, const Touch& touch) { context.reply(touch); }
+};
+TANDEM_FIELDS(Replier, position)
+
+TEST_F(ChangedState, AnAnswerWithAMessageNamesTheModuleThatNumbersIt) {
+    const ModuleHash module = version<plain<Replier, Touch>>();
+    deploy(module);
+    rig.input(p, Touch{});
+    Buffer first_frame;
+    wire::put_frame<answer::Any>(first_frame, answer::Switched{module, deploys});
+    EXPECT_TRUE(rig.heard.back().payload.starts_with(first_frame.view()));
+}
+
 struct Watts {
     std::int64_t power = 5;
     void on(Context& /*context*/, const Touch& /*touch*/) {}

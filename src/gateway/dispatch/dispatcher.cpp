@@ -15,6 +15,7 @@ void Dispatcher::deliver(ByteView frames) {
         wire::Overloaded{[&](const to_gateway::Answer& frame) { calls_.expect_answer(frame.id); }, [](const auto&) {}});
     const auto on_answer = [&](const to_gateway::Answer& frame) {
         wire::for_each_frame<answer::Any>(frame.payload, [&]<class Kind>(const Kind& kind) {
+            if constexpr (std::is_same_v<Kind, answer::Switched>) return on_switched_(kind);
             // These share their id with the Subscribe, but do not answer it.
             constexpr bool streamed = std::is_same_v<Kind, answer::Records> || std::is_same_v<Kind, answer::Reminder>;
             const answer::Any answer = kind;

@@ -38,6 +38,8 @@ public:
     void tick();
     // How soon `tick` is next wanted. Empty while there is nothing to wait for.
     [[nodiscard]] std::optional<Duration> tick_interval() const;
+    // It is told of a shard's module just before each answer that names one.
+    void set_on_switched(std::function<void(const answer::Switched&)> tell) { on_switched_ = std::move(tell); }
 
 private:
     void recover(ShardId shard);
@@ -47,6 +49,7 @@ private:
     Feeds feeds_;
     ClientHistory history_{calls_};
     std::vector<std::shared_ptr<BacklogReader>> backlog_readers_;
+    std::function<void(const answer::Switched&)> on_switched_ = [](const answer::Switched& /*unheeded*/) {};
 };
 
 }  // namespace tandem

@@ -70,6 +70,7 @@ public:
     [[nodiscard]] ModuleHash hash() const { return hash_; }
     [[nodiscard]] const Module& module() const { return *module_; }
     [[nodiscard]] const schema::Schema& schema() const { return module_->schema(); }
+    [[nodiscard]] bool has_enums() const { return has_enums_; }
 
     // Of the process named "type/key", or null.
     [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
@@ -90,6 +91,7 @@ private:
     std::vector<ProcessType> tables_;
     ModuleHash hash_;
     std::shared_ptr<const Module> module_;
+    bool has_enums_ = !schema().enums().empty();  // Asked for each record, and the schema lies in cold memory.
 };
 
 // Loads each module once and keeps it, since processes and old messages may refer to it at any later time.

@@ -11,6 +11,21 @@ namespace tandem::runtime {
 // The first byte of an event::Note.
 enum class NoteKind : std::uint8_t { digests, pace, keys_closed, keys_open };
 
+template <class Answer>
+bool has_messages(const Answer& answer) {
+    if constexpr (requires { answer.reply; }) return !answer.reply.empty();
+    if constexpr (requires { answer.records; }) return !answer.records.empty();
+    if constexpr (requires { answer.page; }) return has_messages(answer.page);
+    if constexpr (std::is_same_v<Answer, answer::State>) return answer.process.parked.has_value();
+    return std::is_same_v<Answer, answer::CutPage>;
+}
+
+inline void name_running_module(const ShardState& shard, Buffer& payload) {
+    if (shard.protocol < protocol_of_0_6 || shard.program == nullptr || !shard.program->has_enums()) return;
+    if (const auto [module, version] = shard.latest_deploy; module == shard.program->hash())
+        wire::put_frame<answer::Any>(payload, answer::Switched{module, version});
+}
+
 struct Turn {
     ShardState& shard;
     Workspace& workspace;
@@ -70,6 +85,7 @@ struct Turn {
             std::is_same_v<Answer, answer::Saved> || std::is_same_v<Answer, answer::Duplicate> ||
             std::is_same_v<Answer, answer::Uncompared> || std::is_same_v<Answer, answer::Done>;
         workspace.encoded.clear();
+        if (has_messages(answer)) name_running_module(shard, workspace.encoded);
         wire::put_frame<answer::Any>(workspace.encoded, answer);
         wire::put_frame<output::Any>(*outputs,
                                      output::Answer{to.gateway, to.id, acknowledges, workspace.encoded.view()});
