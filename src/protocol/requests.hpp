@@ -30,6 +30,9 @@ inline ProducerId producer_id(std::string_view name) {
 // A subscription that is not renewed for this long may be dropped.
 inline constexpr Duration subscription_lease = std::chrono::seconds(30);
 
+// A shard that has passed a deploy's check waits for the next step for this long, not counting its outages.
+inline constexpr Duration check_lease = std::chrono::seconds(15);
+
 enum class ProcessOrder : std::uint8_t { name, busiest, most_events, most_cpu, most_memory, most_mail };
 
 // A moment in one shard's history of fenced commands.
@@ -114,7 +117,8 @@ struct PrepareFormat2 {
     std::uint64_t version = 0;
 };
 
-// A deploy's first step, for every shard: can the module take over all that the shard holds? It changes nothing.
+// A deploy's first step, for every shard: can the module take over all that the shard holds? From protocol 9 on,
+// a shard that says yes keeps it so for a while (runtime/deploy/coming.hpp).
 // Answered by Modules or Refused; by Busy while messages from before the last deploy are on their way.
 struct Check {
     ModuleHash module{};
@@ -200,12 +204,24 @@ struct Guarded {
     ByteView command;                   // A frame of this family.
 };
 
-using Any =
-    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
-                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
-                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain>;
+// From protocol 9 on. As the Check, for a module that will not be deployed, so the shard holds nothing back for it.
+struct DryCheck {
+    Check check;
+};
+
+// From protocol 9 on. Renews or ends the lease of the Checks of that module which this gateway has sent so far.
+// A renewal is answered by Done, or by NotFound if the lease has run out. An end is never answered.
+struct KeepCheck {
+    ModuleHash module{};
+    bool is_kept = true;
+};
+
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
+                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
+                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
+                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
+                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

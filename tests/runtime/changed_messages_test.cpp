@@ -151,6 +151,13 @@ TEST_F(ChangedMessage, ATableThatWouldEscapeACheckWaitsForTheDeploy) {
     EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 2, unfit})));
 }
 
+TEST_F(ChangedMessage, ASecondCheckLetsNoTableEscapeTheFirst) {
+    deploy(version<has_table<second::Shed>>());
+    ASSERT_EQ(check(version<has_table<priced::Shed>>()), "");
+    ASSERT_EQ(check(version<has_table<third::Shed>>()), "");
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(0, request::SetTable{"t", 1, encode_message(second::Shed{1, "x"})})));
+}
+
 struct Query {};
 TANDEM_FIELDS(Query)
 struct Total {};

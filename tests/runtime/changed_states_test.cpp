@@ -173,15 +173,25 @@ TEST_F(ChangedState, AConsumerIsCutOffFromItsRecordsOnlyOnRequest) {
     EXPECT_EQ(check(version<plain<Emitter, Touch>>(), {"billing.Bill"}), "");
 }
 
-using KnownBugDeploys = Versions;
+TEST_F(ChangedState, AConsumerThatWouldEscapeTheCheckIsRefused) {
+    deploy(version<plain<Biller, Bill>>());
+    const ModuleHash next = version<plain<Emitter, Touch>>();
+    const request::PutConsumer put{{.name = "billing", .prefix = "p/", .types = {"Bill"}}};
+    ASSERT_EQ(check(next), "");
+    EXPECT_THAT(refusal(rig.ask(0, put)), HasSubstr("no message named Bill"));
+    rig.ask(0, request::KeepCheck{next, false});
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, put)));
+}
 
-TEST_F(KnownBugDeploys, AStateThatChangesAfterTheCheckDoesNotPark) {
+TEST_F(ChangedState, AStateThatChangesAfterTheCheckDoesNotPark) {
     deploy(version<plain<Holder<Totals>, Touch>>());
     const ModuleHash next = version<plain<Holder<TotalsBySize>, Touch>>();
     ASSERT_EQ(check(next), "");
-    rig.input(p, Touch{});
+    EXPECT_TRUE(is<answer::Busy>(rig.input(p, Touch{})));
     prepare(next);
     rig.ask(0, request::Switch{next, deploys});
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{p})));
+    EXPECT_TRUE(is<answer::Saved>(rig.input(p, Touch{})));
     EXPECT_FALSE(rig.summary(p).parked);
 }
 

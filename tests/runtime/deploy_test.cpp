@@ -88,9 +88,9 @@ TEST_F(Deploy, AModuleThatCannotReadTheStateIsRefusedBeforeAnythingSwitches) {
     EXPECT_EQ(rig.state<v1::Account>(here).cents, -1);
 }
 
-TEST_F(Deploy, AStateThatGoesBadAfterThePreparationParksAndIsKept) {
-    prepare(third_version);
+TEST_F(Deploy, AStateThatNoCheckHasSeenParksAndIsKept) {
     rig.input(here, v1::Pay{-1});
+    prepare(third_version);
     switch_shard(0, third_version);
     restart_from_snapshots();
     EXPECT_THAT(rig.summary(here).parked.value().reason, HasSubstr("overdrawn"));
@@ -126,10 +126,11 @@ TEST_F(Deploy, ARefusedRollbackLeavesNothingForAnOldMessageToSwitch) {
     EXPECT_TRUE(is<answer::Modules>(rig.ask(0, rollback)));
 }
 
-TEST_F(Deploy, AFieldThatGainsDataAfterTheCheckIsKept) {
+TEST_F(Deploy, AFieldThatGainsDataAfterTheChecksLeaseIsKept) {
     deploy(second_version);
     rig.input(here, v2::Pay{0, 1});
     EXPECT_TRUE(is<answer::Modules>(rig.ask(0, request::Check{first_version, {"Pay.tip"}})));
+    rig.pass(check_lease + 1s);
     rig.input(here, v2::Pay{3, 1});
     deploy(first_version, {"Pay.tip"});
     EXPECT_THAT(rig.summary(here).parked.value().reason, HasSubstr("Account.tips"));

@@ -272,8 +272,8 @@ TEST_F(OneProcess, ABackupThatAloneDiffersIsRepairedAndThenLeadsWithoutContradic
 
 TEST_F(OneProcess, ParkedByADeployItStaysSoThroughAFailoverAndGoesOnAfterARollback) {
     const ExpectRarePath rare_path("parked by a deploy");
-    call(name, request::Prepare{novice_module, 1});
     order(Deed::count);
+    call(name, request::Prepare{novice_module, 1});  // With no check, which would have refused it.
     call(name, request::Switch{novice_module, 1});
     cluster.power_off(cluster.primary_of(name).value());
     order(Deed::count);

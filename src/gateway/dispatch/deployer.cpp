@@ -14,6 +14,8 @@ namespace {
 using Kind = DeployResult::Kind;
 
 constexpr Duration abandoned_after = std::chrono::seconds(3);
+// A wave of checks can take a call's whole patience, and the leases of the earlier waves must outlast that.
+constexpr Duration renew_checks_after = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -37,7 +39,9 @@ public:
         const ShardId end = std::min<ShardId>(2 * checked_ + 1, deployer_.dispatcher_.calls().shard_count());
         std::vector<ShardId> wave;
         while (checked_ < end) wave.push_back(checked_++);
-        ask(wave, request::Check{hash_, order_.drops}, &Rollout::on_checked);
+        const request::Check check{hash_, order_.drops};
+        ask(wave, order_.only_check && has_leases_ ? request::Any(request::DryCheck{check}) : check,
+            &Rollout::on_checked);
     }
 
     // `map` names the module as deploying.
@@ -58,6 +62,7 @@ private:
             [this](ShardId /*shard*/, const answer::Any& answer) {
                 if (const auto* refused = std::get_if<answer::Refused>(&answer)) refusal_ = refused->detail;
                 if (const auto* modules = std::get_if<answer::Modules>(&answer)) running_.insert(modules->current);
+                has_lapsed_ |= std::holds_alternative<answer::NotFound>(answer);
             },
             [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); });
     }
@@ -89,14 +94,44 @@ private:
         on_begun(joined);
     }
 
-    void refuse(Kind kind) const { done_({kind, refusal_.value_or("")}); }
+    void refuse(Kind kind) const {
+        const DeployResult result{kind, refusal_.value_or("")};
+        kind == Kind::refused ? call_off(result) : done_(result);
+    }
+
+    // For a deploy that is known not to have begun. A shard that misses the word waits for its lease to run out.
+    void call_off(const DeployResult& result) const {
+        Calls& calls = deployer_.dispatcher_.calls();
+        if (has_leases_ && !order_.only_check) {
+            for (const ShardId shard : gateway::every_shard(calls)) calls.tell(shard, request::KeepCheck{hash_, false});
+        }
+        done_(result);
+    }
+
+    void renew_checks() {
+        renewed_ = deployer_.dispatcher_.calls().now();
+        std::vector<ShardId> shards = gateway::every_shard(deployer_.dispatcher_.calls());
+        shards.resize(checked_);
+        ask(shards, request::KeepCheck{hash_}, &Rollout::check_on_or_begin);
+    }
 
     void on_checked(std::size_t silent) {
+        const bool is_due = deployer_.dispatcher_.calls().now() - renewed_ >= renew_checks_after;
+        if (is_due && has_leases_ && !order_.only_check && !refusal_ && silent == 0) return renew_checks();
+        check_on_or_begin(silent);
+    }
+
+    void check_on_or_begin(std::size_t silent) {
+        if (has_lapsed_)
+            return call_off(
+                {Kind::unknown,
+                 "nothing has switched, because the check took too long or another deploy came in between. Try again"});
         if (!refusal_ && silent == 0 && checked_ < deployer_.dispatcher_.calls().shard_count()) return check();
-        if (is_outdated()) return done_({Kind::outdated, "this box has not yet heard of the latest deploy: try again"});
+        if (is_outdated())
+            return call_off({Kind::outdated, "this box has not yet heard of the latest deploy: try again"});
         if (refusal_) return refuse_unless_begun();
         if (silent > 0) {
-            return done_(
+            return call_off(
                 {Kind::unknown,
                  fmt::format("nothing has switched, because at least {} shards did not answer, or still have messages "
                              "on their way from before the last deploy. See tandem status, and try again",
@@ -109,9 +144,8 @@ private:
     }
 
     void on_begun(const ChangeResult& begun) {
-        if (begun.kind != ChangeResult::Kind::made) {
-            return done_({begun.kind == ChangeResult::Kind::refused ? Kind::conflict : Kind::unknown, begun.detail});
-        }
+        if (begun.kind == ChangeResult::Kind::refused) return call_off({Kind::conflict, begun.detail});
+        if (begun.kind != ChangeResult::Kind::made) return done_({Kind::unknown, begun.detail});
         // A deploy leaves the map only once it is done.
         if (begun.map->modules.deploying != order_.module) return done_({});
         prepare(*begun.map);
@@ -143,6 +177,9 @@ private:
     ModuleHash hash_;
     Done done_;
     ShardId checked_ = 0;  // The shards below have been asked.
+    const bool has_leases_ = deployer_.dispatcher_.calls().speaks(protocol_of_0_6);
+    Instant renewed_ = deployer_.dispatcher_.calls().now();
+    bool has_lapsed_ = false;
     std::uint64_t version_ = 0;
     std::optional<std::string> refusal_;
     std::set<ModuleHash> running_;

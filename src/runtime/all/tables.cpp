@@ -130,13 +130,20 @@ schema::Problem check_value(const ShardState& shard, const request::SetTable& se
 
 // A deploy cannot refuse once it has passed its check, so a value that it could not take waits to see whether it comes.
 bool would_escape_check(Turn& turn, const request::SetTable& set) {
+    const ShardState& shard = turn.shard;
+    const auto refuses = [&](const auto& deploy) {
+        if (schema::is_dropped(deploy.drops, set.name)) return false;
+        const Program& next = turn.workspace.programs.get(deploy.module);
+        if (convert(turn, {set.name, set.version, set.message}, next, {.drops = deploy.drops})) return true;
+        return shard.protocol >= protocol_of_0_6 &&
+               check_loadable(turn, *next.table_named(set.name), turn.workspace.converted.view(),
+                              schema::Conversion{.drops = deploy.drops});
+    };
+    if (shard.protocol >= protocol_of_0_6) return std::ranges::any_of(shard.later.since_9.coming_deploys, refuses);
     constexpr Duration longest_until_prepared = std::chrono::seconds(15);
-    const std::optional<LatestCheck>& check = turn.shard.later.latest_check;
-    if (!check || check->problem || check->module == turn.shard.latest_deploy.module ||
-        turn.shard.served() - check->served > longest_until_prepared || schema::is_dropped(check->drops, set.name))
-        return false;
-    const Program& next = turn.workspace.programs.get(check->module);
-    return convert(turn, {set.name, set.version, set.message}, next, {.drops = check->drops}).has_value();
+    const std::optional<LatestCheck>& check = shard.later.latest_check;
+    return check && !check->problem && check->module != shard.latest_deploy.module &&
+           shard.served() - check->served <= longest_until_prepared && refuses(*check);
 }
 
 bool has_begun(const ShardState& shard, const request::SetTable& set) {

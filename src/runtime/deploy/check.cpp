@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/parcel.hpp"
+#include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/watches.hpp"
@@ -190,21 +191,27 @@ private:
 };
 
 // A consumer knows its records by their names, and would get no more of one that is renamed.
-schema::Problem check_consumers(const ShardState& shard, const Program& program, schema::Drops drops) {
-    if (!shard.consumers || shard.protocol < protocol_of_true_answers) return std::nullopt;
+std::optional<std::string> record_lost_to(const ConsumerSpec& spec, const Program& running, const Program& next,
+                                          schema::Drops drops) {
     const auto has = [](const Program& one, const std::string& type) {
         return std::ranges::count(one.schema().messages(), type, &schema::Message::name) != 0;
     };
+    if (spec.is_transient) return std::nullopt;
+    for (const std::string& type : spec.types) {
+        if (has(running, type) && !has(next, type) && !schema::is_dropped(drops, fmt::format("{}.{}", spec.name, type)))
+            return type;
+    }
+    return std::nullopt;
+}
+
+schema::Problem check_consumers(const ShardState& shard, const Program& program, schema::Drops drops) {
+    if (!shard.consumers || shard.protocol < protocol_of_true_answers) return std::nullopt;
     for (const auto& [name, consumer] : shard.consumers->by_name) {
-        if (consumer.spec.is_transient) continue;
-        for (const std::string& type : consumer.spec.types) {
-            if (!has(*shard.program, type) || has(program, type) ||
-                schema::is_dropped(drops, fmt::format("{}.{}", name, type)))
-                continue;
+        if (const std::optional<std::string> type = record_lost_to(consumer.spec, *shard.program, program, drops)) {
             return fmt::format(
                 "the consumer {0} keeps {1}, and the module has no message of that name. Keep the name, or "
                 "allow the loss with --drop {0}.{1}",
-                name, type);
+                name, *type);
         }
     }
     return std::nullopt;
@@ -243,12 +250,27 @@ bool has_settled(const ShardState& shard) {
     return settled;
 }
 
-schema::Problem check_deploy(Turn& turn, Subscriber client, const request::Check& check) {
+schema::Problem check_deploy(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
     if (turn.shard.protocol < protocol_of_true_answers) return try_module(turn, check);
     std::optional<LatestCheck>& latest = turn.shard.later.latest_check;
-    if (!latest || Subscriber{latest->gateway, latest->request} != client || latest->module != check.module)
-        latest = {client.gateway, client.id, check.module, check.drops, try_module(turn, check), turn.shard.served()};
-    return latest->problem;
+    if (latest && Subscriber{latest->gateway, latest->request} == client && latest->module == check.module)
+        return latest->problem;
+    schema::Problem problem = try_module(turn, check);
+    latest = {client.gateway, client.id, check.module, check.drops, problem, turn.shard.served()};
+    if (!problem && purpose == CheckFor::deploy)
+        expect_deploy(turn.shard, {check.module, check.drops, client.gateway, client.id, check_lease});
+    return problem;
+}
+
+schema::Problem check_new_consumer(Turn& turn, const ConsumerSpec& spec) {
+    const ShardState& shard = turn.shard;
+    if (shard.consumers && shard.consumers->by_name.contains(spec.name)) return std::nullopt;
+    for (const ComingDeploy& coming : shard.later.since_9.coming_deploys) {
+        const Program& next = turn.workspace.programs.get(coming.module);
+        if (const std::optional<std::string> type = record_lost_to(spec, *shard.program, next, coming.drops))
+            return fmt::format("a module is being deployed that has no message named {}", *type);
+    }
+    return std::nullopt;
 }
 
 }  // namespace tandem::runtime

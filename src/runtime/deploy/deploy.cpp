@@ -6,6 +6,7 @@
 
 #include "base/rare.hpp"
 #include "module/schema/evolution.hpp"
+#include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -48,6 +49,7 @@ void switch_to_prepared(Turn& turn) {
     shard.losses.running = std::exchange(shard.losses.prepared, {});
     std::erase(shard.ran, shard.program->hash());
     shard.ran.push_back(shard.program->hash());
+    end_coming_deploys(turn, [](const ComingDeploy& /*any*/) { return true; });
     upgrade_tables(turn);
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
         shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
@@ -76,6 +78,7 @@ schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
     if (schema::Problem problem = fence(shard, prepare.module, prepare.version)) return problem;
     shard.prepared = is_running(shard, prepare.module) ? nullptr : &turn.workspace.programs.get(prepare.module);
     shard.losses.prepared = {.drops = prepare.drops};
+    begin_deploy(turn, prepare);
     return std::nullopt;
 }
 

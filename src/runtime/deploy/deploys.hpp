@@ -41,4 +41,17 @@ struct LatestCheck {
     friend bool operator==(const LatestCheck&, const LatestCheck&) = default;
 };
 
+// A deploy that has passed its check on this shard, and has neither switched nor been called off.
+struct ComingDeploy {
+    ModuleHash module{};
+    std::vector<std::string> drops;
+    Endpoint gateway;  // This and `request` are of its Check.
+    std::uint64_t request = 0;
+    std::optional<Duration> lease;  // What was left at `counted`. Empty once the deploy has begun.
+    WallTime counted;
+    WallTime second_began;
+    std::uint64_t tried_bytes = 0;  // Of the large states that were converted on trial in that second.
+    friend bool operator==(const ComingDeploy&, const ComingDeploy&) = default;
+};
+
 }  // namespace tandem::runtime

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "module/schema/comparison.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -13,6 +14,20 @@ Retention retention_of(const schema::Process& process) {
     constexpr std::uint64_t century_seconds = 100ULL * 365 * 24 * 3600;  // Keeps the arithmetic on times in range.
     const Duration age = std::chrono::seconds(std::min(process.keep_output_seconds, century_seconds));
     return {std::max(age, limits::output_age), std::max(process.keep_output_records, limits::output_records)};
+}
+
+bool always_converts(const ProcessType& earlier, const ProcessType& later) {
+    constexpr auto edition = schema::Edition::current;
+    const schema::Schema& from = earlier.program->schema();
+    const schema::Schema& to = later.program->schema();
+    const schema::TypeId state = earlier.description->state;
+    const auto is_harmless = [](const schema::Difference& one) {
+        return one.effect == schema::Difference::Effect::none;
+    };
+    return !later.may_fail_to_load && !schema::find_upgrade_hook(from, state, to, *later.description, edition) &&
+           !schema::check_rollback(from, *earlier.description, to, *later.description, {}, edition) &&
+           std::ranges::all_of(schema::differences(from, state, to, later.description->state, {}, edition),
+                               is_harmless);
 }
 
 }  // namespace
@@ -55,6 +70,15 @@ const ProcessType* Program::table_of_type(std::uint32_t fingerprint) const {
     const auto found = std::ranges::find(tables_, fingerprint,
                                          [](const ProcessType& table) { return table.accepts.front().fingerprint; });
     return found == tables_.end() ? nullptr : &*found;
+}
+
+bool Program::reads_every_state_of(const ProcessType& earlier) const {
+    const auto [known, is_new] = reads_every_state_of_.try_emplace(&earlier);
+    if (is_new) {
+        const ProcessType* const later = type_of(earlier.name + '/');
+        known->second = later != nullptr && always_converts(earlier, *later);
+    }
+    return known->second;
 }
 
 const Program& Programs::get(ModuleHash hash) {

@@ -86,12 +86,16 @@ public:
     [[nodiscard]] const ProcessType* table_named(std::string_view name) const;
     [[nodiscard]] const ProcessType* table_of_type(std::uint32_t fingerprint) const;
 
+    // Whether the types alone show that this module can take over any state of another module's type.
+    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier) const;
+
 private:
     std::vector<ProcessType> types_;
     std::vector<ProcessType> tables_;
     ModuleHash hash_;
     std::shared_ptr<const Module> module_;
     bool has_enums_ = !schema().enums().empty();  // Asked for each record, and the schema lies in cold memory.
+    mutable std::map<const ProcessType*, bool> reads_every_state_of_;
 };
 
 // Loads each module once and keeps it, since processes and old messages may refer to it at any later time.

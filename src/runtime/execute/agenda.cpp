@@ -77,6 +77,7 @@ void run_agenda(Turn& turn, ByteView encoded) {
     const std::optional<Agenda> agenda = encoded.empty() ? Agenda{} : wire::decode<Agenda>(encoded);
     if (!agenda) throw std::runtime_error("a Tick is malformed");
     ++turn.logged_runs;
+    if (turn.shard.expects_deploy()) count_down_leases(turn);
     if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
     if (turn.shard.broadcasts) step_broadcasts(turn, agenda->last_broadcast);
     if (turn.shard.roll_call) spread_table(turn);

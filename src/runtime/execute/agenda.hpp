@@ -2,6 +2,7 @@
 // host logs it. A bound that each copy worked out from its state would let one handler move another's events.
 #pragma once
 
+#include "runtime/deploy/coming.hpp"
 #include "runtime/execute/turn.hpp"
 
 namespace tandem::runtime {
@@ -21,6 +22,7 @@ public:
         WallTime next = shard.timers.next_due();
         if (shard.broadcasts) next = std::min(next, next_broadcast_step(shard));
         if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));
+        if (shard.expects_deploy()) next = std::min(next, next_count_of_leases(shard));
         return shard.awaiting_tick.empty() ? next : std::min(next, next_backlog(shard));
     }
     // Whether so many timers have been set since the last plan that its Tick could be long.

@@ -8,6 +8,7 @@
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/all/broadcasts.hpp"
+#include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/handler.hpp"
@@ -37,6 +38,18 @@ namespace {
     turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(opened(event.message)),
                               turn.shard.position.index);
     turn.shard.digests.keep_name(process.name);
+}
+
+void undo_start(Turn& turn, Process& process) {
+    --turn.shard.tallies[process.tally].processes;
+    process.instance.reset();
+}
+
+[[gnu::cold]] void put_off_until_deploy(Turn& turn, Process& process, const Event& event) {
+    TANDEM_RARE("an event waits for a deploy");
+    if (process.events == 0) undo_start(turn, process);
+    park(turn, process, Parked::Why::deploy, "it waits for a deploy to switch, and then goes on by itself");
+    keep_mail(turn, process, event, MailEnd::front);
 }
 
 // A reply, or word of a message that was turned down, is for a life that has ended.
@@ -125,14 +138,19 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     return handled;
 }
 
-// Into the workspace, if the shard's caution covers this event.
+// Into the workspace. Always true.
+[[gnu::cold]] bool save_to_undo(Turn& turn, const Process& process) {
+    turn.workspace.state.clear();
+    process.save_state(turn.workspace.state);
+    return true;
+}
+
+// Only if the shard's caution covers this event.
 [[gnu::cold]] bool save_in_case(Turn& turn, const Process& process, const Event& event) {
     const ProcessType& type = process.instance.type();
     if (!turn.shard.caution.admit(process, schema::fingerprint_in(event.message), turn.shard.now)) return false;
     if (type.chores->distrusts(type.saving(process.name))) return false;
-    turn.workspace.state.clear();
-    process.save_state(turn.workspace.state);
-    return true;
+    return save_to_undo(turn, process);
 }
 
 // Whether the latest deploy may discard this message, for which the process has no use any more.
@@ -153,12 +171,21 @@ bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType
     if (accepted.is_only_for_asks) [[unlikely]] {
         if (!is_part_of_ask(turn, process.instance.type(), accepted) && may_discard(turn, original)) return true;
     }
+    const BeforeDeploy admitted = turn.shard.expects_deploy() ? admit_before_deploy(turn, process) : BeforeDeploy::runs;
+    if (admitted != BeforeDeploy::runs &&
+        turn.workspace.transcriber.puts_off(turn, process, {.has_run = false}, admitted == BeforeDeploy::waits))
+        [[unlikely]] {
+        put_off_until_deploy(turn, process, original);
+        return true;
+    }
     if (const event::Park* const park = turn.take_park()) [[unlikely]] {
         park_on(turn, process, original, park->reason);
         return true;
     }
     const bool timed = turn.outputs != nullptr && turn.workspace.stopwatch.is_due(process, turn.shard.now);
-    const bool is_saved = turn.shard.caution.is_raised(turn.shard.now) && save_in_case(turn, process, original);
+    const bool is_saved = admitted != BeforeDeploy::runs
+                              ? save_to_undo(turn, process)
+                              : turn.shard.caution.is_raised(turn.shard.now) && save_in_case(turn, process, original);
     if (const auto failure = turn.workspace.transcriber.logged_failure()) [[unlikely]] {
         turn.take_step();
         park_on(turn, process, original, std::string(failure->reason));
@@ -166,6 +193,10 @@ bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType
     }
     const Handled handled = timed ? run_timed(turn, process, event, accepted.name, is_saved)
                                   : run_handler(turn, process, event, accepted.name, is_saved);
+    if (handled.is_put_off) [[unlikely]] {
+        put_off_until_deploy(turn, process, original);
+        return true;
+    }
     if (handled.undone) [[unlikely]] {
         // The event's sends may have left, so one copy must not undo it by itself.
         if (turn.workspace.transcriber.has_run_well())
@@ -276,11 +307,11 @@ void run_kept(Turn& turn, Process& process, const Event& event) {
 // False if it is malformed, and then it has no effect.
 bool run_input(Turn& turn, Process& process, const Event& input) {
     const bool was_running = static_cast<bool>(process.instance);
-    if (run(turn, process, input)) return true;
-    if (!was_running && turn.shard.protocol >= protocol_of_true_answers) {
-        --turn.shard.tallies[process.tally].processes;
-        process.instance.reset();
+    if (run(turn, process, input)) {
+        if (process.awaits_deploy()) take_mail(process);  // It is sent again, for the new module to read.
+        return true;
     }
+    if (!was_running && turn.shard.protocol >= protocol_of_true_answers) undo_start(turn, process);
     return false;
 }
 

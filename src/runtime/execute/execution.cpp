@@ -87,7 +87,7 @@ public:
     void operator()(const event::Divergence& divergence) {
         Process* const process = shard_.processes.find(divergence.process);
         if (process == nullptr || !process->is_alive()) return;
-        if (process->is_parked() && process->ties->parked->why != Parked::Why::quota) return;
+        if (process->is_parked() && !process->ties->parked->ends_by_itself()) return;
         park(turn_, *process, Parked::Why::state, std::string(divergence.reason));
     }
 

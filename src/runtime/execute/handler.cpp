@@ -1,6 +1,7 @@
 #include "runtime/execute/handler.hpp"
 
 #include "base/rare.hpp"
+#include "runtime/deploy/coming.hpp"
 #include "runtime/execute/call.hpp"
 #include "runtime/execute/step.hpp"
 
@@ -82,16 +83,20 @@ void try_saving_if_distrusted(const Process& process) {
     return status;
 }
 
+[[gnu::cold]] void undo_event(Workspace& workspace, Process& process, bool crashed) {
+    const ProcessType& type = process.instance.type();
+    crashed ? process.instance.abandon() : process.instance.reset();
+    process.instance.keep({&type, workspace.state.view()});
+    workspace.reply.clear();
+}
+
 [[gnu::cold]] void undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved,
                                 bool crashed) {
     const Buffer error = std::move(workspace.error);
     const std::string how = std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
     if (!is_saved) step.fail(how);
     TANDEM_RARE("a failed event is undone on the spot");
-    const ProcessType& type = process.instance.type();
-    crashed ? process.instance.abandon() : process.instance.reset();
-    process.instance.keep({&type, workspace.state.view()});
-    workspace.reply.clear();
+    undo_event(workspace, process, crashed);
     workspace.refusal = crashed ? std::string(workspace.activity.crash_reason) : step.explain(how);
 }
 
@@ -125,6 +130,13 @@ Handled run_handler(Turn& turn, Process& process, const Event& event, std::strin
         undo_or_fail(workspace, process, step, is_saved, crashed);
         handled = {.undone = true};
         return handled;  // Always this one, so that it is not copied: the copy would wait for each field's store.
+    }
+    if (is_saved && status == abi::Status::ok && !handled.exits &&
+        workspace.transcriber.puts_off(turn, process, {.has_run = true}, !fits_coming_modules(turn, process)))
+        [[unlikely]] {
+        undo_event(workspace, process, /*crashed=*/false);
+        handled = {.is_put_off = true};
+        return handled;
     }
     call.finish();
     if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);

@@ -6,9 +6,10 @@
 namespace tandem::runtime {
 
 struct Handled {
-    bool malformed = false;  // The message could not be decoded, so nothing ran.
-    bool exits = false;      // The handler called exit(). Its instance is already gone.
-    bool undone = false;     // It failed, and nothing is left of the event. Workspace::refusal says why.
+    bool malformed = false;   // The message could not be decoded, so nothing ran.
+    bool exits = false;       // The handler called exit(). Its instance is already gone.
+    bool undone = false;      // It failed, and nothing is left of the event. Workspace::refusal says why.
+    bool is_put_off = false;  // Nothing is left of the event either, since a coming module could not read its state.
     bool fed_congestion = false;
     bool filled_backlog = false;  // A consumer now holds the process.
     std::uint64_t digest = 0;     // Of everything that the handler did outside its own state.

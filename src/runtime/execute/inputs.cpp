@@ -100,7 +100,8 @@ private:
     [[nodiscard]] bool runs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
 
     [[nodiscard]] bool is_overloaded() const {
-        return process_ != nullptr && (process_->pressed || (process_->ties && process_->ties->has_had_its_inputs()));
+        return process_ != nullptr && (process_->pressed || process_->awaits_deploy() ||
+                                       (process_->ties && process_->ties->has_had_its_inputs()));
     }
 
     void count_if_held_back(Ties& ties) {
@@ -112,6 +113,7 @@ private:
     // No new input joins them, so the wait ends however many messages the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
         if (process_ == nullptr || !process_->is_behind() || !runs_at_once()) return false;
+        if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked() && shard_.protocol >= protocol_of_0_6) return false;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
@@ -261,6 +263,7 @@ private:
             if (!process_->instance) shard_.processes.tidy(*process_);
             return answer(answer::Refused{check_input(turn_, input_).value_or(unloadable)});
         }
+        if (process_->awaits_deploy()) return answer(answer::Busy{});
         const ByteView reply = turn_.workspace.reply.view();
         if (input_.seq == 0) {
             shard_.keys.add(input_.process, key_, digest_, reply, shard_.served());

@@ -124,7 +124,7 @@ ByteView reply_to_tell(Turn& turn, const Process* process, ByteView kept) {
     if (!kept.empty() && !is_deferred) return kept;
     if (process == nullptr || !process->is_alive()) return {};
     if (is_deferred && !owes(*process, {notice->producer, notice->seq})) return {};  // That life has ended.
-    if (const Ties* const ties = process->ties.get(); ties != nullptr && ties->parked) {
+    if (const Ties* const ties = process->ties.get(); ties != nullptr && ties->parked && !process->awaits_deploy()) {
         // One that waits for a quota goes on by itself.
         if (!is_deferred || ties->parked->why != Parked::Why::quota) {
             const std::string_view reason = ties->parked->reason;

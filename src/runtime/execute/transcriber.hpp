@@ -53,7 +53,12 @@ struct Failure {
     ByteView reason;
 };
 
-using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure>;
+// The event waits for a deploy (deploy/coming.hpp), and has no other line.
+struct PutOff {
+    bool has_run = false;  // It ran on trial, and was undone.
+};
+
+using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff>;
 
 }  // namespace line
 
@@ -98,6 +103,14 @@ public:
             wire::put_frame<line::Any>(written_, own);
         }
         return own;
+    }
+
+    // Whether the event is put off at that point. The log overrules this copy's `own` verdict.
+    bool puts_off(const Turn& turn, const Process& process, line::PutOff point, bool own) {
+        if (mode_ != Mode::following) return own && pass(turn, process, point);
+        ByteView lines = lines_;
+        const std::optional<line::PutOff> logged = take<line::PutOff>(lines);
+        return logged && logged->has_run == point.has_run;
     }
 
     // How the present event failed when the primary ran it.

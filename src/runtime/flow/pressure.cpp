@@ -145,6 +145,7 @@ void drop_mail(Ties& ties) {
 
 void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
+    if (process.awaits_deploy() && !turn.shard.expects_deploy()) clear_parked(turn, process);
     enforce_quotas(turn, process);
     process.pressed = is_congested(ties) || !ties.holds.empty();
     if (const Signal signal = signal_of(ties, turn.shard.protocol); signal != ties.signal) {

@@ -10,9 +10,10 @@ std::uint16_t tally_of(ShardState& shard, std::string_view type) {
     return static_cast<std::uint16_t>(found - shard.tallies.begin());
 }
 
-std::vector<Tally> take_census(const ShardState& shard) {
+std::vector<Tally> take_census(ShardState& shard) {
     std::vector<Tally> tallies(shard.tallies.begin(), shard.tallies.end());
     for (const std::string& name : shard.parked) {
+        if (shard.expects_deploy() && shard.processes.find_to_read(name)->awaits_deploy()) continue;
         const std::string type = name.substr(0, name.find('/'));
         auto found = std::ranges::find(tallies, type, &Tally::type);
         if (found == tallies.end()) found = tallies.insert(found, Tally{.type = type});

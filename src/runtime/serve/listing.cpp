@@ -86,8 +86,8 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
     summary.name = process.name;
     summary.records = process.output ? process.latest_record() : turn.shard.last_records.find(process.name);
     summary.timers = process.timers ? process.timers->size() : 0;
-    summary.pressed = process.pressed;
-    if (const Ties* const ties = process.ties.get(); ties != nullptr && ties->parked) {
+    summary.pressed = process.pressed || process.awaits_deploy();
+    if (const Ties* const ties = process.ties.get(); ties != nullptr && ties->parked && !process.awaits_deploy()) {
         summary.parked = describe_parking(turn, *ties, *ties->parked, detail);
     }
     return summary;
@@ -110,7 +110,7 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
     std::vector<Candidate> candidates;
     turn.shard.processes.peek_at_each([&](const Process& process) {
         if (!process.is_running() || !process.name.starts_with(list.prefix)) return;
-        if (list.parked_only && !process.is_parked()) return;
+        if (list.parked_only && (!process.is_parked() || process.awaits_deploy())) return;
         ++page.matching;
         if (process.name <= list.after) return;
         const auto [first, second] = listing_weight(measure(turn, process, cpu), list.order);

@@ -7,6 +7,7 @@
 #include "protocol/notice.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/check.hpp"
+#include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/inputs.hpp"
@@ -108,9 +109,12 @@ public:
                 [&](Process& process) { return resume_process(process, FailedEvent::run_again); });
     }
 
-    void operator()(const request::Check& check) {
-        if (awaits_backup(shard_)) return answer_deploy(std::nullopt);
-        has_settled(shard_) ? answer_deploy(check_deploy(turn_, client_, check)) : answer(answer::Busy{});
+    void operator()(const request::Check& check) { answer_check(check, CheckFor::deploy); }
+    void operator()(const request::DryCheck& dry) { answer_check(dry.check, CheckFor::answer); }
+    void operator()(const request::KeepCheck& keep) {
+        if (!keep.is_kept) return call_off_deploy(turn_, client_, keep.module);
+        const bool stands = awaits_backup(shard_) || renew_check(shard_, client_, keep.module);
+        stands ? answer(answer::Done{}) : answer(answer::NotFound{});
     }
     void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
@@ -149,7 +153,10 @@ public:
     void operator()(const request::KeepTables& keep) { serve_table(turn_, client_, keep); }
     void operator()(const request::RepeatErasures& repeat) { serve_erase(turn_, client_, repeat); }
 
-    void operator()(const request::PutConsumer& put) { serve_consumer(turn_, client_, put); }
+    void operator()(const request::PutConsumer& put) {
+        if (const schema::Problem problem = check_new_consumer(turn_, put.spec)) return refuse(*problem);
+        serve_consumer(turn_, client_, put);
+    }
     void operator()(const request::ReadBacklog& read) { serve_consumer(turn_, client_, read); }
     void operator()(const request::FollowBacklog& follow) { serve_consumer(turn_, client_, follow); }
     void operator()(const request::Acknowledge& acknowledge) { serve_consumer(turn_, client_, acknowledge); }
@@ -193,7 +200,7 @@ private:
     schema::Problem resume_process(Process& process, FailedEvent failed) {
         const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
         if (!parked) return "the process is not parked";
-        if (parked->why == Parked::Why::quota) return parked->reason;
+        if (parked->ends_by_itself()) return parked->reason;
         const EarlierRun* const earlier = find_earlier_run(shard_, process.name);
         if (failed == FailedEvent::run_once && earlier != nullptr && (!earlier->ended || earlier->went_further))
             return rerun_is_unsafe;
@@ -272,6 +279,11 @@ private:
         // The process has been erased since.
         if (use.reply.empty() || use.reply == forgotten_notice()) return answer(answer::NotFound{});
         wire::for_each_frame<answer::Any>(use.reply, [&](const auto& outcome) { answer(outcome); });
+    }
+
+    void answer_check(const request::Check& check, CheckFor purpose) {
+        if (awaits_backup(shard_)) return answer_deploy(std::nullopt);
+        has_settled(shard_) ? answer_deploy(check_deploy(turn_, client_, check, purpose)) : answer(answer::Busy{});
     }
 
     void answer_deploy(const schema::Problem& problem) {

@@ -81,6 +81,9 @@ struct Process {
     void save_state(Buffer& out) const { instance.save(name, out); }
 
     [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
+    [[nodiscard]] bool awaits_deploy() const {
+        return ties && ties->parked && ties->parked->why == Parked::Why::deploy;
+    }
     // New events must wait behind the mail.
     [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
     [[nodiscard]] bool must_keep(Cause cause, Protocol protocol) const {

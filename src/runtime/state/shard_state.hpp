@@ -46,6 +46,7 @@ struct StateOfProtocol9 {
     RecentBlanks blanks;
     ProducerExpiry producer_expiry;
     IdOffset id_offset = 0;  // Of the records that are emitted now. It changes only together with the era.
+    std::vector<ComingDeploy> coming_deploys;
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 
@@ -124,6 +125,7 @@ struct ShardState {
         now = time;
     }
     [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
+    [[nodiscard]] bool expects_deploy() const { return !later.since_9.coming_deploys.empty(); }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     Output& output_of(Process& process) const {
         if (!process.output) [[unlikely]]

@@ -36,13 +36,16 @@ using Mail = BasicEvent<std::string>;
 
 struct Parked {
     enum class Why : std::uint8_t {
-        event,  // The first of the mail failed.
-        state,  // The state is too large or differs between copies, or a deploy could not convert it.
-        quota,  // Back pressure. It ends by itself.
+        event,   // The first of the mail failed.
+        state,   // The state is too large or differs between copies, or a deploy could not convert it.
+        quota,   // Back pressure. It ends by itself.
+        deploy,  // Its next event must wait for a coming deploy. It ends by itself, and is shown as back pressure.
     };
     Why why = Why::event;
     std::string reason;
     WallTime since;
+
+    [[nodiscard]] bool ends_by_itself() const { return why == Why::quota || why == Why::deploy; }
 };
 
 // Bytes that a process has sent and that are stuck in its own shard.

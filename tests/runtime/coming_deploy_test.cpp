@@ -1,0 +1,109 @@
+// Between a deploy's check and its switch. The third version's hook refuses an account that is overdrawn.
+#include "runtime/versions.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class AfterTheCheck : public Versions {
+protected:
+    AfterTheCheck() { rig.input(account, v1::Pay{5}); }
+
+    answer::Any overdraw() { return rig.input(account, v1::Pay{-100}); }
+
+    const std::string account = name_on(0, 0, "account");
+    const request::Check next{third_version, {"PayLater"}};
+};
+
+TEST_F(AfterTheCheck, OnlyTheProcessThatWouldStopFittingWaits) {
+    rig.ask(0, next);
+    EXPECT_TRUE(is<answer::Saved>(rig.input(account, v1::Pay{1})));
+    EXPECT_TRUE(is<answer::Busy>(overdraw()));
+    restart_from_snapshots();
+    EXPECT_TRUE(is<answer::Saved>(rig.input(name_on(0, 1, "account"), v1::Pay{1})));
+    EXPECT_TRUE(rig.summary(account).pressed);
+    EXPECT_FALSE(rig.summary(account).parked);
+
+    prepare(next.module, next.drops);
+    rig.pass(2 * check_lease);
+    EXPECT_TRUE(is<answer::Busy>(overdraw()));
+    rig.ask(0, request::Switch{next.module, deploys});
+    EXPECT_EQ(rig.state<v3::Account>(account).balance, "6 cents");
+    EXPECT_FALSE(rig.summary(account).pressed);
+}
+
+TEST_F(AfterTheCheck, ACheckThatIsOnlyForItsAnswerHoldsNothingBack) {
+    EXPECT_TRUE(is<answer::Modules>(rig.ask(0, request::DryCheck{next})));
+    EXPECT_TRUE(is<answer::Saved>(overdraw()));
+}
+
+TEST_F(AfterTheCheck, TheWaitEndsWhenTheDeployIsCalledOff) {
+    rig.ask(0, next);
+    EXPECT_TRUE(is<answer::Busy>(overdraw()));
+    rig.ask(0, request::KeepCheck{next.module, false});
+    EXPECT_TRUE(is<answer::Saved>(overdraw()));
+    EXPECT_EQ(rig.state<v1::Account>(account).cents, -95);
+}
+
+TEST_F(AfterTheCheck, TheLeaseOutlastsAnOutageAndRunsOutUnlessItIsRenewed) {
+    rig.ask(0, next);
+    rig.jump(2 * check_lease);
+    rig.pass(check_lease - 3s);
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::KeepCheck{next.module})));
+    rig.pass(check_lease - 3s);
+    EXPECT_TRUE(is<answer::Busy>(overdraw()));
+    rig.pass(4s);
+    EXPECT_TRUE(is<answer::Saved>(overdraw()));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(0, request::KeepCheck{next.module})));
+}
+
+TEST_F(AfterTheCheck, AnErasureTakesTheTextOfARefusalAlong) {
+    overdraw();
+    ASSERT_THAT(refusal(rig.ask(0, next)), HasSubstr("overdrawn"));
+    rig.ask(0, request::Erase{account, rig.fresh_key()});
+    EXPECT_THAT(rig.snapshot_of(0, true), testing::Not(HasSubstr("overdrawn")));
+}
+
+struct Remind {
+    std::string whom;
+};
+TANDEM_FIELDS(Remind, whom)
+
+struct Forgetful {
+    static void on(Context& context, const Remind& remind) {
+        context.after(1s, Report{2, ""});
+        context.send(remind.whom, Report{1, ""});
+    }
+    static void on(Context& context, const Report& report) { context.emit(report); }
+};
+TANDEM_FIELDS(Forgetful)
+
+struct Mindful {
+    std::int64_t latest = 0;
+    static void on(Context& context, const Remind& remind) { Forgetful::on(context, remind); }
+    void on(Context& context, const Report& report) {
+        latest = report.number;
+        context.emit(report);
+    }
+};
+TANDEM_FIELDS(Mindful, latest)
+
+using EventsBeforeASwitch = Versions;
+
+TEST_F(EventsBeforeASwitch, AMessageAndATimerThatWaitedRunOnceUnderTheNewModule) {
+    deploy(version<plain<Mindful, Remind, Report>>());
+    const ModuleHash next = version<plain<Forgetful, Remind, Report>>();
+    ASSERT_EQ(check(next), "");
+    rig.input(p, Remind{q});
+    rig.pass(2s);
+    restart_from_snapshots();
+    EXPECT_THAT(rig.records(p), IsEmpty());
+    EXPECT_THAT(rig.records(q), IsEmpty());
+    prepare(next);
+    for (const ShardId shard : {0, 1}) rig.ask(shard, request::Switch{next, deploys});
+    rig.work_off();
+    EXPECT_THAT(rig.records(p), ElementsAre(Report{2, ""}));
+    EXPECT_THAT(rig.records(q), ElementsAre(Report{1, ""}));
+}
+
+}  // namespace
+}  // namespace tandem::rig
