@@ -90,6 +90,7 @@ struct Follow {
 };
 
 // Of the state as it is now, though later entries may run before it is reported. One at a time for each shard.
+// After a SnapshotWaits it is whole, and of a later state.
 struct TakeSnapshot {
     ShardId shard = 0;
     BinNumber bin = 0;
@@ -188,6 +189,15 @@ struct SnapshotDue {
     Generation generation = 0;
 };
 
+// The snapshot has met a state that cannot be loaded, or has begun again. In between, a request::TryLoading must be
+// logged (runtime/snapshot/loadability.hpp).
+struct SnapshotWaits {
+    ShardId shard = 0;
+    Generation generation = 0;
+    bool waits = false;
+    LogIndex since{};
+};
+
 // The last word on each order that names a bin, whatever came of it: the node will not touch the bin again.
 struct BinReturned {
     BinNumber bin = 0;
@@ -247,7 +257,7 @@ struct EndedNames {
 };
 
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames>;
+                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits>;
 
 }  // namespace from_node
 }  // namespace tandem

@@ -216,12 +216,17 @@ struct KeepCheck {
     bool is_kept = true;
 };
 
+// From protocol 9 on, and never answered. A copy's lane sends it when a snapshot has met a state that cannot be loaded.
+struct TryLoading {
+    LogIndex since{};  // It does nothing if the states have been tried after this entry.
+};
+
 using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
                          Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
                          OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
                          DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
                          NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
-                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck>;
+                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

@@ -368,6 +368,8 @@ void Lane::handle_node(const Frame& frame) {
         membership->census = frame;
     } else if constexpr (std::is_same_v<Frame, from_node::EndedNames>) {
         membership->ended_names_bytes = frame.bytes;
+    } else if constexpr (std::is_same_v<Frame, from_node::SnapshotWaits>) {
+        membership->on(frame);
     }
     if constexpr (requires { replica.on(frame); }) replica.on(frame);
     if constexpr (requires { membership->primary->on(frame); }) {

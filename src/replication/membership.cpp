@@ -4,6 +4,7 @@
 #include "base/rare.hpp"
 #include "cluster/liveness/ring.hpp"
 #include "cluster/map/shard_edits.hpp"
+#include "protocol/requests.hpp"
 #include "replication/election/succession.hpp"
 
 namespace tandem {
@@ -307,6 +308,19 @@ void Membership::sweep() {
         download_.reset();
     }
     if (download_) download_->retry_if_overdue();
+    if (waiting_snapshot_.waits && waiting_snapshot_.generation >= replica.load_generation()) ask_to_try_loading();
+}
+
+// It goes the way of a gateway's request, and can be lost as one can.
+void Membership::ask_to_try_loading() {
+    if (replica.state() != Replica::State::live || lane_.now < ask_to_try_loading_at_) return;
+    ask_to_try_loading_at_ = lane_.now + std::chrono::seconds(5);
+    Buffer payload;
+    wire::put_frame<request::Any>(payload, request::TryLoading{waiting_snapshot_.since});
+    const ShardId shard = replica.shard();
+    lane_.send_to_primary(
+        shard,
+        peer::Request{.shard = shard, .payload = payload.view(), .edition = lane_.map->layout().edition_of(shard)});
 }
 
 Duration Membership::node_lag() const {

@@ -24,6 +24,7 @@ public:
     void on(BoxId from, const peer::Refusal& refusal);
     void on(BoxId from, const peer::Resign& resign);
     void on(BoxId from, const peer::Chunk& chunk);
+    void on(const from_node::SnapshotWaits& snapshot) { waiting_snapshot_ = snapshot; }
     void on_map();
     // The disk has gone back in time, so the copy may lack entries that it held in an earlier run.
     void doubt_disk();
@@ -62,6 +63,7 @@ private:
     [[nodiscard]] bool members_have_the_map() const;
 
     Backup* follow(BoxId from, Term term);
+    void ask_to_try_loading();
     void tend_primary();
     void start_claim();
     void advance_claim();
@@ -81,6 +83,8 @@ private:
     bool was_refused_ = false;  // As primary.
     std::optional<NewEpoch> new_epoch_;
     std::size_t sources_tried_ = 0;
+    from_node::SnapshotWaits waiting_snapshot_;
+    Instant ask_to_try_loading_at_;
 };
 
 }  // namespace tandem

@@ -129,6 +129,7 @@ private:
         slot.share_left -=
             1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), execute.transcript, out);
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
+        if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         const Duration work = now() - began;
         advise_on_splitting(slot, work, out);
@@ -150,6 +151,7 @@ private:
     void obey(Slot& slot, const to_node::TakeSnapshot& take, Buffer& out) {
         if (!slot.snapshotter) return reports_.put(out, from_node::BinReturned{take.bin});
         while (slot.snapshotter->is_taking()) write_piece(slot, out);
+        if (slot.snapshotter->is_waiting()) return_bin(slot, out);
         if (take.to_save) slot.unsaved_work = {};
         slot.snapshotter->begin(take);
         snapshotting_.insert(take.shard);
@@ -172,6 +174,7 @@ private:
 
     void write_piece(Slot& slot, Buffer& out) {
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
+        if (slot.snapshotter->is_waiting()) report_waiting(slot, out);
         if (!taken) return;
         taken->generation = slot.copy->generation();
         if (taken->extends == Position{})
@@ -180,13 +183,26 @@ private:
         return_bin(slot, out);
     }
 
+    void report_waiting(const Slot& slot, Buffer& out) {
+        TANDEM_RARE("a snapshot waits for a state that cannot be loaded");
+        const runtime::ShardState& state = slot.copy->state();
+        const bool waits = slot.snapshotter->is_waiting();
+        if (waits) {
+            snapshotting_.erase(state.id);
+        } else {
+            snapshotting_.insert(state.id);
+        }
+        reports_.put(out, from_node::SnapshotWaits{state.id, slot.copy->generation(), waits, state.position.index});
+    }
+
     void return_bin(const Slot& slot, Buffer& out) {
         snapshotting_.erase(slot.copy->state().id);
         reports_.put(out, from_node::BinReturned{slot.snapshotter->bin()});
     }
 
     void stop_snapshots(Slot& slot, Buffer& out) {
-        if (slot.snapshotter && slot.snapshotter->is_taking()) return_bin(slot, out);
+        if (slot.snapshotter && (slot.snapshotter->is_taking() || slot.snapshotter->is_waiting()))
+            return_bin(slot, out);
         slot.snapshotter.reset();
     }
 

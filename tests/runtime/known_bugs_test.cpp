@@ -9,12 +9,6 @@ protected:
     void TearDown() override {}  // The copies may differ, and only the test's own assertion is to fail.
 };
 
-TEST_F(KnownBugRuntime, AStateThatCannotBeLoadedParksItsProcessAtOnce) {
-    rig.run(a, {{keep_odd}});
-    rig.pass(1s);
-    EXPECT_NE(rig.summary(a).parked, std::nullopt);
-}
-
 TEST_F(KnownBugRuntime, AShortBurstOfVerySlowMessagesIsPaced) {
     const Instant before = handler_clock();
     rig.run(b, {{send_each, 250, a}, {toil, 50'000}});

@@ -143,5 +143,14 @@ TEST_F(Parks, ACommandIsNotTakenForAnInputWithTheSameKey) {
     EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{a})));
 }
 
+using UnloadableState = Story;
+
+TEST_F(UnloadableState, ParksItsProcessAtOnce) {
+    rig.run(a, {{keep_odd}});
+    rig.pass(1s);
+    EXPECT_NE(rig.summary(a).parked, std::nullopt);
+    EXPECT_THAT(refusal(rig.ask(request::Resume{a, false, rig.fresh_key()})), HasSubstr("cannot be loaded again"));
+}
+
 }  // namespace
 }  // namespace tandem::rig

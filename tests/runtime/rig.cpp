@@ -125,6 +125,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
             shelf_.read(snapshot.state, [&](ByteView state) { last_snapshot_ = state; });
         },
         [](const from_node::SnapshotDue&) {},
+        [](const from_node::SnapshotWaits&) {},
         [](const from_node::Inherited&) {},
         [](const from_node::ClockMoved&) {},
         [](const from_node::WantsSplit&) {},

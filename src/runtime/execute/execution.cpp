@@ -15,6 +15,7 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/serving.hpp"
 #include "runtime/snapshot/audit.hpp"
+#include "runtime/snapshot/loadability.hpp"
 #include "runtime/state/idleness.hpp"
 
 namespace tandem::runtime {
@@ -259,6 +260,7 @@ void execute(Turn& turn, Entry entry) {
     if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) throw malformed();
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (shard.in_format_2) format_2::end_entry(turn);
+    if (turn.tries_loading) try_loading_all(turn);
     if (shard.processes.size() > known) rest_idle_processes(shard, known);
     close_entry(turn);
 }

@@ -44,6 +44,7 @@ struct Turn {
     bool ticked = false;
     bool killed = false;
     bool has_inherited = false;
+    bool tries_loading = false;                // Every state, once the entry's events have run.
     std::optional<Pace> new_pace;              // For the primary to propose.
     std::vector<TimedBacklog> timed_backlogs;  // For its Planner.
     std::optional<Finding> finding;

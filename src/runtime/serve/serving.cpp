@@ -17,6 +17,7 @@
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/producer_listing.hpp"
+#include "runtime/snapshot/loadability.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -121,6 +122,13 @@ public:
     void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next)); }
     void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
 
+    void operator()(const request::TryLoading& trial) {
+        LogIndex& tried_at = shard_.later.since_9.states_tried_at;
+        if (shard_.protocol < protocol_of_0_6 || tried_at > trial.since) return;
+        tried_at = shard_.position.index;
+        turn_.tries_loading = true;
+    }
+
     void operator()(const request::OpenCut& open) { Cuts::serve(turn_, client_, open); }
     void operator()(const request::AdvanceCut& advance) { Cuts::serve(turn_, client_, advance); }
     void operator()(const request::ReadCut& read) { Cuts::serve(turn_, client_, read); }
@@ -206,10 +214,12 @@ private:
             return rerun_is_unsafe;
         if (process.instance) {
             if (schema::Problem problem = upgrade(turn_, process)) return problem;
+            // Undoing an event may have left some copies with the bytes, and others with the object.
+            if (schema::Problem problem = try_loading(turn_, process.place)) return problem;
         }
+        const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
         if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
-        if (failed == FailedEvent::skip && parked->why == Parked::Why::event)
-            note_dropped(turn_, process, take_mail(process).view());
+        if (failed == FailedEvent::skip && has_failed_event) note_dropped(turn_, process, take_mail(process).view());
         unpark(turn_, process);
         return std::nullopt;
     }

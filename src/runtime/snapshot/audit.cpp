@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "runtime/flow/pressure.hpp"
+#include "runtime/snapshot/loadability.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -42,6 +43,8 @@ void audit(Turn& turn, Process& process) {
     const std::size_t size = digest_state(turn, process);
     process.audit_shift = next_shift(process, size);
     process.audited_size = static_cast<std::uint32_t>(std::min(size, limits::state_bytes));
+    constexpr std::size_t cheap_to_load = 64 * limits::kib;  // A larger one is left to the next snapshot.
+    if (size <= cheap_to_load) try_loading(turn, process.place);
 }
 
 void audit_sample(Turn& turn) {

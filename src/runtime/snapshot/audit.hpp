@@ -10,7 +10,7 @@ namespace tandem::runtime {
     return (process.events & ((std::uint64_t{1} << process.audit_shift) - 1)) == 0;
 }
 
-// Parks the process if its state is over the limit.
+// Parks the process if its state is over the limit, or is small and cannot be loaded.
 void audit(Turn& turn, Process& process);
 
 // Audits the process that ran last, if the shard can afford it. This covers those that have too few events to be due.

@@ -2,6 +2,7 @@
 
 #include "runtime/consume/saving.hpp"
 #include "runtime/snapshot/layers.hpp"
+#include "runtime/snapshot/loadability.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
@@ -11,6 +12,7 @@ LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes conte
     : shard_(shard),
       modules_(shard.ran),
       piece_bytes_(piece_bytes),
+      tries_loading_(shard.later.since_9.states_tried_at != shard.position.index),
       unsaved_(std::move(contents.processes)),
       next_key_(std::max(contents.first_key, shard.keys.first_number())),
       end_key_(shard.keys.end_number()),
@@ -26,7 +28,10 @@ LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes conte
 void LayerWriter::save_process(std::size_t place) {
     if (!unsaved_.contains(place)) return;
     unsaved_.erase(place);
-    shard_.processes.peek(place, [&](const Process& process) { save_record(process, modules_, open_piece()); });
+    shard_.processes.peek(place, [&](const Process& process) {
+        const bool is_in_doubt = is_loadable_ && may_prove_unloadable(shard_, process) && tries_loading_;
+        save_record(process, modules_, open_piece(), is_in_doubt ? &is_loadable_ : nullptr);
+    });
 }
 
 void LayerWriter::save_keys_through(KeyNumber last) {

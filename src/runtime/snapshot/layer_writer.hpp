@@ -24,6 +24,8 @@ public:
     // True once the whole layer is in the bin.
     bool write_piece(NodeShelf& shelf);
     [[nodiscard]] Shelved written() const { return written_; }
+    // False once it has saved a state that might not load. The layer must then not be used.
+    [[nodiscard]] bool is_loadable() const { return is_loadable_; }
 
 private:
     Buffer& open_piece();
@@ -36,6 +38,8 @@ private:
     const ShardState& shard_;
     const std::vector<ModuleHash> modules_;
     const std::size_t piece_bytes_;
+    const bool tries_loading_;
+    bool is_loadable_ = true;
     PlaceSet unsaved_;
     std::size_t next_place_ = 0;  // None below it is unsaved.
     KeyNumber next_key_;

@@ -172,11 +172,15 @@ void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint3
     if (ties.has_backlog() && (!shard.in_format_2 || ties.has_used_slice())) shard.awaiting_tick.insert(process.name);
 }
 
-void save_life(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
+void save_life(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
     const auto module = std::ranges::find(modules, process.instance.type().program->hash()) - modules.begin();
     wire::put(out, Life{static_cast<std::uint32_t>(module), process.events, process.audited_size, process.audit_shift});
     process.rate.save(out);
-    put_in_place(out, [&] { process.save_state(out); });
+    put_in_place(out, [&] {
+        const std::size_t start = out.size();
+        process.save_state(out);
+        if (is_loadable != nullptr) *is_loadable = process.instance.can_be_replaced_by(out.view().substr(start));
+    });
     const bool has_timers = process.timers && process.timers->size() != 0;
     wire::put(out, has_timers);
     if (!has_timers) return;
@@ -321,11 +325,11 @@ OpenedSnapshot open_snapshot(ByteView snapshot) {
 
 }  // namespace
 
-void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
+void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
     wire::put(out, process.name);
     process.producers.save(out);
     wire::put(out, static_cast<bool>(process.instance));
-    if (process.instance) save_life(process, modules, out);
+    if (process.instance) save_life(process, modules, out, is_loadable);
     wire::put(out, process.latest_record() != 0);
     if (process.latest_record() != 0) process.output->log.save(out);
     wire::put(out, process.ties != nullptr);
@@ -342,9 +346,9 @@ void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std
     rest_idle_processes(shard, process.place);
 }
 
-void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out) {
+void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
     wire::put(out, RecordKind::process, process.place);
-    put_in_place(out, [&] { save_process(process, modules, out); });
+    put_in_place(out, [&] { save_process(process, modules, out, is_loadable); });
 }
 
 void save_record(const Keys& keys, KeyNumber number, Buffer& out) {

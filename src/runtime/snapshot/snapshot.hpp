@@ -9,12 +9,13 @@ namespace tandem::runtime {
 inline constexpr std::uint32_t snapshot_format = 3;  // Format 2, of 0.4.0, is read too.
 
 void save_tables(ShardState& shard, Buffer& out);
-// A process names its module by its place in `modules`.
-void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out);
+// A process names its module by its place in `modules`. With `is_loadable`, its saved state is loaded on trial.
+void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out,
+                  bool* is_loadable = nullptr);
 void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
                   Workspace& workspace);
 // These two append a LayerRecord.
-void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out);
+void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable = nullptr);
 void save_record(const Keys& keys, KeyNumber number, Buffer& out);
 
 void run_first_module(ShardState& shard, Workspace& workspace);

@@ -61,6 +61,7 @@ std::optional<Changes> Snapshotter::increment_for(const to_node::TakeSnapshot& o
 }
 
 void Snapshotter::begin(const to_node::TakeSnapshot& order) {
+    is_waiting_ = false;
     end_stretch();
     Buffer tables;
     save_tables(shard_, tables);
@@ -77,8 +78,19 @@ void Snapshotter::begin(const to_node::TakeSnapshot& order) {
     unsaved_process_bytes_ = 0;
 }
 
+// As a base, since `begin` has forgotten what the first attempt was to save.
+bool Snapshotter::try_to_begin_again() {
+    if (shard_.later.since_9.states_tried_at != shard_.position.index) return false;
+    begin({shard_.id, bin(), is_to_save_});
+    return true;
+}
+
 std::optional<from_node::Snapshot> Snapshotter::write_piece(NodeShelf& shelf) {
-    if (!writer_ || !writer_->write_piece(shelf)) return std::nullopt;
+    if (!writer_) return std::nullopt;
+    const bool is_written = writer_->write_piece(shelf);
+    is_waiting_ = !writer_->is_loadable();
+    if (is_waiting_) writer_.reset();
+    if (is_waiting_ || !is_written) return std::nullopt;
     taking_.state = writer_->written();
     writer_.reset();
     if (is_to_save_) {

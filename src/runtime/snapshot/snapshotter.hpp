@@ -26,6 +26,10 @@ public:
     // Between two entries, and not while another is being taken.
     void begin(const to_node::TakeSnapshot& order);
     [[nodiscard]] bool is_taking() const { return writer_.has_value(); }
+    // It has met a state that cannot be loaded, and keeps its bin until it can begin again (loadability.hpp).
+    [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+    // After each entry, while it waits. True if it has begun again.
+    bool try_to_begin_again();
     [[nodiscard]] BinNumber bin() const { return taking_.state.bin; }
     // Returns the report, which lacks its generation, with the last piece.
     std::optional<from_node::Snapshot> write_piece(NodeShelf& shelf);
@@ -56,6 +60,7 @@ private:
     std::optional<LayerWriter> writer_;
     from_node::Snapshot taking_;
     bool is_to_save_ = false;
+    bool is_waiting_ = false;
 };
 
 }  // namespace tandem::runtime

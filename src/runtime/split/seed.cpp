@@ -73,6 +73,7 @@ void plant_seed(Turn& turn, const std::string& seed) {
     if (shard.protocol >= protocol_of_true_answers) shard.skip_to(now);
     shard.now = std::max(shard.now, now);
     shard.later.in_outage = in_outage;
+    shard.later.since_9.states_tried_at = {};  // That was a place in the parent's log.
     shard.era = era_after(std::max(shard.era, era), shard.now);
     shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);
     shard.has_expiring = true;

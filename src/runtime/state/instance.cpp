@@ -77,6 +77,11 @@ void Instance::restore(const Saved& saved) {
     if (saved.type->chores->distrusts(saved.type->loading()) || load(saved).has_value()) keep(saved);
 }
 
+bool Instance::can_be_replaced_by(ByteView state) const {
+    if (form_ != Form::object || !type_->may_fail_to_load) return true;
+    return !type_->chores->distrusts(type_->loading()) && !try_loading({type_, state});
+}
+
 void Instance::keep(const Saved& saved) {
     char* const copy = new char[saved.state.size()];
     saved.state.copy(copy, saved.state.size());

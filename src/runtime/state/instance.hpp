@@ -32,6 +32,11 @@ public:
     // As `keep`, but copies nothing. The Instance cannot run, and must not outlast the bytes.
     void stand_for(const Saved& saved);
 
+    // Loads the state, and destroys it again.
+    [[nodiscard]] static schema::Problem try_loading(const Saved& saved) { return Instance().load(saved); }
+    // Outside a step: whether `state`, which this has just saved, is known to serve as well as the Instance itself.
+    [[nodiscard]] bool can_be_replaced_by(ByteView state) const;
+
     // `process` is its name.
     void save(std::string_view process, Buffer& out) const;
     // Outside a step, a distrusted destructor is left out, and whatever the object holds is leaked.

@@ -52,8 +52,10 @@ std::unique_ptr<Resting> Resting::pack(Process& process, Habits& habits, Buffer&
     } else {
         process.producers.save(scratch);
     }
+    const std::size_t state_at = scratch.size();
     if (process.instance) process.save_state(scratch);
-    if (scratch.size() > largest_block) {
+    if (scratch.size() > largest_block ||
+        (process.instance && !process.instance.can_be_replaced_by(scratch.view().substr(state_at)))) {
         process.outgrew_rest = true;
         scratch = Buffer();  // The state has grown since its audit, by any amount.
         return nullptr;

@@ -20,7 +20,8 @@ public:
     };
     using Habits = std::vector<Habit>;
 
-    // Null unless the process is small and has nothing but a state and producers. `scratch` is overwritten.
+    // Null unless the process is small and has nothing but producers and a state that can be loaded again.
+    // `scratch` is overwritten.
     static std::unique_ptr<Resting> pack(Process& process, Habits& habits, Buffer& scratch);
     // Calls no user code: the state is loaded by the process's next step, where a failure can park it.
     [[nodiscard]] std::unique_ptr<Process> wake(const Habits& habits) const;

@@ -47,6 +47,7 @@ struct StateOfProtocol9 {
     ProducerExpiry producer_expiry;
     IdOffset id_offset = 0;  // Of the records that are emitted now. It changes only together with the era.
     std::vector<ComingDeploy> coming_deploys;
+    LogIndex states_tried_at{};  // At the end of this entry, every state was loaded on trial.
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 

@@ -36,10 +36,11 @@ using Mail = BasicEvent<std::string>;
 
 struct Parked {
     enum class Why : std::uint8_t {
-        event,   // The first of the mail failed.
-        state,   // The state is too large or differs between copies, or a deploy could not convert it.
-        quota,   // Back pressure. It ends by itself.
-        deploy,  // Its next event must wait for a coming deploy. It ends by itself, and is shown as back pressure.
+        event,    // The first of the mail failed.
+        state,    // The state is too large or differs between copies, or a deploy could not convert it.
+        quota,    // Back pressure. It ends by itself.
+        deploy,   // Its next event must wait for a coming deploy. It ends by itself, and is shown as back pressure.
+        loading,  // The state cannot be loaded, and every copy holds it as bytes.
     };
     Why why = Why::event;
     std::string reason;
