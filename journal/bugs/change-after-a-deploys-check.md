@@ -1,14 +1,25 @@
-# Open: a state that changes just after a deploy's check can park its process
+# What changed just after a deploy's check escaped it
 
-**Found by** the models that built deploys and shared tables. A field that is to be removed gains data between the trial and the switch, or a table is
-set then to a value that the new module cannot read.
+**Found by** the models that built deploys and shared tables. A field that was to be removed gained data between the trial and the switch, and its process parked.
+A table could escape too, since shard 0 remembered only its latest check, and a new consumer was not checked at all.
 
 **Cause.** Handlers and operators go on between the two, and the switch cannot refuse, since other shards may have switched.
 
-**Fix.** For tables: shard 0 holds such a value back for 15 s after a check has passed, by which time a deploy has normally prepared it. For states
-there is none. The event that fills the field would have to be held back or undone until the deploy is known to be off, and if the deploy goes on, to
-run under code that lacks the field. Only running the handler shows which event that is, so every process of the type would stop from the check on,
-for 3 s and more whenever a gateway dies. The process parks with its state whole, and nothing is lost.
+| Option | Verdict |
+|---|---|
+| Stop every process of a changed type from the check on | A pause for all of them at each deploy, and of many seconds whenever a gateway dies. This is why 0.5.1 left it open |
+| Check again just before the switch | It only shortens the moment |
+| Keep the spoiling input as mail, and answer `saved` | The new module may lack its fields, and an acknowledged input must have run |
+| **Convert after each event, and undo the one that spoils the state** | Chosen. Caution could already undo an event. Only that process waits, and its input is answered Busy, so the new module reads it |
 
-**Test.** `ChangedMessage.ATableThatWouldEscapeACheckWaitsForTheDeploy`, and the expected failure
-`KnownBugDeploys.AStateThatChangesAfterTheCheckDoesNotPark`.
+Only types that the schemas cannot clear are tried. Converting a large state after every event would keep the shard from ever reaching the switch, so beyond 16 MiB a second such a process waits untried.
+
+A shard keeps a list of coming deploys, so that a second check hides nothing. `--check` joins no list, since it must not hold up live events.
+
+**The lease.** A gateway can die between the check and the map, so each item lapses after 15 s. The first plan used the clock by which replies expire. That one counts a silence of up to 35 s
+as served, so a short blackout after the deploy had begun would have ended the lease. Ticks now count it down, by a second at most each. The gateway renews it after any wave that was slow, and begins nothing if one has lapsed.
+
+**What is left.** A change of the map that lands over 13 s after the renewal. To close that, a shard would have to fence the map before it lets a process go on, and then wait for etcd.
+Messages sent in that moment are checked only by their types, so a stricter `SavedAs::load` can still refuse one. In both cases the process parks with nothing lost.
+
+**Tests.** `AfterTheCheck.*`, `EventsBeforeASwitch.*`, `ChangedState.AStateThatChangesAfterTheCheckDoesNotPark`, `ChangedMessage.ASecondCheckLetsNoTableEscapeTheFirst`.

@@ -4,6 +4,9 @@ A model testing the clients and connectors found it. A date such as February 31 
 
 **Cause.** States went through JSON and back, and JSON cannot tell all values apart.
 
-**Fix.** With `Accept: application/x-ndjson;values=encoded`, a gateway writes each value of the running module as its bytes. It costs traffic: whole states now go from the shards to the gateway, which picks the fields, and hexadecimal doubles the bytes. A value of another module, or from a box of 0.5.0, still comes as JSON and has the old faults.
+**Fix.** With `Accept: application/x-ndjson;values=encoded`, a gateway writes each value of the running module as its bytes. It costs traffic: whole states now go from the shards to the gateway, which picks the fields, and hexadecimal doubles the bytes.
 
-**Test.** `ClientScan.KeepsToItsTypeAndItsTokensPrefix`.
+In 0.5.1 a value of an earlier module still came as JSON. The gateway now converts it by name, and the client reads no JSON. Sending each module's description along would also
+serve values that need a hook, but a client of 0.5.1 would have taken such mail for an unknown type.
+
+**Test.** `ClientScan.KeepsToItsTypeAndItsTokensPrefix`, `Catalog.AScanConvertsWhatJsonCouldNotHold`.

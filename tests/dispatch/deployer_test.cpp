@@ -35,5 +35,20 @@ TEST_F(Deployers, JoinADeployThatHasBegunThoughItsCheckNowFails) {
     EXPECT_TRUE(sent().at(0).is<request::Prepare>());
 }
 
+TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {
+    Map map = *dispatcher.map();
+    map.protocol = protocol_of_0_6;
+    dispatcher.set_map(std::make_shared<const Map>(map));
+    deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
+    const auto check = sent().at(0).id;
+    dispatcher.set_time(dispatcher.calls().now() + check_lease);
+    answer(check, answer::Modules{ModuleHash{1}});
+    const auto renewal = sent().at(0);
+    ASSERT_TRUE(renewal.is<request::KeepCheck>());
+    answer(renewal.id, answer::NotFound{});
+    EXPECT_THAT(results, testing::ElementsAre(DeployResult::Kind::unknown));
+    EXPECT_EQ(agreed.modules.deploying, "");
+}
+
 }  // namespace
 }  // namespace tandem

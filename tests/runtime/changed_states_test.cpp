@@ -44,7 +44,7 @@ TEST_F(ChangedState, AHookFromAnIntegerToAnEnumIsNeededAndRunsOnce) {
 }
 
 struct Replier {
-    Position position = Position::open;
+    SwitchPosition position = SwitchPosition::open;
     static void on(Context& context, const Touch& touch) { context.reply(touch); }
 };
 TANDEM_FIELDS(Replier, position)

@@ -61,6 +61,7 @@ class UnloadableState : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(UnloadableState, IsInNoSnapshotThatItsEventsFollow) {
     const ExpectRarePath rare_path("a snapshot waits for a state that cannot be loaded");
+    const std::uint64_t parked = rare_paths_taken()["a state that cannot be loaded parks"];
     Cluster cluster({.seed = GetParam(), .module = Module::linked(&module_entry<&define<false>>)});
     const ModuleHash mended = cluster.add_module(Module::linked(&module_entry<&define<true>>));
     Client& client = cluster.add_client("client");
@@ -89,6 +90,7 @@ TEST_P(UnloadableState, IsInNoSnapshotThatItsEventsFollow) {
     ask(request::Resume{tank, false, ProducerId{1}});
     cluster.run_for(5s);
     EXPECT_EQ(gauged, poured);
+    EXPECT_GT(rare_paths_taken()["a state that cannot be loaded parks"], parked);
     EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     EXPECT_EQ(cluster.divergences(), 0);
     EXPECT_THAT(cluster.problems(), testing::IsEmpty());

@@ -285,6 +285,17 @@ TEST_F(OneProcess, ParkedByADeployItStaysSoThroughAFailoverAndGoesOnAfterARollba
     EXPECT_THAT(counts, ElementsAre(1, 2, 3));
 }
 
+TEST_F(OneProcess, ItsWaitForADeployOutlastsAFailoverAndEndsWithTheLease) {
+    const ExpectRarePath rare_path("an event waits for a deploy");
+    call(name, request::Check{novice_module});
+    order(Deed::count);
+    cluster.power_off(cluster.primary_of(name).value());
+    cluster.run_for(check_lease / 2);
+    EXPECT_THAT(counts, ElementsAre(1));
+    cluster.run_for(check_lease / 2);
+    EXPECT_THAT(counts, ElementsAre(1, 2));
+}
+
 TEST_F(OneProcess, FloodingAParkedProcessParksTheSenderUntilTheMailIsWorkedOff) {
     const ExpectRarePath rare_path("parked at a quota");
     const std::string sink = "doer/sink";
