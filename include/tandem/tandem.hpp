@@ -192,7 +192,7 @@ private:
     void offer_vetting() {
         if constexpr (detail::holds<detail::IsOwnSavedAs, Message>()) {
             describer_.remark(description::remark::vetted, describer_.type<Message>());
-            reloads_.push_back(&detail::vet_message<Message>);
+            vettings_.push_back(&detail::vet_message<Message>);
         }
     }
 
@@ -204,6 +204,7 @@ private:
     std::deque<detail::DefinedProcess> processes_;  // A deque, because ProcessOptions refer to its items.
     std::vector<abi::UpgradeMessage> message_upgrades_;
     std::vector<abi::UpgradeMessage> reloads_;
+    std::vector<abi::UpgradeMessage> vettings_;
     std::vector<abi::ProcessType> tables_;
 };
 
@@ -245,6 +246,7 @@ private:
         }
         describer.append_remarks();
         for (const abi::UpgradeMessage reload : types_.reloads_) types_.message_upgrades_.push_back(reload);
+        for (const abi::UpgradeMessage vet : types_.vettings_) types_.message_upgrades_.push_back(vet);
         description_ = encode_value(describer.module());
         module_.description = {description_.data(), description_.size()};
         module_.processes = code_.data();

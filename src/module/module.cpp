@@ -71,6 +71,8 @@ Module::Module(Library library, abi::Entry entry)
     std::size_t place = schema_.message_hooks().size();
     for (const description::Part& remark : schema_.remarks()) {
         if (remark.name == description::remark::reloaded) reloads_[remark.type] = exports_.message_upgrades[place++];
+    }
+    for (const description::Part& remark : schema_.remarks()) {
         if (remark.name == description::remark::vetted) vettings_[remark.type] = exports_.message_upgrades[place++];
     }
 }
