@@ -11,7 +11,7 @@ struct Deployers : testing::Test, Rig {
     // Its check is refused.
     void deploy() {
         deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
-        answer(sent().at(0).id, answer::Refused{"a field has data"});
+        answer(sent().back().id, answer::Refused{"a field has data"});
     }
 
     const std::string next = name_of_module(ModuleHash{2});
