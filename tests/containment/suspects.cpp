@@ -19,9 +19,9 @@ std::int64_t descend(const volatile std::int64_t& depth) {
     return deeper < 0 ? 0 : descend(deeper) + deeper;
 }
 
-// Whatever earlier calls left on the stack.
+// Whatever earlier calls left on the stack. Without the attribute, a module's variables start as zeros.
 [[gnu::noinline]] std::int64_t uninitialised() {
-    std::array<std::uint64_t, 1024> leftovers;
+    [[gnu::uninitialized]] std::array<std::uint64_t, 1024> leftovers;
     asm volatile("" : "=m"(leftovers));
     return static_cast<std::int64_t>(std::accumulate(leftovers.begin(), leftovers.end(), std::uint64_t{0}));
 }
