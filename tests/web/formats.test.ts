@@ -63,7 +63,7 @@ test("what JSON would change without a word is refused by name", () => {
         Object.create({ phase: 1 }) as object,
         new (class {
             readonly #phase = 1;
-            get phase() {
+            get phase(): number {
                 return this.#phase;
             }
         })(),

@@ -22,9 +22,9 @@ export function parseJson(text: string): unknown {
 /** JSON.stringify sees only an object's own fields, and not those that it inherits or keeps behind getters. */
 function hidesFields(value: object): boolean {
     const isBare = Object.keys(value).length === 0;
-    const parentOf = (child: object) => Object.getPrototypeOf(child) as object | null;
+    const parentOf = (child: object): object | null => Object.getPrototypeOf(child) as object | null;
     for (let parent = parentOf(value); parent !== null && parentOf(parent) !== null; parent = parentOf(parent)) {
-        const hides = (field: PropertyDescriptor) =>
+        const hides = (field: PropertyDescriptor): boolean =>
             "get" in field ? isBare : field.enumerable === true && typeof field.value !== "function";
         const fields = Object.entries(Object.getOwnPropertyDescriptors(parent));
         if (fields.some(([name, field]) => hides(field) && !Object.keys(value).includes(name))) return true;
