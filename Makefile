@@ -2,18 +2,10 @@
 PREFIX ?= /usr/local
 SEEDS ?= 500
 JOBS ?= $(shell scripts/count-jobs)
-CORES := $(shell nproc)
 
 RELEASE := build
-SANITIZE := build-sanitize
-CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error
-
-# Real clusters are held to time limits, so they run last, once the disk has taken all that was written before.
-define run_tests
-$(CTEST) --test-dir $1 --label-exclude cluster
-sync --file-system $1
-$(CTEST) --test-dir $1 --label-regex cluster
-endef
+GATE = scripts/gate/gate.py --jobs $(JOBS) $(if $(LINT),--lint)
+GATE_PACKAGES = build test $(if $(LINT),lint)
 
 define NEXT_STEPS
 
@@ -26,7 +18,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all demo simulate test test-release test-sanitize lint install package clean
+.PHONY: all demo simulate check test test-release test-sanitize soak lint install package clean
 .NOTPARALLEL:
 
 all:
@@ -44,22 +36,30 @@ simulate:
 	cmake --build $(RELEASE) --parallel $(JOBS) --target tandem-simulate
 	$(RELEASE)/bin/tandem-simulate --from 0 --seeds $(SEEDS) --seconds 3600
 
-test: test-release test-sanitize
+check:
+	scripts/install-packages $(GATE_PACKAGES)
+	$(GATE) plain --no-clusters
+
+test:
+	scripts/install-packages $(GATE_PACKAGES)
+	$(GATE) plain sanitized
 
 test-release:
-	scripts/install-packages build test
-	cmake -G Ninja -B $(RELEASE)
-	cmake --build $(RELEASE) --parallel $(JOBS)
-	$(call run_tests,$(RELEASE))
+	scripts/install-packages $(GATE_PACKAGES)
+	$(GATE) plain
 
 test-sanitize:
-	scripts/install-packages build test
-	cmake -G Ninja -B $(SANITIZE) -DTANDEM_SANITIZE=ON
-	cmake --build $(SANITIZE) --parallel $(JOBS)
-	$(call run_tests,$(SANITIZE))
+	scripts/install-packages $(GATE_PACKAGES)
+	$(GATE) sanitized
 
-lint: all
-	scripts/install-packages lint
+soak:
+	scripts/install-packages build test
+	cmake -G Ninja -B $(RELEASE)
+	cmake --build $(RELEASE) --parallel $(JOBS) --target faults
+	tests/faults/soak.py --build $(RELEASE)
+
+lint:
+	scripts/install-packages build lint
 	scripts/lint
 
 install: all
@@ -70,4 +70,4 @@ package: all
 	cpack --config $(RELEASE)/CPackConfig.cmake -B dist
 
 clean:
-	rm -rf $(RELEASE) $(SANITIZE) build-previous dist
+	rm -rf $(RELEASE) build-sanitize build-previous build-gate dist

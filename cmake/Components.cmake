@@ -25,20 +25,22 @@ function(tandem_library name)
     target_link_libraries(tandem_${name} PUBLIC ${ARGN})
 endfunction()
 
-# A real cluster takes a starved box for a dead one, so its tests reserve enough processors for five boxes and their
-# clients. A smaller machine runs one at a time. The label lets `make test` keep the other tests away from them.
-set(TANDEM_CLUSTER_TEST LABELS cluster PROCESSORS 8 TIMEOUT 900)
+# The label lets `make test` run these apart from the others. Each must also say how many PROCESSORS it needs.
+set(TANDEM_CLUSTER_TEST LABELS cluster TIMEOUT 900)
 
 # The test of an open bug asserts the promise, and its failure is reported as a skip. It may pass too, since some bugs
 # show only now and then. The sanitized build leaves these tests out.
 set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
 
-# tandem_test(NAME DEPENDENCY... [ALONE FILTER] [UNITS FILTER]): the GoogleTest program NAME_test, from this folder's
-# *_test.cpp files. The ALONE cases churn through memory or the disk, which would stall other clusters, so they run
-# alone. The UNITS start no cluster although others of the program do, so they take one processor each.
-# A suite whose name begins with KnownBug is expected to fail.
+# tandem_test(NAME DEPENDENCY... [OPTION VALUE]...): the GoogleTest program NAME_test, from this folder's *_test.cpp
+# files. A suite whose name begins with KnownBug is expected to fail. The options are for programs that start clusters:
+#   CORES N       The cores that a case has to itself, 2 by default. Under sanitizers it gets half as many again.
+#                 A cluster takes a starved box for a dead one, so give at least twice what `make test` says it uses.
+#   UNITS FILTER  These cases start no cluster.
+#   HEAVY FILTER  These churn through memory or the disk, which all clusters share, so a build runs one at a time.
+#   ALONE FILTER  These need the whole machine.
 function(tandem_test name)
-    cmake_parse_arguments(PARSE_ARGV 1 test "" "ALONE;UNITS" "")
+    cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;UNITS;HEAVY;ALONE" "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
     tandem_group_sources(sources)
     add_executable(${name}_test ${sources})
@@ -47,7 +49,13 @@ function(tandem_test name)
 
     set(properties TIMEOUT 900)
     if(tandem_test_cluster IN_LIST test_UNPARSED_ARGUMENTS)
-        set(properties ${TANDEM_CLUSTER_TEST})
+        if(NOT test_CORES)
+            set(test_CORES 2)
+        endif()
+        if(TANDEM_SANITIZE)
+            math(EXPR test_CORES "(3 * ${test_CORES} + 1) / 2")
+        endif()
+        set(properties ${TANDEM_CLUSTER_TEST} PROCESSORS ${test_CORES})
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
     gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_UNITS}"
@@ -57,6 +65,10 @@ function(tandem_test name)
     endif()
     if(test_UNITS)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_UNITS} PROPERTIES TIMEOUT 900)
+    endif()
+    if(test_HEAVY)
+        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_HEAVY}
+                             PROPERTIES ${properties} RESOURCE_LOCK heavy-in-${PROJECT_BINARY_DIR})
     endif()
     if(test_ALONE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_ALONE} PROPERTIES ${properties} RUN_SERIAL ON)

@@ -1,4 +1,4 @@
-tandem_test(backup tandem_test_cluster tandem_client)
+tandem_test(backup tandem_test_cluster tandem_client CORES 3)
 
 tandem_add_module(bank bank.cpp)
 tandem_give_strings(backup_test BANK="$<TARGET_FILE:bank>" OTHER_MODULE="$<TARGET_FILE:switchgear1>"

@@ -4,7 +4,8 @@ target_compile_definitions(suspects_mended PRIVATE SUSPECTS_MENDED)
 
 string(JOIN : heavy Load.* Consoles.* Upgrade.* Clients.AStateThatOutgrows* Clients.LargeAnswers* Parking.Several*
        *Storm.* */Allocates */SetsTooManyTimers)
-tandem_test(containment tandem_client tandem_net tandem_test_cluster ALONE ${heavy})
+# A handler that loops takes a core on each of its copies.
+tandem_test(containment tandem_client tandem_net tandem_test_cluster CORES 4 HEAVY ${heavy})
 target_sources(containment_test PRIVATE bystanders.cpp fixture.cpp)
 add_dependencies(containment_test suspects suspects_mended careless_module)
 tandem_give_strings(containment_test SUSPECTS_MODULE="$<TARGET_FILE:suspects>"

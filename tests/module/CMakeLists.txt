@@ -13,11 +13,11 @@ target_link_libraries(library_module PRIVATE model_library)
 
 tandem_test(module tandem_module)
 add_dependencies(module_test ordinary_module careless_module capturing_module algebra_module library_module)
-target_compile_definitions(module_test PRIVATE ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
-                                               ALGEBRA_MODULE="$<TARGET_FILE:algebra_module>"
-                                               LIBRARY_MODULE="$<TARGET_FILE:library_module>"
-                                               CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
-                                               CARELESS_MODULE="$<TARGET_FILE:careless_module>")
+tandem_give_strings(module_test ORDINARY_MODULE="$<TARGET_FILE:ordinary_module>"
+                                ALGEBRA_MODULE="$<TARGET_FILE:algebra_module>"
+                                LIBRARY_MODULE="$<TARGET_FILE:library_module>"
+                                CAPTURING_MODULE="$<TARGET_FILE:capturing_module>"
+                                CARELESS_MODULE="$<TARGET_FILE:careless_module>")
 
 # Each mistake in mistakes.cpp.in must fail to compile, with words that explain it.
 function(expect_compile_error mistake words)

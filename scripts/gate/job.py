@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Usage: job.py [--record FILE NAME] COMMAND...
+
+Runs one job of the gate: a compiler, a linter or a test. It ends as the command ends.
+
+If TANDEM_POOL names a pool, the job first waits for a free slot in it. A slot is a locked file, so it comes free
+however the job ends. With --record, the job adds a line to FILE: NAME, its seconds, and its processor seconds.
+"""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import resource
+import signal
+import sys
+import time
+
+PR_SET_CHILD_SUBREAPER = 36
+
+
+def create_pool(folder: str, size: int) -> None:
+    os.makedirs(folder)
+    for slot in range(size):
+        open(f"{folder}/{slot}", "x").close()
+
+
+def take_slot(pool: str) -> None:
+    """Keeps the slot until this process ends. Jobs queue at the folder's lock, so only the first in line polls."""
+    queue = os.open(pool, os.O_RDONLY)
+    fcntl.flock(queue, fcntl.LOCK_EX)
+    slots = [os.open(entry.path, os.O_RDONLY) for entry in os.scandir(pool)]
+    while True:
+        for slot in slots:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(slot, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                os.close(queue)
+                return
+        time.sleep(0.005)
+
+
+def run(command: list[str]) -> int:
+    """Returns the command's wait status."""
+    # This process adopts the command's orphans, or their processor time would not be counted.
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    ignored_by_python = (signal.SIGPIPE, signal.SIGXFSZ)
+    child = os.posix_spawnp(command[0], command, os.environ, setsigdef=ignored_by_python)
+    while True:
+        ended, status = os.wait()
+        if ended == child:
+            return status
+
+
+def run_and_record(command: list[str], file: str, name: str) -> int:
+    began = time.monotonic()
+    status = run(command)
+    used = resource.getrusage(resource.RUSAGE_CHILDREN)
+    with open(file, "a") as record:
+        record.write(f"{name}\t{time.monotonic() - began:.2f}\t{used.ru_utime + used.ru_stime:.2f}\n")
+    return status
+
+
+def end_with(status: int) -> None:
+    """CTest tells a crash from an exit, so a signal is passed on as a signal."""
+    if os.WIFSIGNALED(status):
+        number = os.WTERMSIG(status)
+        if number != signal.SIGKILL:
+            signal.signal(number, signal.SIG_DFL)
+        signal.raise_signal(number)
+    sys.exit(os.WEXITSTATUS(status))
+
+
+def main(words: list[str]) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    # What the job starts shares its slot. If that waited for another, a full pool would never move again.
+    if pool := os.environ.pop("TANDEM_POOL", None):
+        take_slot(pool)
+    end_with(run_and_record(words[3:], file=words[1], name=words[2]) if words[0] == "--record" else run(words))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

@@ -1,0 +1,89 @@
+"""Turns the tests that builds define into a schedule for CTest, which may mix the tests of several builds."""
+
+import json
+import subprocess
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+JOB = Path(__file__).resolve().with_name("job.py")
+LONG_TESTS = JOB.with_name("long-tests.tsv")  # It decides only the order, so it may be out of date.
+USUAL_SECONDS = 5
+URGENT_SECONDS = 100
+
+
+@dataclass(frozen=True)
+class Test:
+    name: str
+    command: list[str]
+    properties: dict[str, Any]
+
+    @property
+    def needs_cluster(self) -> bool:
+        return "cluster" in self.properties.get("LABELS", [])
+
+    @property
+    def cores(self) -> int:
+        return int(self.properties.get("PROCESSORS", 1))
+
+    @property
+    def runs_alone(self) -> bool:
+        return bool(self.properties.get("RUN_SERIAL"))
+
+    @property
+    def queue(self) -> str:
+        """Tests of one queue run one after another."""
+        return str(self.properties.get("RESOURCE_LOCK", self.name))
+
+
+@dataclass(frozen=True)
+class Usage:
+    seconds: float
+    processor_seconds: float
+
+
+def read_usage(file: Path) -> dict[str, Usage]:
+    """Reads the lines that job.py records."""
+    rows = (line.split("\t") for line in file.read_text().splitlines())
+    return {name: Usage(float(seconds), float(processor_seconds)) for name, seconds, processor_seconds in rows}
+
+
+def list_tests(build: Path, prefix: str) -> list[Test]:
+    """Leaves out the one that only builds the previous release, which the gate does beside its other builds."""
+    listing = json.loads(subprocess.check_output(["ctest", "--show-only=json-v1"], cwd=build))
+    tests = [
+        Test(prefix + test["name"], test["command"], {each["name"]: each["value"] for each in test["properties"]})
+        for test in listing["tests"]
+    ]
+    return [test for test in tests if test.properties.get("FIXTURES_SETUP") != ["previous"]]
+
+
+def cmake_call(function: str, *arguments: Any) -> str:
+    texts = (";".join(argument) if isinstance(argument, list) else argument for argument in arguments)
+    return f"{function}({' '.join(f'[==[{text}]==]' for text in texts)})\n"
+
+
+def in_starting_order(tests: list[Test]) -> list[Test]:
+    """CTest starts the first waiting test that fits on the free cores."""
+    known = read_usage(LONG_TESTS)
+    seconds_of_queue: dict[str, float] = defaultdict(float)
+    for test in tests:
+        seconds_of_queue[test.queue] += known[test.name].seconds if test.name in known else USUAL_SECONDS
+
+    # What could outlast all the rest goes first. Then width counts, since narrow tests take each core as it comes free.
+    def urgency(test: Test) -> tuple[bool, float, int, float]:
+        seconds = seconds_of_queue[test.queue]
+        return test.runs_alone, max(seconds, URGENT_SECONDS), test.cores, seconds
+
+    return sorted(tests, key=urgency, reverse=True)
+
+
+def write_schedule(folder: Path, tests: list[Test], usage_file: Path) -> None:
+    folder.mkdir(parents=True)
+    with open(folder / "CTestTestfile.cmake", "w") as file:
+        for place, test in enumerate(in_starting_order(tests)):
+            file.write(cmake_call("add_test", test.name, JOB, "--record", usage_file, test.name, *test.command))
+            placement = {"COST": len(tests) - place, "PROCESSOR_AFFINITY": test.needs_cluster and not test.runs_alone}
+            for name, value in (test.properties | placement).items():
+                file.write(cmake_call("set_tests_properties", test.name, "PROPERTIES", name, value))
