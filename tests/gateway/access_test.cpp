@@ -110,15 +110,15 @@ TEST(Tokens, APrefixHidesTheMessageFromOutsideItThatParkedAProcess) {
 
 TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknown) {
     const Token token{"new", gateway::hash_of_token("abc"), TokenRole::read, ""};
-    const auto box_with = [](Map map) {
+    const auto box_with = [](const Map& map) {
         gateway::Access access("admin's", [] { return true; });
-        access.set_map(std::make_shared<Map>(std::move(map)));
+        access.set_map(std::make_shared<Map>(map));
         return access;
     };
     const gateway::SessionPass pass = box_with({.version = 8, .tokens = {token}}).pass_for(token);
-    const auto status_with = [&](Map map) {
+    const auto status_with = [&](const Map& map) {
         try {
-            return box_with(std::move(map)).authenticate(pass).name == "new" ? 200 : 0;
+            return box_with(map).authenticate(pass).name == "new" ? 200 : 0;
         } catch (const gateway::Refusal& refusal) {
             return static_cast<int>(refusal.status());
         }
