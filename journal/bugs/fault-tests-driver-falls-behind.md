@@ -52,3 +52,8 @@ These ran on seed 1 in the plain build, at loads of 80 to 220. The limit on a wa
 
 `growing` failed both times where two boxes are cut off during a split, with no client late by over 0.09 s. So that known issue is the product's. The scenario marks the splits in which two boxes fail, and a run counts
 as an expected failure only if all its breaches are waits of up to 16 s that began in those.
+
+Later runs, on an equally busy machine, had longest waits of 2.30, 2.24 and 3.99 s for `growing`, 3.25 and 2.44 for `upgrading`, 2.25 for `interrupted_splits`, and 2.25 and 2.22 for `erasing`.
+The seventeen older scenarios each passed once, within 3.34 s. Under sanitizers `throws`, `guild_faults`, `crashes` and `bad_disks` did, within 3.28 s and on 2.3 to 3.2 cores.
+
+**Plain ids now jump at a restore,** and `growing` took that for missing records. A reader in a restored cluster accepts one jump, at the cut. The chain of digests and the final state still show any record that is skipped there.

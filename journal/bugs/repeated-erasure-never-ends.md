@@ -14,6 +14,10 @@ This is kept in memory, so the first purge after a restart reads everything.
 |---|---|---|
 | Before | About 80 | 19, 20, 13 and 19 s, and over 120 |
 | After | 100 to 220 | 21, 12, 12, 23 and 42 s, the last with one repeat |
+| After | 120 to 180 | 5, 12, 12, 40 and **83 s** |
+| After | 100 to 160 | 6, 16, 21, 40 and 54 s |
+
+So the command now ends, but a first pass still grows with the past. The scenario allows 120 s. If it nears that on a quiet machine, try writing in place.
 
 **Test.** `PastAndPurge.ASecondPurgeWritesOnlyTheFilesThatMayHoldItsShard`, and the scenario.
 

@@ -122,7 +122,7 @@ class Load:
     def producer(self, name: str = "") -> Producer:
         return self._identity(name).producer(self.recorder)
 
-    def follow(self, walker: str, may_stall: bool = False, known: Sequence[Seen] = ()) -> Reader:
+    def follow(self, walker: str, may_stall: bool = False, known: Sequence[Seen] | None = None) -> Reader:
         name = f"{STALLING if may_stall else 'r'}{len(self._readers)}"
         reader = Reader(name, walker, self.gateways(), self._board)
         self._readers.append(reader)
@@ -141,7 +141,7 @@ class Load:
         self._following.append(crowd)
         for serial in range(CROWD):
             reader = Reader(f"{crowd.name}-{serial}", walker, Gateways(self.access, serial), self._board)
-            crowd.run(partial(reader.follow, (), self._done))
+            crowd.run(partial(reader.follow, None, self._done))
 
     def run_apart(self, work: Work) -> None:
         """As `run_beside`, for a steady client whose waits are judged."""

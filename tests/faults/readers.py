@@ -33,12 +33,15 @@ class Reader:
         self.reading = board.add(1)  # At zero, the reader stops reading and leaves its connection open.
         self._name = name
         self._gateways = gateways
+        self._id_lead: int | None = 0  # How far ids are ahead of numbers. After a restore, the first record tells.
 
-    def follow(self, known: Sequence[Seen], done: Shared, recorder: Recorder) -> None:
-        """It goes on after the `known` records, which are written down as if it had read them."""
-        for seen in known:
-            recorder.add(seen._replace(reader=self._name))
-        self.position.set(len(known))
+    def follow(self, known: Sequence[Seen] | None, done: Shared, recorder: Recorder) -> None:
+        """In a restored cluster it goes on after the `known` records, which are written down as if it had read them."""
+        if known is not None:
+            for seen in known:
+                recorder.add(seen._replace(reader=self._name))
+            self.position.set(len(known))
+            self._id_lead = None
         while not done.get():
             with suppress(*NETWORK_ERRORS):
                 self._read_stream(done, recorder)
@@ -47,7 +50,7 @@ class Reader:
 
     def _read_stream(self, done: Shared, recorder: Recorder) -> None:
         self._gateways.start("GET", f"/v1/processes/{self.walker}/output?keepalive={KEEPALIVE_MS}",
-                             headers={"Last-Event-ID": str(self.position.get())})
+                             headers={"Last-Event-ID": str(self.position.get() + (self._id_lead or 0))})
         with self._gateways.response() as response:
             if response.status != 200:
                 raise ValueError(f"a stream was answered with {response.status}, which ends a browser's for good")
@@ -64,8 +67,11 @@ class Reader:
             self.position.set(gap.last)
         elif "event" not in event and "data" in event:
             step = Step(**json.loads(event["data"])["body"])
-            recorder.add(Seen(time.monotonic(), self._gateways.box, self._name, self.walker, int(event["id"]), step))
-            self.position.set(int(event["id"]))
+            if self._id_lead is None:  # If a record were skipped here, the digests would show it.
+                self._id_lead = max(0, int(event["id"]) - self.position.get() - 1)
+            number = int(event["id"]) - self._id_lead
+            recorder.add(Seen(time.monotonic(), self._gateways.box, self._name, self.walker, number, step))
+            self.position.set(number)
 
 
 def read_state(gateways: Gateways, recorder: Recorder, walker: str, final: bool = False) -> dict[str, Any]:
