@@ -34,7 +34,7 @@ set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
 
 # tandem_test(NAME DEPENDENCY... [OPTION VALUE]...): the GoogleTest program NAME_test, from this folder's *_test.cpp
 # files. A suite whose name begins with KnownBug is expected to fail. The options are for programs that start clusters:
-#   CORES N       The cores that a case has to itself, 2 by default. Under sanitizers it gets half as many again.
+#   CORES N       The cores that a case has to itself, 2 by default. Under sanitizers it gets two more.
 #                 A cluster takes a starved box for a dead one, so give at least twice what `make test` says it uses.
 #   UNITS FILTER  These cases start no cluster.
 #   HEAVY FILTER  These churn through memory or the disk, which all clusters share, so a build runs one at a time.
@@ -53,12 +53,12 @@ function(tandem_test name)
             set(test_CORES 2)
         endif()
         if(TANDEM_SANITIZE)
-            math(EXPR test_CORES "(3 * ${test_CORES} + 1) / 2")
+            math(EXPR test_CORES "${test_CORES} + 2")
         endif()
         set(properties ${TANDEM_CLUSTER_TEST} PROCESSORS ${test_CORES})
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_UNITS}"
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_HEAVY}:${test_UNITS}"
                          PROPERTIES ${properties})
     if(NOT TANDEM_SANITIZE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties} ${TANDEM_KNOWN_BUG})
