@@ -22,6 +22,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Placement: a few rings, and a home for each shard](placement.md)
 - [Splitting shards](splitting-shards.md)
 - [Upgrading box by box](rolling-upgrades.md)
+- [Opening the data of any release, while speaking only two protocols](opening-old-data.md)
+- [Records and replies are logged before they leave](transcripts.md)
 
 ## Finding faults
 
@@ -45,6 +47,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Boxes named as gone that are only cut off](naming-boxes-as-gone.md)
 - [When every founder loses its disk](lost-disks.md)
 - [Replacing keys](replacing-keys.md)
+- [An operator's etcd in trouble](an-operators-etcd-in-trouble.md)
 
 ## Disks and backups
 
@@ -58,6 +61,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Backups and restores](backups.md)
 - [Erasing a process, and keeping the past for replays](erasing.md)
 - [A position names its history](eras.md)
+- [Clients as witnesses of a history that has gone back](clients-as-witnesses.md)
+- [Plain ids follow the clock after a restore](plain-ids.md)
+- [A shard that a recovery has set back](set-back-shards.md)
 
 ## Running users' code
 
@@ -75,6 +81,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Back pressure is by process, and is part of the state](back-pressure.md)
 - [Idle processes rest as bytes, and a dropped shard's heap goes back](idle-processes.md)
 - [What is kept of a process that has ended](what-has-ended.md)
+- [An input reaches its handler whole, or is refused](inputs-arrive-whole.md)
 
 ## Deploys
 
@@ -102,6 +109,14 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [One history, also of the times when nothing could be written](the-clusters-history.md)
 - [The Python client, its bridges, and typed scans](python-client.md)
 - [One program, and how it keeps a local cluster in hand](command-line.md)
+- [A command needs its client's consent to a version](consent-to-a-version.md)
+- [A consumer's stream opens past the acknowledgement](consumers-that-skip.md)
+- [Ending the first token, and sessions](ending-access.md)
+- [Healthy needs fresh proof](healthy-needs-fresh-proof.md)
+- [The historian keeps nothing in its session](historian-at-large-sites.md)
+- [The MQTT bridge no longer takes the broker's word](mqtt-from-end-to-end.md)
+- [Telling of overload and outages](telling-of-overload.md)
+- [A shard never answers as if it knew what it has forgotten](what-is-forgotten.md)
 
 ## Speed and scale
 
@@ -132,6 +147,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking the tests that changed for 0.5.0](checking-the-changed-tests.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
 - [The faults of 0.4.0, and the tests that show them closed](faults-of-0.4.0.md)
+- [Marking what affects a replay](recorded-logs.md)
 
 ## Bugs that 0.5.1 fixes
 
@@ -264,33 +280,46 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [`up --detach | head` left no cluster](bugs/up-into-a-closed-pipe.md)
 - [`upgrade` was accepted while a drained box had the old program](bugs/upgrade-past-a-drained-box.md)
 
+## Bugs that 0.6.0 fixes
+
+- [A backup went to a local folder named `s3:`, or deleted what a restore was reading](bugs/backup-folder-misused.md)
+- [A box was taken down for a stall that had ended](bugs/box-taken-down-for-an-ended-stall.md)
+- [A broadcast that began a trial started its receiver again](bugs/event-that-begins-a-trial.md)
+- [A burst of inputs waits behind the retries for a pressed process](bugs/burst-waits-behind-a-pressed-process.md)
+- [A command that was given up still landed after a short cut](bugs/given-up-command-after-a-short-cut.md)
+- [A different input under an old number was taken for a repeat](bugs/different-input-under-old-number.md)
+- [A full backlog after a broadcast stopped the cluster](bugs/holds-grow-with-the-square.md)
+- [A handler that failed only on a replay could send twice](bugs/failure-only-on-replay.md)
+- [A handler that read unset memory differed between copies](bugs/uninitialised-memory.md)
+- [A handler that was not deterministic moved its neighbours' records](bugs/fickle-handler-reaches-neighbours.md)
+- [A limit: a shard keeps 12 bytes for good for every name that has emitted](bugs/twelve-bytes-for-each-name.md)
+- [A majority that is wrongly named to `recover` serves on](bugs/majority-named-as-gone.md)
+- [A process that had parked on a timer took no inputs, and its box retried for ever](bugs/parked-on-a-timer-takes-nothing.md)
+- [A reader with plain ids was not told of a restore once the output has grown past it](bugs/plain-ids-miss-a-restore.md)
+- [A recovered shard kept a table's old value](bugs/recovered-shard-keeps-an-old-table.md)
+- [A repeated `tandem erase` never succeeded](bugs/repeated-erasure-never-ends.md)
+- [A shard that was emptied during a deploy skipped the modules between](bugs/emptied-shard-skips-a-module.md)
+- [A split's child held its messages for good, if its parent was quiet and changed primaries](bugs/quiet-parent-never-releases-its-child.md)
+- [A state that could not be loaded made its process send twice](bugs/unloadable-state-unnoticed.md)
+- [After a rollback, a lagging box gave a new record the old module's numbers](bugs/rollback-renumbers-records.md)
+- [An erased process came back if `tandem recover` went on from a box that was away](bugs/erased-process-returns-after-a-recovery.md)
+- [An incident was dated before the death that caused it](bugs/incident-dated-by-an-ordinary-wait.md)
+- [An old disk that was restarted often passed for a sound one](bugs/old-disk-ages-by-restarts.md)
+- [Signing out ended nothing on the server](bugs/signing-out-ends-nothing-on-the-server.md)
+- [The first admin token could not be revoked](bugs/first-admin-token-cannot-be-revoked.md)
+- [The released records of a handler that was not deterministic could be replaced](bugs/fickle-records-replaced.md)
+- [The status said healthy just after a death, and while a stuck shard was idle](bugs/healthy-just-after-a-death.md)
+- [What changed just after a deploy's check escaped it](bugs/change-after-a-deploys-check.md)
+
 ## Bugs that are open
 
 - [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
-- [A burst of inputs waits behind the retries for a pressed process](bugs/burst-waits-behind-a-pressed-process.md)
 - [A client can call an applied input refused](bugs/blank-taken-for-a-repeat.md)
-- [A command that was given up still lands after a short cut](bugs/given-up-command-after-a-short-cut.md)
-- [A different input under an old number is taken for a repeat](bugs/different-input-under-old-number.md)
-- [A handler that fails only on a replay can send twice](bugs/failure-only-on-replay.md)
-- [A handler that is not deterministic can reach its neighbours](bugs/fickle-handler-reaches-neighbours.md)
 - [A hole among entries that never committed stops a shard](bugs/hole-among-uncommitted-entries.md)
-- [A majority that is wrongly named to `recover` serves on](bugs/majority-named-as-gone.md)
-- [A reader with plain ids is not told of a restore once the output has grown past it](bugs/plain-ids-miss-a-restore.md)
-- [A recovered shard can keep a table's old value](bugs/recovered-shard-keeps-an-old-table.md)
-- [A shard keeps 12 bytes for good for every name that has emitted](bugs/twelve-bytes-for-each-name.md)
-- [A shard that is emptied during a deploy skips the modules between](bugs/emptied-shard-skips-a-module.md)
 - [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
-- [A state that cannot be loaded goes unnoticed while it is in memory](bugs/unloadable-state-unnoticed.md)
-- [A state that changes just after a deploy's check can park its process](bugs/change-after-a-deploys-check.md)
 - [A true repeat can be refused just after the upgrade](bugs/repeat-refused-at-the-upgrade.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
-- [An erased process comes back if `tandem recover` goes on from a box that was away](bugs/erased-process-returns-after-a-recovery.md)
-- [An old disk that is restarted often passes for a sound one](bugs/old-disk-ages-by-restarts.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
 - [One slow disk prolongs a blackout](bugs/slow-disk-prolongs-a-blackout.md)
-- [Signing out ends nothing on the server](bugs/signing-out-ends-nothing-on-the-server.md)
-- [The first admin token cannot be revoked](bugs/first-admin-token-cannot-be-revoked.md)
-- [The released records of a handler that is not deterministic can be replaced](bugs/fickle-records-replaced.md)
-- [The status says healthy just after a death, and while a stuck shard is idle](bugs/healthy-just-after-a-death.md)
