@@ -295,8 +295,9 @@ void run_kept(Turn& turn, Process& process, const Event& event) {
     turn.workspace.transcriber.end_event(turn, process, event.cause);
 }
 
-[[gnu::cold]] void rebuild_state(Turn& turn, Process& process, const Event& event, EarlierRun earlier) {
-    turn.rerun = &earlier;
+[[gnu::cold]] void rebuild_state(Turn& turn, Process& process, const Event& event, const EarlierRun& earlier) {
+    const auto kept = std::make_unique<EarlierRun>(earlier);  // An exit forgets the original.
+    turn.rerun = kept.get();
     run_kept(turn, process, event);
     turn.rerun = nullptr;
     turn.workspace.reply.clear();
