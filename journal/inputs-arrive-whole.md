@@ -7,7 +7,7 @@ had `"1,250.40"` billed as 1.40, because Boost reads digits only up to the first
 |---|---|
 | Python to JSON | Nothing. Keys that collide, such as `1` and `"1"`, are both written, and the gateway refuses them |
 | TypeScript to JSON | An object whose fields are inherited, or all private behind getters, went as `{}`, and so as the defaults. Now refused |
-| JSON to bytes | A whole number was rounded in a floating field: 16777217 became 16777216. Now refused, unless it has a point or an exponent. Integers, durations, dates, enums, variants, text and repeated keys were strict already |
+| JSON to bytes | A whole number was rounded in a `double`: 9007199254740993 lost its last digit. Now refused, unless it has a point or an exponent. A `float` at first refused likewise, but JavaScript writes 123456789.0 with no point, so sound readings would have been dropped. Integers, durations, dates, enums, variants, text and repeated keys were strict already |
 | A C++ client's struct to the module's | Nothing. Only widening is converted |
 | Bytes to a set or a map | Entries whose keys are equal in the module's order were merged. The gateway compares bytes, so it misses a comparator, `0.0` beside `-0.0`, and `"1.5"` beside `"1.50"` |
 | Bytes to a `SavedAs` | Whatever the library drops: the manual's `std::bitset<24>` takes 25 bits, and a bounded buffer any number of items |
@@ -27,4 +27,4 @@ says `normalizes`. That breaks such a program when it is rebuilt, with a 400 tha
 
 **Cost.** An input that holds a set, a map or a `SavedAs` is decoded up to three times. It was not timed. Other inputs pay one test of a flag.
 
-**Tests.** `WholeInput.*`, `Json.AFloatingFieldRoundsAFractionButNoWholeNumber`.
+**Tests.** `WholeInput.*`, `Json.ADoubleRoundsNoWholeNumberThoughAFloatDoes`.

@@ -46,13 +46,15 @@ TEST_F(Json, NoClientMaySendAllThatCanBeShown) {
     EXPECT_NE(convert(shown(odd)), std::nullopt);
 }
 
-TEST_F(Json, AFloatingFieldRoundsAFractionButNoWholeNumber) {
+TEST_F(Json, ADoubleRoundsNoWholeNumberThoughAFloatDoes) {
     const auto volts = [&](const std::string& number) { return convert(R"({"phases":[{"volts":)" + number + "}]}"); };
-    for (const char* number : {"0.1", "16777216", "16777217.0", "-34000000000", "33999998976"})
+    for (const char* number : {"0.1", "16777217", "16777217.0", "-34000000000", "33999998976"})
         EXPECT_EQ(volts(number), std::nullopt) << number;
-    EXPECT_THAT(volts("16777217").value_or(""), testing::HasSubstr("a float cannot hold the whole number 16777217"));
     EXPECT_NE(volts("1e-50"), std::nullopt);
-    EXPECT_NE(convert(R"({"ratio":-9007199254740993})"), std::nullopt);
+    EXPECT_THAT(convert(R"({"ratio":-9007199254740993})").value_or(""),
+                testing::HasSubstr("cannot hold the whole number"));
+    for (const std::string number : {"9007199254740993.0", "1152921504606846976", "1152921504606847000"})
+        EXPECT_EQ(convert(R"({"ratio":)" + number + "}"), std::nullopt) << number;
 }
 
 TEST_F(Json, RecordNamesItsType) {

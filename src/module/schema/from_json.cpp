@@ -58,11 +58,10 @@ std::string shortened(std::string_view number) {
 
 // A fraction is expected to be rounded, but a count or an id is not. The shortest spelling of the result passes too,
 // since that is what JSON shows of it.
-template <class Floating>
-bool is_whole_number_changed(std::string_view text, Floating value) {
-    constexpr auto exact_below = static_cast<Floating>(std::uint64_t{1} << std::numeric_limits<Floating>::digits);
+bool is_whole_number_changed(std::string_view text, double value) {
+    constexpr auto exact_below = static_cast<double>(std::uint64_t{1} << std::numeric_limits<double>::digits);
     if (std::abs(value) < exact_below || text.find_first_of(".eE") != std::string_view::npos) return false;
-    return text != fmt::format("{:.0f}", double{value}) && text != as_plain_integer(fmt::format("{}", value));
+    return text != fmt::format("{:.0f}", value) && text != as_plain_integer(fmt::format("{}", value));
 }
 
 template <class Floating>
@@ -70,7 +69,8 @@ Floating floating_from(std::string_view text, const Type& type) {
     Floating value = 0;
     if (!parse_all(text, value))
         throw BadValue(fmt::format("{} is out of range for a {}", shortened(text), describe(type)));
-    if (is_whole_number_changed(text, value)) {
+    // A float rounds any number, since JavaScript writes a double that happens to be whole with no point.
+    if (std::is_same_v<Floating, double> && is_whole_number_changed(text, value)) {
         throw BadValue(fmt::format("a {} cannot hold the whole number {}. To have it rounded, write it with a point",
                                    describe(type), shortened(text)));
     }
