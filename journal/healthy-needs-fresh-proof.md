@@ -32,3 +32,6 @@ The list again names only boxes that are unheard.
 
 Probes fall on multiples of the cluster's clock, because any entry quickens a lane's heartbeats for a second. They count as no event and no client's wait, or an idle cluster would chart 40 events a second.
 A probe that is lost in a fault is sent again at the next turn, since the gateway's own retry can take 4 s.
+
+Five idle boxes used 0.26, 0.28 and 0.27 cores, where 0.5.1 used 0.24, 0.24 and 0.25 (`tandem bench --load idle --processes 1000 --seconds 20`, run alternately on a busy machine).
+That build had other changes too, so not all of the difference need be the probes'.

@@ -27,7 +27,7 @@ No box can follow an input through its client's retries, so the history records 
 
 The "stuck disk" was a write that was under way when the box froze, and so was 12 s old when it woke. The first try counted a disk's stall only from the box's last long pause. A box which pauses often would then never report a disk that really is stuck,
 so only the pause's own length is taken off. A failing story of the simulator led to that thought, but the guess at its cause was wrong: it also failed with the excuse switched off.
-In three freezes of three boxes with the first try, none was taken out afterwards.
+In three freezes of three boxes with each rule, none was taken out afterwards.
 
 ## A process's figures
 
