@@ -37,6 +37,14 @@ protected:
         cluster.wait_healthy();
     }
 
+    OnlyOn only_on_these_nodes(bool crashes) {
+        OnlyOn only{.crashes = crashes};
+        for (const BoxId box : cluster.boxes()) {
+            for (const pid_t node : nodes_of(box)) only.stacks.push_back(stack_of(node));
+        }
+        return only;
+    }
+
     const std::string culprit = "account/culprit";
 };
 
@@ -78,7 +86,10 @@ TEST_F(Divergence, AtEveryEventParksItsProcessAndTheShardKeepsItsCopies) {
     }
     await_repair();
     const std::int64_t total = total_of(culprit);
-    EXPECT_EQ(total / 1000 + summary_of(culprit).at_pointer("/parked/waiting").as_int64(), 30 + 1);
+    // The witness has replied to each event that ran. A reply that came after the parking waits among the inputs.
+    const std::int64_t replies = total / 1000;
+    const json::value summary = summary_of(culprit);
+    EXPECT_EQ(summary.at("events").as_int64() + summary.at_pointer("/parked/waiting").as_int64(), 30 + 1 + replies);
     EXPECT_EQ(figure("divergences"), 3);
     EXPECT_EQ(failovers(), 0);
 
@@ -133,11 +144,7 @@ TEST_P(OnlyOnReplay, CostsTheNeighboursNoMessage) {
     const std::string fickle = name_on(cluster, apart, "account/fickle");
     const std::string neighbour = name_on(cluster, apart, "account/neighbour");
     client.call(fickle, Add{0});
-    OnlyOn these_nodes{.crashes = GetParam()};
-    for (const BoxId box : cluster.boxes()) {
-        for (const pid_t node : nodes_of(box)) these_nodes.stacks.push_back(stack_of(node));
-    }
-    client.call(fickle, these_nodes);
+    client.call(fickle, only_on_these_nodes(GetParam()));
     client.call(neighbour, Relay{witness, {}, Add{10}});
     ASSERT_TRUE(eventually([&] { return client.ask<Total>(witness, Add{0}).total == 1 + 10; }));
     std::this_thread::sleep_for(500ms);  // For the digests to be logged.
@@ -158,6 +165,36 @@ TEST_P(OnlyOnReplay, CostsTheNeighboursNoMessage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ACrashOrAnExtraSend, OnlyOnReplay, testing::Bool());
+
+TEST_F(Divergence, AnEventThatHadRunSendsAgainOnlyIfTheOperatorSaysSo) {
+    const std::vector<std::string> names{"account/command", "account/http", "account/skipped", "account/rest"};
+    const auto witnessed = [&](std::int64_t total) {
+        return eventually([&] { return client.ask<Total>("account/witness", Add{0}).total == total; });
+    };
+    for (const std::string& name : names) {
+        client.call(name, only_on_these_nodes(true));
+        client.call(name, Add{1});  // A later event has run too, so a plain resume cannot know what to leave out.
+    }
+    ASSERT_TRUE(witnessed(4));
+    for (const BoxId box : cluster.boxes()) cluster.kill(box);
+    cluster.start_all();
+    cluster.wait_healthy();
+    for (const std::string& name : names) EXPECT_THAT(await_parking(name), HasSubstr("had run before"));
+    ASSERT_THAT(cluster.tandem({"deploy", MENDED_MODULE}), prints());
+
+    const std::string route = "/v1/processes/account/http/resume";
+    EXPECT_THAT(cluster.tandem({"resume", "account/command"}), fails_with("--again"));
+    EXPECT_EQ(cluster.call(0, {"POST", route}).status, 409);
+    EXPECT_EQ(cluster.call(0, {"POST", route, R"({"again": true, "skip": true})"}).status, 400);
+    EXPECT_THAT(cluster.tandem({"resume", "account/skipped", "--skip"}), prints("Resumed"));
+    EXPECT_THAT(cluster.tandem({"resume", "account/command", "--again"}), prints("Resumed"));
+    EXPECT_TRUE(witnessed(6));  // The mended witness counts double.
+    EXPECT_EQ(cluster.call(0, {"POST", route, R"({"again": true})"}).status, 200);
+    EXPECT_TRUE(witnessed(8));
+    EXPECT_THAT(cluster.tandem({"resume", "--all", "--again"}), prints("Resumed 1 process"));
+    EXPECT_TRUE(witnessed(10));
+    for (const std::string& name : names) EXPECT_EQ(summary_of(name).at("parked"), false);
+}
 
 TEST_F(Divergence, ANameStaysTextInTheAlertAndTheLogs) {
     client.call("account/\x1b[2J\nforged line {}", Misbehave{Way::emits_an_address});

@@ -56,6 +56,7 @@ struct Account {
 
     void on(tandem::Context& ctx, const OnlyOn& only) {
         ctx.send("account/witness", Add{1});
+        if (is_mended) return;
         const volatile std::int64_t zero = 0;
         const auto here = reinterpret_cast<std::uint64_t>(&zero);
         for (const std::uint64_t stack : only.stacks) {
