@@ -27,6 +27,7 @@ ByteView take_item(ByteView& stream) {
 bool is_restored_on(const item::Any& item, Range of_shard) {
     const ByteView owner = std::visit(wire::Overloaded{[](const item::Letter& letter) { return letter.author; },
                                                        [](const item::Key& key) { return key.process; },
+                                                       [](const item::EventHadRun& run) { return run.process; },
                                                        [](const item::Process& process) { return process.name(); },
                                                        [](const auto& /*nameless*/) { return ByteView(); }},
                                       item);

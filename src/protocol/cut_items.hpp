@@ -94,8 +94,13 @@ struct Acknowledged {
     StreamPosition through;
 };
 
+// In a backup, from `protocol_of_0_6` on: the process is parked on an event which had run before.
+struct EventHadRun {
+    ByteView process;
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
-                         ConsumerBirth, Acknowledged>;
+                         ConsumerBirth, Acknowledged, EventHadRun>;
 
 }  // namespace item
 

@@ -238,7 +238,7 @@ bool is_any_of(ByteView request) {
 inline bool awaits_release(ByteView request) {
     wire::Reader reader(request);
     if (reader.varint() == wire::tag_of<Any, Fenced>) return is_any_of<Guarded>(reader.get<Fenced>().command);
-    return is_any_of<Input, Erase, Kill, Resume, SetTable, Guarded>(request);
+    return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, Guarded>(request);
 }
 
 // Empty unless the request is about one process, and so for whichever shard owns that.

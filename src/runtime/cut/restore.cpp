@@ -114,6 +114,13 @@ public:
         return true;
     }
 
+    // Its numbers and times were the old cluster's. Without them, the operator has to choose how the event goes on.
+    bool operator()(const item::EventHadRun& run) {
+        if (check_name(turn_, run.process)) return false;
+        shard_.later.since_9.earlier_runs.push_back({.process = std::string(run.process)});
+        return true;
+    }
+
     bool operator()(const item::Consumer& consumer) {
         restore_consumer(shard_, consumer);
         return true;

@@ -48,6 +48,7 @@ abi::Refusal Call::ask(ByteView to, ByteView message, Duration timeout, ByteView
         return refuse(fmt::format("ask() needs the handler on(Context&, tandem::Timeout, const {}&)",
                                   name_of_message(shard_, turn_.workspace.programs, fingerprint)));
     }
+    if (turn_.rerun != nullptr) return rerun_is_unsafe;  // The reply would bear the id of the earlier run's ask.
     if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
     const std::string timer = seal(Envelope{Envelope::Kind::timeout, purpose});
     if (const abi::Refusal refusal = schedule(timeout, purpose, timer, id)) return refusal;
