@@ -87,4 +87,4 @@ The changed timing also led seed 1177 to [an older bug in splits](bugs/quiet-par
 - The state and the messages of such a process are still in no log.
 - A deploy's check reads states, so copies that differ can reach different verdicts on a replay. Only the primary's verdict decides the deploy.
 - An entry that sends one shard over 8 MiB is still cut by size.
-- Transcripts are not compressed. A load that mostly emits has not been measured.
+- Only [long transcripts](long-transcripts.md) are compressed. A load that mostly emits has not been measured.

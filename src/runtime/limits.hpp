@@ -57,6 +57,8 @@ inline constexpr std::uint32_t listed_processes = 10'000;
 inline constexpr std::ptrdiff_t listed_producers = 1000;
 // Once a node's answers pass this, large replies and pushed records wait for their gateways to ask again.
 inline constexpr std::size_t burst_bytes = 2 * mib;
+// An entry's transcript is held and copied whole. Once it is this long, the entry's further inputs are answered Busy.
+inline constexpr std::size_t transcript_bytes = 32 * mib;
 
 inline constexpr Duration key_age = std::chrono::hours(24);
 inline constexpr std::size_t key_bytes_of_process = 64 * mib;

@@ -11,10 +11,10 @@ struct Transcribing {
         own.on_executed(LogIndex{index}, wire::encode(Transcript{LogIndex{index}, lines}));
     }
 
-    void log(std::size_t most_bytes) {
-        for (std::size_t sent = 0; own.has_unlogged();) {
+    void log(std::size_t most_bytes, std::size_t most_entries = SIZE_MAX) {
+        while (own.has_unlogged() && entries.size() < most_entries) {
             Buffer events;
-            own.put_preface(last = last + 1, most_bytes, sent, events);
+            own.put_preface(last = last + 1, most_bytes, events);
             entries.push_back({.position = {Term{1}, last}, .events = prefaces.emplace_back(events.view())});
             own.read(entries.back());
         }
@@ -78,6 +78,26 @@ TEST(LoggedTranscripts, ThePiecesOfOneThatItsTermLeftUnfinishedDoNotCount) {
         second.own.commit_through(second.last);
         EXPECT_TRUE(second.own.settle());
     }
+}
+
+TEST(LoggedTranscripts, APrimaryThatLeadsAgainLogsAnUnfinishedOneFromItsStart) {
+    const std::string lines(50, 'o');
+    Transcribing first;
+    first.run(1, lines);
+    first.log(10, 2);
+    EXPECT_EQ(first.own.unlogged_bytes(), 30);
+    Transcribing second;
+    second.last = first.last;
+    second.run(1, std::string(50, 'n'));
+    second.log(10, 1);
+    first.own.read(second.entries.front());
+    first.last = second.last;
+
+    first.own.begin_logging();
+    first.log(10);
+    Buffer scratch;
+    EXPECT_EQ(first.own.logged(LogIndex{1}, scratch), lines);
+    EXPECT_EQ(first.own.unlogged_bytes(), 0);
 }
 
 TEST(LoggedTranscripts, ThoseOfEntriesThatWereCutAreNeverLogged) {

@@ -95,6 +95,8 @@ public:
     }
     // Ticks, with the clock standing still, until no shard asks for more.
     void work_off();
+    // Logs one entry, and nothing that follows from it.
+    void append(ShardId id, ByteView events);
     template <class Event>
     void log(ShardId shard, const Event& event, int times_in_entry = 1) {
         Buffer events;
@@ -145,7 +147,6 @@ private:
     void order(NodeCore& node, const Order& order);
     void hear(ByteView reports, bool from_primary);
     void take_outputs(ShardId from, ByteView outputs);
-    void append(ShardId id, ByteView events);
     void execute(NodeCore& node, ByteView entry);
     void begin_epoch(ShardId shard);
     void replay(ShardId id);

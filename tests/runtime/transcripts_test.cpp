@@ -79,6 +79,23 @@ TEST_F(Transcripts, AFailureThatThePrimaryUndidOnTheSpotStands) {
     EXPECT_THAT(rig.records(b), IsEmpty());
 }
 
+TEST_F(Transcripts, InputsBehindALongOneWaitOnEveryCopyAndItIsCompressed) {
+    const std::string message = encode_message(Script{{{add, 1}, {emit, 20, std::string(1'000'000, 'x')}}});
+    Buffer events;
+    for (std::uint64_t id = 1001; id <= 1003; ++id) {
+        Buffer input;
+        wire::put_frame<request::Any>(input, request::Input{a, rig.fresh_key(), 0, message});
+        wire::put_frame<event::Any>(events, event::Request{{}, id, input.view()});
+    }
+    rig.append(0, events.view());
+    EXPECT_TRUE(is<answer::Saved>(rig.answers_to(1002).at(0)));
+    EXPECT_TRUE(is<answer::Busy>(rig.answers_to(1003).at(0)));
+    EXPECT_LT(rig.shards[0].transcripts.rbegin()->second.size(), 1'000'000);
+    rig.fail_over();
+    EXPECT_EQ(rig.state(a).total, 2);
+    EXPECT_EQ(rig.summary(a).records, 40);
+}
+
 class Reruns : public Transcripts {
 protected:
     Reruns() { whim() = 1; }
@@ -169,6 +186,26 @@ TEST_F(Reruns, TheOperatorChoosesIfTheEventsTimerHadFired) {
     rig.pass(200ms);
     EXPECT_THAT(why_parked(), HasSubstr("--again"));
     EXPECT_EQ(rig.state(c).total, 1);
+}
+
+TEST_F(Reruns, TheOperatorChoosesInAClusterThatWasRestoredMeanwhile) {
+    rig.run(a, fickle);
+    rig.pass(200ms);
+    park_on_replay();
+    constexpr CutId cut{7};
+    rig.ask(0, request::OpenCut{cut});
+    for (const CutStep step : {CutStep::take, CutStep::seal}) rig.ask(0, request::AdvanceCut{cut, step});
+    const auto page = std::get<answer::CutPage>(rig.ask(0, request::ReadCut{cut, {}, 1'000'000}));
+    Rig restored;
+    restored.ask(0, request::Restore{RestoreStep::begin});
+    restored.ask(0, request::RestorePart{{}, 0, page.bytes});
+    for (const RestoreStep step : {RestoreStep::finish, RestoreStep::release}) restored.ask(0, request::Restore{step});
+
+    EXPECT_THAT(refusal(restored.ask(request::Resume{a, false, rig.fresh_key()})), HasSubstr("--again"));
+    EXPECT_THAT(restored.records(a), SizeIs(1));
+    EXPECT_THAT(restored.records(b), IsEmpty());
+    restored.ask(request::RunAgain{a, rig.fresh_key()});
+    EXPECT_THAT(restored.records(b), SizeIs(1));
 }
 
 TEST_F(Reruns, TheNextLifeOfAKilledProcessSendsAsUsual) {

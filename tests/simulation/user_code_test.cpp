@@ -27,7 +27,8 @@ enum class Deed : std::uint8_t {
     differ_always,
     set_timer,
     flood,
-    send_unless_broken
+    send_unless_broken,
+    emit_much
 };
 
 struct Do {
@@ -40,6 +41,16 @@ struct Count {
     std::uint64_t events = 0;
 };
 TANDEM_FIELDS(Count, events)
+
+// It cannot be compressed.
+std::string noise(Context& ctx, std::size_t bytes) {
+    std::string made(bytes, '\0');
+    for (std::size_t at = 0; at + sizeof(std::uint64_t) <= bytes; at += sizeof(std::uint64_t)) {
+        const std::uint64_t drawn = ctx.random();
+        std::memcpy(&made[at], &drawn, sizeof drawn);
+    }
+    return made;
+}
 
 struct Doer {
     std::uint64_t events = 0;
@@ -56,6 +67,8 @@ struct Doer {
         if (order.deed == Deed::set_timer) ctx.after(9s, Do{});
         if (order.deed == Deed::flood) ctx.send("doer/sink", Do{.load = std::string(std::size_t{1} << 20U, 'x')});
         if (order.deed == Deed::flood && events < 70) ctx.send(ctx.self(), order);
+        for (int left = 40; order.deed == Deed::emit_much && left > 0; --left)
+            ctx.emit(Do{.load = noise(ctx, 500'000)});
         ctx.emit(Count{events});
     }
 };
@@ -235,6 +248,13 @@ TEST_F(OneProcess, ABackupThatOvertookAStuckPrimaryGivesUpItsOwnRecord) {
     EXPECT_THAT(counts, testing::SizeIs(2));
     cluster.power_off(primary);
     EXPECT_EQ(counts_for_new_reader((primary + 1) % cluster.box_count()), counts);
+}
+
+TEST_F(OneProcess, ALongTranscriptIsLoggedAsFastAsItIsCommitted) {
+    const ExpectRarePath rare_path("a long transcript waits for commits");
+    client.send("doer/talker", encode_message(Do{Deed::emit_much}));
+    ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0 && cluster.at_rest(); }));
+    EXPECT_THAT(cluster.alerts(), IsEmpty());
 }
 
 TEST_F(OneProcess, AnEventThatFailsOnEveryReplayKeepsItsRecordAndAResumeRepeatsNothing) {

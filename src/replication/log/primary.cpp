@@ -30,6 +30,7 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
 
 Primary::Primary(LaneContext& lane, Replica& replica)
     : lane_(lane), replica_(replica), inherited_(replica.log().last()) {
+    replica_.transcripts().begin_logging();
     replica_.execute_ahead(true);
 }
 
@@ -60,18 +61,26 @@ Primary::Service* Primary::service() {
     return service_ ? &*service_ : nullptr;
 }
 
+std::size_t Primary::tail_bytes() const {
+    return replica_.log().unsettled_bytes() + replica_.transcripts().unlogged_bytes();
+}
+
+// Long transcripts are logged as fast as they are committed. All in one turn, they would make the lane seem stuck.
+bool Primary::has_room_for_transcripts() const {
+    return replica_.log().unsettled_bytes() <= lane_.tuning.tail_that_slows;
+}
+
 bool Primary::overloaded(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
     // The open entry counts, or one turn's inputs could fill the room that is kept for messages.
-    const std::size_t tail = replica_.log().unsettled_bytes() + draft_.size() + events_.size();
+    const std::size_t tail = tail_bytes() + draft_.size() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
     return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
            replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind() || lane_.is_overworked;
 }
 
 bool Primary::full() const {
-    return replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops ||
-           replica_.lag() > lane_.tuning.lag_that_stops;
+    return tail_bytes() > lane_.tuning.tail_that_stops || replica_.lag() > lane_.tuning.lag_that_stops;
 }
 
 template <class Event>
@@ -103,12 +112,10 @@ Entry Primary::next_entry(WallTime time, ByteView events) const {
 
 // Long transcripts need further entries. The open events go into the first of those, since the gate has their index.
 void Primary::append(Buffer& events, WallTime time) {
-    std::size_t transcribed_bytes = 0;
     const auto append_one = [&](Buffer& plain, WallTime at) {
         Buffer& whole = lane_.prefaced_events;
         whole.clear_after_burst();
-        replica_.transcripts().put_preface(replica_.log().last() + 1, lane_.tuning.chunk_bytes, transcribed_bytes,
-                                           whole);
+        replica_.transcripts().put_preface(replica_.log().last() + 1, lane_.tuning.chunk_bytes, whole);
         whole.append(pack_events(plain.view(), lane_.packed_events));
         plain.clear();
         const Entry entry = next_entry(at, whole.view());
@@ -117,7 +124,10 @@ void Primary::append(Buffer& events, WallTime time) {
         replica_.append(entry, lane_.scratch.view());
     };
     append_one(events, time);
-    while (replica_.transcripts().has_unlogged_lines()) append_one(events_, replica_.time());
+    while (replica_.transcripts().has_unlogged_lines()) {
+        if (!has_room_for_transcripts()) return TANDEM_RARE("a long transcript waits for commits");
+        append_one(events_, replica_.time());
+    }
 }
 
 void Primary::close_entry() {
@@ -138,8 +148,8 @@ void Primary::draft_entry() {
 
 void Primary::ship() {
     // Nobody else waits for an empty transcript, so that goes with the next entry.
-    if (draft_.empty() && (replica_.transcripts().has_unlogged_lines() || replica_.is_snapshot_unlogged()))
-        log_transcripts();
+    const bool is_awaited = replica_.transcripts().has_unlogged_lines() || replica_.is_snapshot_unlogged();
+    if (is_awaited && draft_.empty() && has_room_for_transcripts()) log_transcripts();
     if (service() == nullptr) log_draft();
     replicator_->ship();
     if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live) {

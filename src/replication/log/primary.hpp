@@ -110,6 +110,8 @@ private:
     void judge_differences();
     void aim_alarm();
     void set_alarm(WallTime at);
+    [[nodiscard]] std::size_t tail_bytes() const;
+    [[nodiscard]] bool has_room_for_transcripts() const;
     [[nodiscard]] bool overloaded(const Service& service) const;
     [[nodiscard]] bool full() const;
 

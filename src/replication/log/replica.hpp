@@ -53,6 +53,7 @@ public:
     [[nodiscard]] peer::SnapshotFrom snapshot_needed_from() const;
     [[nodiscard]] const Log& log() const { return log_; }
     [[nodiscard]] const Transcripts& transcripts() const { return transcripts_; }
+    [[nodiscard]] Transcripts& transcripts() { return transcripts_; }
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
     [[nodiscard]] const std::optional<event::Park>& fault() const { return fault_; }

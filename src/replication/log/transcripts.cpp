@@ -49,15 +49,31 @@ void Transcripts::commit_through(LogIndex index) {
 }
 
 // A term can end amid a transcript's pieces. The next primary then logs its own from the start, or none if it is empty.
+Transcripts::Pieces Transcripts::pieces_of(LogIndex of) const {
+    const auto begin = std::ranges::lower_bound(pieces_, of, {}, &Piece::of);
+    const auto end = std::ranges::upper_bound(pieces_, of, {}, &Piece::of);
+    if (begin == end || !is_last(std::prev(end)->part)) return {end, end};
+    auto first = std::prev(end);
+    while (!is_first(first->part) && first != begin) --first;
+    return {first, end};
+}
+
 ByteView Transcripts::logged(LogIndex of, Buffer& scratch) const {
-    const auto [begin, end] = std::ranges::equal_range(pieces_, of, {}, &Piece::of);
-    if (begin == end || !is_last(std::prev(end)->part)) return {};
-    auto piece = std::prev(end);
-    if (is_first(piece->part)) return piece->lines;
-    while (!is_first(piece->part) && piece != begin) --piece;
+    const Pieces pieces = pieces_of(of);
+    if (pieces.empty()) return {};
+    if (pieces.size() == 1) return pieces.front().lines;
     scratch.clear();
-    for (; piece != end; ++piece) scratch.append(piece->lines);
+    scratch.reserve(pieces.size() * pieces.front().lines.size());
+    for (const Piece& piece : pieces) scratch.append(piece.lines);
     return scratch.view();
+}
+
+bool Transcripts::is_logged_as(LogIndex of, ByteView lines) const {
+    for (const Piece& piece : pieces_of(of)) {
+        if (!lines.starts_with(piece.lines)) return false;
+        lines.remove_prefix(piece.lines.size());
+    }
+    return lines.empty();
 }
 
 void Transcripts::on_executed(LogIndex index, ByteView made) {
@@ -70,26 +86,36 @@ void Transcripts::on_executed(LogIndex index, ByteView made) {
 }
 
 bool Transcripts::settle() {
-    Buffer scratch;
     for (; !unsettled_.empty() && unsettled_.front() <= committed_through_; unsettled_.pop_front()) {
         const bool has_lines = !made_.empty() && made_.front().of == unsettled_.front();
-        if (logged(unsettled_.front(), scratch) != (has_lines ? ByteView(made_.front().lines) : ByteView{}))
-            return false;
+        if (!is_logged_as(unsettled_.front(), has_lines ? ByteView(made_.front().lines) : ByteView{})) return false;
         if (has_lines) made_.pop_front();
     }
     while (!pieces_.empty() && pieces_.front().of <= std::min(executed_, committed_through_)) pieces_.pop_front();
     return true;
 }
 
-void Transcripts::put_preface(LogIndex entry, std::size_t most_bytes, std::size_t& sent, Buffer& out) const {
+std::size_t Transcripts::unlogged_bytes() const {
+    std::size_t bytes = 0;
+    for (auto made = made_.rbegin(); made != made_.rend() && made->of > logged_through(); ++made)
+        bytes += made->lines.size() - made->logged_bytes;
+    return bytes;
+}
+
+void Transcripts::begin_logging() {
+    for (Made& made : made_) made.logged_bytes = 0;
+}
+
+void Transcripts::put_preface(LogIndex entry, std::size_t most_bytes, Buffer& out) {
     if (!has_unlogged()) return;
     Buffer pieces;
     auto made = std::ranges::upper_bound(made_, logged_through(), {}, &Made::of);
     while (made != made_.end() && pieces.size() < most_bytes) {
+        const std::size_t sent = made->logged_bytes;
         const ByteView lines = ByteView(made->lines).substr(sent, most_bytes);
         const bool ends = sent + lines.size() == made->lines.size();
         wire::put(pieces, TranscriptPiece{entry - made->of, part_of(sent == 0, ends), lines});
-        sent = ends ? 0 : sent + lines.size();
+        made->logged_bytes += lines.size();
         if (ends) ++made;
     }
     const LogIndex through = made == made_.end() ? unsettled_.back() : made->of - 1;

@@ -3,6 +3,7 @@
 // committed log has the same. Until then no answer may reveal it, and no snapshot may hold it.
 #pragma once
 
+#include <boost/range/iterator_range_core.hpp>
 #include <deque>
 #include <limits>
 
@@ -41,9 +42,11 @@ public:
     // For a primary, which logs what its node has made.
     [[nodiscard]] bool has_unlogged() const { return !unsettled_.empty() && unsettled_.back() > logged_through(); }
     [[nodiscard]] bool has_unlogged_lines() const { return !made_.empty() && made_.back().of > logged_through(); }
-    // Appends the preface of the next entry, if it needs one. `sent` counts the bytes of a transcript that earlier
-    // entries have. Start it at zero, and append entries until there are no unlogged lines.
-    void put_preface(LogIndex entry, std::size_t most_bytes, std::size_t& sent, Buffer& out) const;
+    [[nodiscard]] std::size_t unlogged_bytes() const;
+    // Call it on becoming the primary. Another's pieces may have followed those that this copy logged when it last led.
+    void begin_logging();
+    // Appends the preface of the next entry, if it needs one. That entry must then be logged.
+    void put_preface(LogIndex entry, std::size_t most_bytes, Buffer& out);
 
 private:
     static constexpr LogIndex all{std::numeric_limits<std::uint64_t>::max()};
@@ -61,7 +64,12 @@ private:
     struct Made {
         LogIndex of{};
         std::string lines;
+        std::size_t logged_bytes = 0;
     };
+    using Pieces = boost::iterator_range<std::deque<Piece>::const_iterator>;
+
+    [[nodiscard]] Pieces pieces_of(LogIndex of) const;
+    [[nodiscard]] bool is_logged_as(LogIndex of, ByteView lines) const;
 
     std::deque<Piece> pieces_;  // In the order of the log, in which `of` never falls.
     Fifo<Reach> uncommitted_;

@@ -100,6 +100,7 @@ private:
     [[nodiscard]] bool runs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
 
     [[nodiscard]] bool is_overloaded() const {
+        if (turn_.workspace.transcriber.bytes_so_far() > limits::transcript_bytes) return true;
         return process_ != nullptr && (process_->pressed || process_->awaits_deploy() ||
                                        (process_->ties && process_->ties->has_had_its_inputs()));
     }

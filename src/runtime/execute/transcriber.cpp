@@ -34,6 +34,7 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines) {
 
 void Transcriber::begin_entry(const Turn& turn) {
     written_.clear_after_burst();
+    scratch_.clear_after_burst();
     script_.clear();
     lines_ = {};
     next_ = 0;
@@ -47,7 +48,16 @@ void Transcriber::begin_entry(const Turn& turn) {
     }
 }
 
-void Transcriber::read_script(ByteView transcript) {
+std::optional<ByteView> Transcriber::written() {
+    if (mode_ != Mode::writing) return std::nullopt;
+    constexpr std::size_t fewest_compressed = 64 * limits::kib;
+    return written_.size() < fewest_compressed ? written_.view() : pack_events(written_.view(), scratch_);
+}
+
+void Transcriber::read_script(ByteView logged) {
+    const std::optional<ByteView> unpacked = unpack_events(logged, scratch_);
+    if (!unpacked) throw std::runtime_error("a transcript cannot be unpacked");
+    const ByteView transcript = *unpacked;
     by_place_.clear();
     for (wire::Reader reader(transcript); !reader.done();) {
         const auto begin_part = [&](const line::Heading& heading) {
@@ -62,6 +72,7 @@ void Transcriber::read_script(ByteView transcript) {
             throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
+        script_.back().end = transcript.size() - reader.rest().size();
     }
     std::ranges::sort(by_place_);
 }
@@ -100,7 +111,7 @@ void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
 }
 
 void Transcriber::adopt_next(Turn& turn) {
-    const auto& [heading, lines] = script_[next_++];
+    const auto& [heading, lines, end] = script_[next_++];
     ProcessTable& processes = turn.shard.processes;
     // A caller may be holding the process, so only one that is made here may be tidied away.
     const bool is_known = processes.find(heading.process) != nullptr;

@@ -66,9 +66,9 @@ class Transcriber {
 public:
     void begin_entry(const Turn& turn);
     // Empty unless this run of the entry has written a transcript. Valid until the next entry.
-    [[nodiscard]] std::optional<ByteView> written() const {
-        return mode_ == Mode::writing ? std::optional(written_.view()) : std::nullopt;
-    }
+    [[nodiscard]] std::optional<ByteView> written();
+    // How much of the transcript comes before the logged run that has just begun. It is the same on every copy.
+    [[nodiscard]] std::size_t bytes_so_far() const { return next_ == 0 ? written_.size() : script_[next_ - 1].end; }
     // Adopts the lines of the events that have not come about on this copy, though they were due by that logged run.
     void catch_up(Turn& turn, std::uint32_t logged_runs) {
         while (next_ < script_.size() && script_[next_].heading.logged_runs <= logged_runs) adopt_next(turn);
@@ -127,6 +127,7 @@ private:
     struct Part {
         line::Heading heading;
         ByteView lines;
+        std::size_t end = 0;  // In the transcript.
     };
 
     template <class Line>
@@ -138,7 +139,7 @@ private:
         return taken;
     }
 
-    void read_script(ByteView transcript);
+    void read_script(ByteView logged);
     void name_addressee(Turn& turn);
     void write_heading(const Turn& turn, const Process& process);
     void find_lines(Turn& turn, const Process& process);
@@ -154,6 +155,7 @@ private:
     std::vector<Part> script_;
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
     Buffer written_;
+    Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.
 };
 
 }  // namespace tandem::runtime
