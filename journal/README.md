@@ -117,6 +117,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The MQTT bridge no longer takes the broker's word](mqtt-from-end-to-end.md)
 - [Telling of overload and outages](telling-of-overload.md)
 - [A shard never answers as if it knew what it has forgotten](what-is-forgotten.md)
+- [Long transcripts](long-transcripts.md)
 
 ## Speed and scale
 
@@ -285,7 +286,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A backup went to a local folder named `s3:`, or deleted what a restore was reading](bugs/backup-folder-misused.md)
 - [A box was taken down for a stall that had ended](bugs/box-taken-down-for-an-ended-stall.md)
 - [A broadcast that began a trial started its receiver again](bugs/event-that-begins-a-trial.md)
-- [A burst of inputs waits behind the retries for a pressed process](bugs/burst-waits-behind-a-pressed-process.md)
+- [A burst of inputs waited behind the retries for a pressed process](bugs/burst-waits-behind-a-pressed-process.md)
+- [A client could call an applied input refused](bugs/blank-taken-for-a-repeat.md)
 - [A command that was given up still landed after a short cut](bugs/given-up-command-after-a-short-cut.md)
 - [A different input under an old number was taken for a repeat](bugs/different-input-under-old-number.md)
 - [A full backlog after a broadcast stopped the cluster](bugs/holds-grow-with-the-square.md)
@@ -301,6 +303,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A shard that was emptied during a deploy skipped the modules between](bugs/emptied-shard-skips-a-module.md)
 - [A split's child held its messages for good, if its parent was quiet and changed primaries](bugs/quiet-parent-never-releases-its-child.md)
 - [A state that could not be loaded made its process send twice](bugs/unloadable-state-unnoticed.md)
+- [A true repeat could be refused just after the upgrade](bugs/repeat-refused-at-the-upgrade.md)
 - [After a rollback, a lagging box gave a new record the old module's numbers](bugs/rollback-renumbers-records.md)
 - [An erased process came back if `tandem recover` went on from a box that was away](bugs/erased-process-returns-after-a-recovery.md)
 - [An incident was dated before the death that caused it](bugs/incident-dated-by-an-ordinary-wait.md)
@@ -314,10 +317,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 ## Bugs that are open
 
 - [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
-- [A client can call an applied input refused](bugs/blank-taken-for-a-repeat.md)
 - [A hole among entries that never committed stops a shard](bugs/hole-among-uncommitted-entries.md)
 - [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
-- [A true repeat can be refused just after the upgrade](bugs/repeat-refused-at-the-upgrade.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)

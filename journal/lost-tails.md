@@ -40,3 +40,15 @@ The scrubber holds nothing back from recycling. It may so read a file that is be
 
 Falling back on the page cache would have made the host run. But a 4 KiB block would then share its sector with synced ones, and a torn write
 could take them along. So the host tries one direct write before it joins, and refuses. That was tried on a loop device with such sectors, under ext4.
+
+## What the fixes of 0.5.1 cost
+
+A commit now waits for a second sync, of the high-water mark. These are three runs of each commit in turn, of `tandem bench --full --fault kill --seconds 30`, and all passed its checks.
+Each p99 of over 800 ms came with a sync of 140 to 190 ms, and 9% of the first run's processor time was stolen. So the ranges overlap, and show no cost for certain.
+
+| | 0.5.0 (8bf2345) | 0.5.1 (c311e59) |
+|---|---|---|
+| Steady p50, ms | 135, 41, 37 | 59, 51, 47 |
+| Steady p99, ms | **1,343, 819, 74** | **172, 119, 1,343** |
+| The kill's longest wait, ms | **184, 209**, 144 | **256, 248, 158** |
+| Cores | 18.4, 17.2, 16.7 | 19.5, 18.9, 16.8 |

@@ -1,4 +1,4 @@
-# Open: a client can call an applied input refused
+# A client could call an applied input refused
 
 **Found by** a model testing the fixes of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The shard no longer had the digest that tells the blank from the input.
 
-**Fix.** None yet. The client could say `unknown` when a blank is a duplicate and a copy of its input went unanswered.
+**Fix.** A shard remembers its latest blanks, and says when it has not compared a repeat. The clients then report `unknown` ([what-is-forgotten.md](../what-is-forgotten.md)).
 
-**Test.** None.
+**Test.** `tests/runtime/forgetting_test.cpp`, and the numbering tests of the Python and TypeScript clients.

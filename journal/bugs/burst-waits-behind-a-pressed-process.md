@@ -1,4 +1,4 @@
-# A burst of inputs waits behind the retries for a pressed process
+# A burst of inputs waited behind the retries for a pressed process
 
 **Found by** a model testing the pacing of slow processes.
 

@@ -1,4 +1,4 @@
-# Open: a true repeat can be refused just after the upgrade
+# A true repeat could be refused just after the upgrade
 
 **Found by** a model testing the fixes of repeats.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Under protocol 7 a gateway sends only the former digest, and the shard held the new one.
 
-**Fix.** None yet.
+**Fix.** That code is deleted, since 0.6.0 [never speaks protocol 7](../opening-old-data.md).
 
-**Test.** None.
+**Test.** None, as no cluster of 0.6.0 can be in that state.
