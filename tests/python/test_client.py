@@ -17,6 +17,7 @@ from unittest import mock
 
 import tandem
 from rig import FIRST_PORT, PATIENCE, SOURCES, Cluster, ClusterTest, eventually, in_background, new_folder, take
+from tandem._text import input_to_json
 
 ONE = {"amount": 1}
 
@@ -48,6 +49,16 @@ class Calls(ClusterTest):
         expired = self.client.producer
         self.assertEqual(self.client.ask("tally/late", "Add", ONE), {"total": 1})
         self.assertNotEqual(self.client.producer, expired)
+
+    def test_an_integer_field_refuses_a_float_that_prints_as_another_number(self) -> None:
+        for amount in (2.0 ** 60, -(2.0 ** 60), 1799395870123 * 1e6):
+            self.assert_fails("refused", "send an int", lambda: self.client.send("tally/a", "Add", {"amount": amount}))
+        self.assertEqual(self.client.ask("tally/a", "Add", {"amount": 1.5e18}), {"total": 15 * 10 ** 17})
+
+    def test_a_floating_point_field_gets_such_a_float_unchanged_and_text_stays_text(self) -> None:
+        like_one = repr(2.0 ** 60)
+        body = {like_one: ["\\", like_one, f'"{like_one}', *((-2.0) ** power for power in range(-70, 700))]}
+        self.assertEqual(json.loads(input_to_json(body)), body)
 
     def test_refuses_mistakes_and_carries_on(self) -> None:
         client = self.client

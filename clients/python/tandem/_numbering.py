@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 from ._errors import TandemError
 from ._producer import SURELY_REMEMBERED_SECONDS, Producer
-from ._text import to_json
+from ._text import explain_refusal, to_json
 
 # A line of a batch's answer. The status "unread" is the client's own: the request was turned down before any box looked
 # at the line, which says nothing of earlier copies.
@@ -152,7 +152,7 @@ class Numbering:
             elif item.seq <= self._used:
                 item.caller.failed(item, self._doubt(answer["detail"]))
             else:
-                item.refusal = answer["detail"]
+                item.refusal = explain_refusal(answer["detail"])
                 still_open.append(item)
             has_progress = True
         self.queue[:self._in_flight] = still_open

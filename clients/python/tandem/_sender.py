@@ -15,7 +15,7 @@ from ._boxes import Boxes, Exchange, Request, pause_after
 from ._errors import TandemError
 from ._numbering import Answer, Input, Numbering, is_sound
 from ._producer import Producer
-from ._text import split_name, to_json
+from ._text import input_to_json, split_name
 
 _MOST_WORKERS = 3  # And one for each `ask`.
 _LONGEST_REPLY = 25.0  # A box waits 20 s for a reply that the handler has deferred.
@@ -85,7 +85,7 @@ class Sender:
 
     def add(self, call: Call, place: int, process: str, message: str, body: Any) -> None:
         self._boxes.check_process()
-        item = Input(to_json({"type": message, "body": {} if body is None else body})[1:], call, place)
+        item = Input(input_to_json({"type": message, "body": {} if body is None else body})[1:], call, place)
         with self._lock:
             to = self._destinations.get(process) if isinstance(process, str) else None
             if to is None:
