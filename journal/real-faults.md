@@ -524,6 +524,7 @@ Only the first two rows still have their records.
 
 - **libfaketime** for clock steps. A host started with an offset never dialled its peers. With `false_clock.cpp`, which
   shifts only the time of day, it does. The likely cause is that libfaketime also shifts monotonic timers' deadlines.
+  With restarts between steps of 8 days, the cluster failed to heal in 4 runs of 4 under libfaketime, and in 0 of 2 with only the time of day shifted.
 - **Filling a running box's disk** did nothing in 7 s, since its files are allocated ahead. The box now returns on a disk
   that is too small, and stops with "No space left on device".
 - **Killing two of seven boxes and then their two successors** stopped the cluster, rightly: three is no majority of

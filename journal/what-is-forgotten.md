@@ -52,6 +52,19 @@ It costs no byte in the log, a box of 0.5.1 takes such a name as any other, and 
 Repeats are answered for a further day of served time, so a long blackout loses nothing. After that the answer says that the numbers may be gone, and a client doubts only inputs that it first sent over 12 hours ago.
 Dropping numbers walks all of a shard's processes, so it happens at most once a day. For the day or two in which a process knows both of a client's names, it has the larger form of record.
 
+### When a gateway sends the name
+
+A shard that has dropped a producer needs its name to answer `expired` and not `gap`. At first a gateway sent the name once its own clock had passed the expiry.
+But a shard's time can be days ahead of that clock, as after a step forward and back. An idle C++ client then met a gap, and gave its process up: three inputs of three were `abandoned` in a healthy cluster.
+
+| Option | Verdict |
+|---|---|
+| Send the name with every input | About 50 more bytes of log for each input |
+| Go by the latest committed time that the gateway has heard | A gateway whose only client is idle hears none |
+| **Send it again with the name after a gap at number 1** | Needs no clock, and costs one retry when a first input is refused |
+
+The first version named one input in each retry. Behind a refused first input, 60 inputs then took 1.75 s. It now names the whole series at once.
+
 ## The C++ client and a blank that comes second
 
 It took `reused` for a blank to mean that its numbers were lost, and gave the process up. It now keeps the message, and repeats it. A gateway had answered `reused` to all later inputs of that
@@ -61,3 +74,6 @@ series for the life of the connection, and now stops when the number comes again
 
 0.5.0 sent the shortest digits, which are wrong for `2 ** 60`. 0.5.1 sent the exact ones, which are wrong for a time multiplied into nanoseconds. Refusing all such numbers would break a program that
 sends 1e18 to a `double`, and the client has no schema. So it adds `.5`. Doubles of that size are at least 2 apart, so a `double` gets the same value, and an integer field refuses it.
+
+A Python `float` had the fault of 0.5.0: `2.0 ** 60` was saved as 1152921504606847000. It gets the same cure, but only where its shortest digits differ from its exact ones.
+The Python manual never asked for an `int`, so `1e18` must go on working. The price in TypeScript is that a `float` field rounds such a number, where it refused one that it could not hold.

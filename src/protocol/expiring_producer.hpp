@@ -31,9 +31,4 @@ inline WallTime rough_wall_time() {
     return WallTime(std::chrono::seconds(std::time(nullptr)));
 }
 
-// Whether a gateway sends the producer's name with an input, because the shard may not have it, yet or any more.
-inline bool must_name_producer(std::uint64_t seq, WallTime expiry) {
-    return seq == 1 || expiry <= rough_wall_time();
-}
-
 }  // namespace tandem

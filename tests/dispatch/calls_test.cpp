@@ -215,6 +215,39 @@ TEST_F(CallsTest, NothingBehindAReusedNumberIsAcknowledgedOrSentOnItsOwn) {
     EXPECT_THAT(outcomes->seen, ElementsAre("1 reused", "2 reused", "4 reused", "3 unknown"));
 }
 
+TEST_F(CallsTest, AShardThatHasNoNumbersOfAProducerIsToldItsNameBeforeTheClientHearsOfAGap) {
+    const std::array<std::string_view, 2> names{"tandem-until-99999999999-a", "tandem-until-99999999999-b"};
+    for (const std::string_view name : names) {
+        const request::Input input{"meter/1", producer_id(name), 7, "body"};
+        EXPECT_TRUE(rig.dispatcher.calls().send_input(input, outcomes, 7, {.producer = name}));
+    }
+    const auto answer_with_gaps = [&] {
+        std::vector<std::string_view> named;
+        for (const SentRequest& request : rig.sent()) {
+            named.push_back(request.notes.producer);
+            EXPECT_FALSE(request.notes.follows);
+            rig.answer(request.id, answer::Gap{1});
+        }
+        return named;
+    };
+    EXPECT_THAT(answer_with_gaps(), ElementsAre("", ""));
+    EXPECT_THAT(outcomes->seen, IsEmpty());
+    rig.pass(30ms);
+    EXPECT_THAT(answer_with_gaps(), testing::ElementsAreArray(names));
+    EXPECT_THAT(outcomes->seen, ElementsAre("7 gap", "7 gap"));
+}
+
+TEST_F(CallsTest, NamingAProducerCostsAWholeSeriesOneRetry) {
+    for (std::uint64_t seq = 2; seq <= 4; ++seq) {
+        const request::Input input{"meter/1", producer_id("p"), seq, "body"};
+        EXPECT_TRUE(rig.dispatcher.calls().send_input(input, outcomes, seq, {.producer = "p"}));
+    }
+    for (int round = 0; round < 2; ++round, rig.pass(30ms)) {
+        for (const std::uint64_t seq : sent()) rig.answer(id_of[seq], answer::Gap{1});
+    }
+    EXPECT_THAT(outcomes->seen, ElementsAre("2 gap", "3 gap", "4 gap"));
+}
+
 TEST_F(CallsTest, ASeriesGoesOnOnceItsReusedNumberIsSentAgain) {
     send_through(2);
     const RequestId behind_the_reuse = id_of[2];

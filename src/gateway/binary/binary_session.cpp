@@ -314,7 +314,7 @@ private:
         if (message.data() != input.message.data()) notes.digest = digest_from(hash64(input.message));
         // A message that is logged as it came means the same to every module.
         if (!input.message.empty() && message.data() != input.message.data()) services_.catalog.note_modules(notes);
-        if (must_name_producer(input.seq, producer_expiry_)) notes.producer = producer_name_;
+        if (input.seq == 1 || producer_expiry_ != WallTime::max()) notes.producer = producer_name_;
         const request::Input request{input.to, *producer_, input.seq, message};
         if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
             on_failure(input.id, Failure::busy);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
@@ -97,12 +98,18 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     payload_.clear();
     wire::put_frame<request::Any>(payload_, input);
     notes.follows = input.seq != 0;
+    const std::string_view unsent_producer = input.seq > 1 ? std::exchange(notes.producer, {}) : std::string_view();
     notes.put(payload_);
     const bool has_room_in_window = shards_[shard].room_in_window() > 0;
     const Slot slot = enqueue(shard, std::move(caller), tag);
     Call& call = slots_[slot];
     call.series = series;
     call.seq = input.seq;
+    if (!unsent_producer.empty()) {
+        auto& shared = call.caller->latest_producer_;
+        if (!shared || *shared != unsent_producer) shared = boost::make_local_shared<std::string>(unsent_producer);
+        call.unsent_producer = shared;
+    }
     if (call.caller->batch_) call.caller->batch_->add(call.number, input.process);
     join_series(slot);
     if (shards_[shard].awaits_link || !has_room_on_link(shards_[shard], call)) {
@@ -208,6 +215,7 @@ std::shared_ptr<Caller> Calls::release(Slot slot) {
         std::destroy_at(&call.payload);  // Nothing else makes a small_vector give up its heap memory.
         std::construct_at(&call.payload);
     }
+    call.unsent_producer.reset();
     slots_.remove(slot);
     return std::move(call.caller);
 }
@@ -320,9 +328,28 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
         return true;
     }
     if (gap != nullptr && closes_gap(call, *gap)) return true;
+    if (gap != nullptr && gap->expected == 1 && call.unsent_producer) {
+        resend_with_producer(slot);
+        return true;
+    }
     if (!call.attempts.has_open()) return false;
     end_unapplied(slot, id, answer);
     return true;
+}
+
+// The shard may have dropped the producer as expired, which only the name can tell it. This box's clock is no guide to
+// that, since a shard's time can be days ahead of it. Those behind it meet the same gap, so they share its round trip.
+void Calls::resend_with_producer(Slot first) {
+    defer_from(first);  // Before they grow, because their link has counted them.
+    Buffer note;
+    InputNotes{.producer = *slots_[first].unsent_producer}.put(note);
+    for (Slot slot = first; slot != no_slot; slot = slots_[slot].in_series.later) {
+        Call& call = slots_[slot];
+        if (!std::exchange(call.unsent_producer, {})) continue;
+        call.payload.insert(call.payload.end() - 1, note.view().begin(), note.view().end());
+        bytes_ += note.size();
+        shards_[call.shard].bytes += note.size();
+    }
 }
 
 // Null unless an earlier input of its caller and series was answered so.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
@@ -71,6 +72,7 @@ private:
 
     std::unique_ptr<Setbacks> setbacks_;
     std::unique_ptr<BatchOrder> batch_;
+    boost::local_shared_ptr<const std::string> latest_producer_;  // For its calls to share.
 };
 
 // In words for the client.
@@ -130,6 +132,7 @@ public:
     // False, with nothing sent, if the limits are reached. Once an input has been answered Reused, so is every later
     // one of that caller from that producer to that process, perhaps before this returns. Outside a batch, that ends
     // when the caller goes back to that number.
+    // After number 1, `notes.producer` is sent only to a shard that turns out to have no numbers of that producer.
     [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
                                   InputNotes notes = {});
     // Not subject to the limits, so that overload cannot lock out readers and operators: the caller bounds these.
@@ -192,6 +195,7 @@ private:
         std::shared_ptr<Caller> caller;
         std::uint64_t tag = 0;
         Payload payload;  // A numbered input's ends in input_note::Follows, which is sent only if it is true.
+        boost::local_shared_ptr<const std::string> unsent_producer;
 
         [[nodiscard]] bool is_stuck() const { return rebuffs >= 3; }
     };
@@ -242,6 +246,7 @@ private:
     ByteView with_place_in_batch(const Call& call, ByteView payload);
     void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
     bool take_answer(RequestId id, const answer::Any& answer, const answer::Uncompared* uncompared);
+    void resend_with_producer(Slot first);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     // False unless the reply is deferred. The call has then ended.
     bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);

@@ -34,7 +34,7 @@ struct JsonInput {
         }
         input.producer = producer_id(producer);
         input.seq = seq;
-        if (must_name_producer(seq, expiry)) notes.producer = producer;
+        if (seq == 1 || expiry != WallTime::max()) notes.producer = producer;
     }
 
     void set_acknowledged(const Calls& calls, std::string_view number, std::string_view field) {
