@@ -39,7 +39,7 @@ TEST(Arguments, AnAddressIsNotTakenForALocalPath) {
     const auto restore_from = [](const char* path) {
         return run_tandem({"restore", "--cluster", "missing.json", "--from", path});
     };
-    for (const char* address : {"file:///backups", "vault:/backups", "me@vault:grid"})
+    for (const char* address : {"file:///backups", "vault:/backups", "me@vault:grid", "vault:grid", "s3:plant/grid"})
         EXPECT_THAT(restore_from(address), fails_with("looks like an address"));
     for (const char* path : {"grid-08:00", "./vault:/backups", "/backups/me@08:00"})
         EXPECT_THAT(restore_from(path), fails_with("missing.json"));

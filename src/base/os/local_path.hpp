@@ -10,11 +10,14 @@ namespace tandem::os {
 // Says what is wrong with the path. The result is empty if nothing is.
 inline std::string check_is_local_path(const std::string& path) {
     const std::string_view first_part = std::string_view(path).substr(0, path.find('/'));
+    // A colon before a digit is taken for part of a time of day.
+    const std::size_t colon = first_part.find(':');
     const bool names_a_host =
-        first_part.ends_with(':') || first_part.find(':', first_part.find('@')) != std::string::npos;
+        colon != std::string::npos && (first_part.find_first_of("0123456789", colon) != colon + 1 ||
+                                       first_part.ends_with(':') || first_part.find('@') < colon);
     if (!names_a_host && path.find("://") == std::string::npos) return {};
     return "expected a path on this machine, but " + path +
-           " looks like an address. Mount that place, or copy the files";
+           " looks like an address. Mount that place, or copy the files. If it is a local name, put ./ before it";
 }
 
 }  // namespace tandem::os
