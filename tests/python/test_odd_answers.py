@@ -25,14 +25,17 @@ class OddAnswers(unittest.TestCase):
         self.histories = histories
         accepted: list[str] = []
         self.accepted = accepted
+        versions: list[str | None] = []
+        self.versions = versions
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 histories.append(self.headers["Tandem-History"])
                 accepted.append(self.headers["Accept"])
+                versions.append(self.headers["If-Match"])
                 self.wfile.write(serve(self.rfile.read(int(self.headers["Content-Length"]))))
 
-            do_GET = do_POST
+            do_GET = do_PUT = do_POST
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -54,6 +57,13 @@ class OddAnswers(unittest.TestCase):
 
         self.assertEqual(self.connect(serve).send_many(("a/b", "A", {"place": place}) for place in range(500)), 500)
         self.assertEqual(seen, list(range(500)))
+
+    def test_each_try_at_making_a_consumer_names_a_version(self) -> None:
+        answers = iter([answer(b"", 412, b'ETag: "7"\r\n'), answer(b"", 503), answer(b"", 412, b'ETag: "8"\r\n'),
+                        answer(b"", 403)])
+        with self.assertRaises(tandem.TandemError):
+            self.connect(lambda _: next(answers)).consume("billing", "a/")
+        self.assertEqual(self.versions, ['"unknown"', '"7"', '"7"', '"8"'])
 
     def test_deferred_replies_hold_up_no_other_process(self) -> None:
         asked: set[str] = set()

@@ -239,3 +239,15 @@ test("deadlines follow the link's measured delay and speed, and an old delay fad
     link.noteLateUpload(500_000);
     assert.ok(link.allowanceMs(500_000) > 30_000);
 });
+
+test("each try at making a consumer names a version", async () => {
+    const statuses = [412, 503, 412, 200];
+    const versions: (string | undefined)[] = [];
+    const box: RequestListener = (request, response) => {
+        if (request.url === "/v1/ping") return void response.writeHead(204).end();
+        const tries = versions.push(request.headers["if-match"]);
+        void text(request).then(() => response.writeHead(statuses[tries - 1] ?? 401, { ETag: `"${tries}"` }).end("{}"));
+    };
+    await withBoxes([box], async (client) => void (await client.consume("billing", { prefix: "a/" })));
+    assert.deepEqual(versions, ['"unknown"', '"1"', '"unknown"', '"3"']);
+});
