@@ -35,6 +35,24 @@ The first plan was to refuse every kill, skip and rollback that has no key, vers
 Only one that could be a repeat is refused now. A shard remembers for 24 hours that a bare kill, skip or erasure has acted on a process. A bare rollback may only go to a module that first ran earlier.
 Erasures were not in the report, but they end a life just as a kill does.
 
+## What the first design got wrong
+
+Each of these was seen on five real boxes.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A version makes a key needless | The repeat of a kill whose answer was lost got 412, because its own first try had changed the version. Sent again with the new version, as the manual says, it ended the next life. A rollback rolled forward in the same way | Only a key, or `to`, avoids 428 |
+| Resuming all is a thing apart from each process | A given-up skip of one process landed after a confirmed skip of all, and the other way round. Each dropped an event that nobody had seen | Resuming all gives each process a fenced command. With `skip` or `again`, its version is the count of all commands. A plain one keeps a version of its own, since it is harmless when late and must not be starved |
+| Eight probes are plenty | Rivals try in step, so one wins each round and the rest each lose a probe | One that is overtaken pauses at random, for up to twice its age and at most 3 s, before it reads the version again |
+
+| 32 at once with no `If-Match`, one run each on a busy machine | 0.5.1 | No pause | With the pause |
+|---|---|---|---|
+| Sets of one table through one box that got 503 | 0, in 1.4 s | 23 | 0, in 2.5 s |
+| The same through five boxes | 0, in 1.2 s | 14 | 0, in 2.0 s |
+| Kills of one process that got 503, through one box and through five | 0 and 0 | 20 and 18 | 0 and 0 |
+
+Two other cures were weighed and not built. A queue in each gateway leaves the gateways as rivals. An interim answer would give endless probes, but simple clients take it for the final one.
+
 ## Costs
 
 Medians of 100 commands on one connection with no `If-Match`, on three boxes with five shards. The versions ran alternately on a machine that was overloaded about fourfold, so only the pairs can be compared.
@@ -49,3 +67,4 @@ A thousand erasures at once beside a large backlog took 125 s and 147 s, in one 
 A command now waits for the fences of all its shards before it asks for consent. So while one shard is stopped, the others get a command after 10 s and not at once.
 
 **Tests.** `GivenUp.*` and `Binary.MakesAConsumerOnlyForAClientThatIsStillThereToRepeatIt` on a real cluster, `Fences.*` for shards and `Commands.*` for gateways.
+`Versions.*`, `test_odd_answers.py` and `retries.test.ts` check that the clients name versions.

@@ -26,10 +26,18 @@ struct Consent {
     // Silence proves nothing, since news of a client's leaving can be late. This finds proof that the client wanted the
     // command at some time after that version began.
     std::function<void(CommandVersion, const Then&)> confirm;
+    // A client that can give only a few proofs waits here, so that its command is not overtaken every time.
+    std::function<void(const std::function<void()>&)> give_way;
 
     // Calls `then` once, perhaps before it returns. Only for the gateway's thread.
     void ask(CommandVersion version, const Then& then) const {
         confirm&& is_wanted() ? confirm(version, then) : then(is_wanted());
+    }
+
+    // For a command that another has overtaken. `try_again` must read the version anew.
+    void after_overtaken(const std::function<void()>& try_again) const {
+        if (give_way && is_wanted()) return give_way(try_again);
+        try_again();
     }
 };
 

@@ -35,8 +35,8 @@ MapPtr prepare_first_map(const BoxConfig& config, std::uint64_t incarnation, con
         require_agreement(config, *stored);
     }
     std::string module;
-    const bool terms = marked ? std::filesystem::exists(config.module) : !config.module.empty();
-    if (journal.found().empty() && terms && config.self < config.founders) {
+    const bool has_module = marked ? std::filesystem::exists(config.module) : !config.module.empty();
+    if (journal.found().empty() && has_module && config.self < config.founders) {
         const auto origin = marked ? ModuleOrigin::cluster : ModuleOrigin::user;
         module = modules.add(read_module_file(config.module), origin)->name;
     }

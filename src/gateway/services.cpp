@@ -10,7 +10,8 @@ CommandVersion Services::version_for(const change::Any& change) const {
 void Services::change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
                                    const Consent& consent) {
     const auto on_result = [this, change, done, consent](const ChangeResult& result) {
-        result.detail == change_is_overtaken ? change_with_consent(change, done, consent) : done(result);
+        if (result.detail != change_is_overtaken) return done(result);
+        consent.after_overtaken([this, change, done, consent] { change_with_consent(change, done, consent); });
     };
     const CommandVersion version = version_for(change);
     consent.ask(version, [this, change, on_result, terms = ChangeTerms{consent.is_wanted, version}](bool is_given) {

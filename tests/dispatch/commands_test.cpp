@@ -60,6 +60,31 @@ TEST_F(Commands, WaitForConsentToEachNewVersion) {
     EXPECT_EQ(outcome, "unknown");
 }
 
+TEST_F(Commands, ThatAreOvertakenGiveWayAndThenAskConsentOnlyToAFreshVersion) {
+    int proofs = 0;
+    std::function<void()> try_again;
+    consent.confirm = [&](CommandVersion /*any*/, const Consent::Then& then) { then(++proofs <= 2); };
+    consent.give_way = [&](const std::function<void()>& then) { try_again = then; };
+    forget();
+    answer(sent().at(0).id, Fence{3});
+    answer(sent().at(0).id, Fence{4});
+    ASSERT_THAT(sent(), IsEmpty());
+    try_again();
+    answer(sent().at(0).id, Fence{20});
+    answer(sent().at(0).id, answer::Done{});
+    EXPECT_EQ(outcome, "done");
+
+    proofs = 0;
+    gateway::set_table(
+        dispatcher.calls(), "prices", "310", [](const auto& /*result*/) {}, consent);
+    answer(sent().at(0).id, answer::Table{3});
+    answer(sent().at(0).id, answer::NotFound{});
+    ASSERT_THAT(sent(), IsEmpty());
+    try_again();
+    answer(sent().at(0).id, answer::Table{20});
+    EXPECT_EQ(sent().at(0).as<request::SetTable>().version, 21);
+}
+
 TEST_F(Commands, AKillUsesNoNewFrameBeforeTheUpgrade) {
     Map map = *dispatcher.map();
     map.protocol = protocol_of_0_6 - 1;

@@ -67,7 +67,7 @@ TEST_F(GivenUp, ACommandThatNamesAVersionDoesNothingAfterALaterOne) {
         {{"DELETE", "/v1/tokens/t"}, token},
         {token, {"DELETE", "/v1/tokens/t"}},
         {kill, kill},
-        {{"POST", "/v1/processes/tally/a/erase"}, kill},
+        {{"POST", "/v1/processes/tally/a/erase"}, {kill.method, kill.target, "", {{"Idempotency-Key", "second"}}}},
         {{"POST", "/v1/processes/tally/a/resume"}, {"POST", "/v1/processes/tally/a/erase"}},
         {{"POST", "/v1/resume"}, {"POST", "/v1/resume"}},
         {{"POST", "/v1/deploy", os::read_file(TALLY2_MODULE)}, {"POST", "/v1/deploy", os::read_file(TALLY1_MODULE)}},
@@ -88,6 +88,7 @@ TEST_F(GivenUp, AKillOrAnErasureThatIsSentTwiceEndsOneLife) {
         EXPECT_EQ(insist(end).status, 200);
         cluster.send("tally/a", "Add", R"({"amount":5})");
         EXPECT_THAT(insist(end), IsProblem(428, "Idempotency-Key"));
+        EXPECT_EQ(insist(with_version(end)).status, 428);
         EXPECT_EQ(cluster.state("tally/a").at("total"), 5);
         end.headers["Idempotency-Key"] = "new";
         EXPECT_EQ(insist(end).status, 200);
@@ -105,11 +106,29 @@ TEST_F(GivenUp, ASkipThatIsSentTwiceDropsOneEvent) {
     EXPECT_EQ(cluster.tandem({"resume", "--all", "--skip"}).out, "Resumed 1 process.\n");
 }
 
+TEST_F(GivenUp, ASkipOfOneProcessAndASkipOfAllDoNotLandAfterEachOther) {
+    const auto skip = [](const std::string& target, const std::string& key) {
+        return rest::Request{"POST", target, R"({"skip":true})", {{"Idempotency-Key", key + target}}};
+    };
+    const auto is_parked = [&] { return cluster.inspect("tally/a").at("parked").is_object(); };
+    const std::string one = "/v1/processes/tally/a/resume";
+    const std::string all = "/v1/resume";
+    park(3);
+    for (const auto& [late, later] : {std::pair(one, all), std::pair(all, one)}) {
+        const rest::Request held = with_version(skip(late, "late"));
+        EXPECT_EQ(insist(skip(later, "later")).status, 200);
+        ASSERT_TRUE(support::eventually(is_parked));
+        EXPECT_EQ(insist(held).status, 412) << late;
+    }
+    EXPECT_TRUE(is_parked());
+}
+
 TEST_F(GivenUp, ARollbackThatIsSentTwiceDoesNotRollForward) {
     const boost::json::value first = cluster.status().at("module");
     ASSERT_EQ(insist({"POST", "/v1/deploy", os::read_file(TALLY2_MODULE)}).status, 200);
     EXPECT_EQ(insist({"POST", "/v1/rollback?drop=Tally.weight"}).status, 200);
     EXPECT_THAT(insist({"POST", "/v1/rollback?drop=Tally.weight"}), IsProblem(428, "add to="));
+    EXPECT_EQ(insist(with_version({"POST", "/v1/rollback?drop=Tally.weight"})).status, 428);
     EXPECT_EQ(cluster.status().at("module"), first);
 }
 

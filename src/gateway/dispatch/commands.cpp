@@ -61,6 +61,8 @@ private:
         if (--waiting_ != 0) return;
         if (fences_.empty() || calls_.now() >= gives_up_at_) return finish();
         if (std::exchange(has_old_fences_, false)) return renew_fences();
+        if (std::exchange(was_given_, false) && command_.consent.give_way)
+            return command_.consent.after_overtaken([self = shared_from_this()] { self->renew_fences(); });
         CommandVersion version = 0;
         for (const auto& [tag, fence] : fences_)
             version += hash64(wire::encode(fence.commands), static_cast<ShardId>(tag));
@@ -76,6 +78,7 @@ private:
         // A shard may have split while the client was asked.
         if (std::ranges::any_of(fences_, [&](const auto& each) { return heirs_of(each.first).size() > 1; }))
             return renew_fences();
+        was_given_ = true;
         for (const auto& [tag, fence] : std::exchange(fences_, {})) {
             const auto shard = static_cast<ShardId>(tag);
             if (command_.on_given) command_.on_given(shard, fence);
@@ -98,6 +101,7 @@ private:
     std::size_t waiting_ = 0;
     std::vector<std::pair<std::uint64_t, Fence>> fences_;  // By tag, of the shards that have yet to take the command.
     bool has_old_fences_ = false;                          // They have waited for a silent shard, and may have lapsed.
+    bool was_given_ = false;                               // In this round, so a fence means that it was overtaken.
     std::vector<ShardId> silent_;
 };
 

@@ -31,7 +31,9 @@ public:
                            done_({Kind::refused, std::string(refused.detail)});
                        },
                        [&](const answer::Held& /*held*/) { done_({Kind::held}); },
-                       [&](const auto& /*overtaken*/) { go_on(Step::await_turn); },
+                       [&](const auto& /*overtaken*/) {
+                           consent_.after_overtaken([self = shared_from_this()] { self->go_on(Step::await_turn); });
+                       },
                    },
                    answer);
     }

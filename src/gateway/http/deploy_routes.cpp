@@ -117,7 +117,7 @@ void post_rollback(Exchange& exchange) {
     const DeployOrder order = order_in(exchange);
     const bool goes_forward =
         std::ranges::find(modules.known, name) > std::ranges::find(modules.known, modules.current);
-    if (goes_forward && !named && !order.only_check && !exchange.names_version()) {
+    if (goes_forward && !named && !order.only_check) {
         throw Refusal(fmt::format("the module before this one is the newer, so this may be a repeat of a rollback. To "
                                   "go back to it, add to={}",
                                   name),

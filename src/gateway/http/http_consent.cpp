@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <random>
+
 namespace tandem::gateway {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr std::string_view start_of_every_answer = "HTTP/1.1 ";
 // The kernel gives no notice of an acknowledgement, so the gateway looks for it, at pauses that grow from this one.
 constexpr Duration first_look = std::chrono::microseconds(200);
 constexpr Duration acknowledgement_patience = std::chrono::seconds(5);
+constexpr Duration shortest_spread = std::chrono::milliseconds(40);
+constexpr Duration longest_spread = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -24,7 +28,18 @@ HttpConsent::HttpConsent(Connection& connection, std::string_view if_match)
     : connection_(connection), client_waits_(connection.while_client_waits()), if_match_(if_match) {}
 
 Consent HttpConsent::consent() {
-    return {client_waits_, std::bind_front(&HttpConsent::confirm, shared_from_this())};
+    Consent consent{client_waits_, std::bind_front(&HttpConsent::confirm, shared_from_this())};
+    if (!names_a_version(if_match_)) consent.give_way = std::bind_front(&HttpConsent::give_way, shared_from_this());
+    return consent;
+}
+
+// Each try uses up an early byte, and of rivals that try together only one wins. Random pauses that grow spread them
+// out.
+void HttpConsent::give_way(const std::function<void()>& try_again) {
+    const Duration longest = std::min<Duration>(2 * (steady_now() - began_) + shortest_spread, longest_spread);
+    std::random_device random;
+    const Duration pause{std::uniform_int_distribution<Duration::rep>(longest.count() / 4, longest.count())(random)};
+    connection_.call_after(pause, try_again);
 }
 
 bool HttpConsent::allows(CommandVersion version) {

@@ -32,12 +32,14 @@ public:
 
 private:
     void confirm(CommandVersion version, const Consent::Then& then);
+    void give_way(const std::function<void()>& try_again);
     void send_early_byte();
     void await_acknowledgement(CommandVersion version, const Consent::Then& then, Duration waited);
 
     Connection& connection_;  // It exists for as long as the client waits.
     IsWanted client_waits_;
     std::string if_match_;
+    Instant began_ = steady_now();
     std::optional<CommandVersion> consented_;
     std::optional<CommandVersion> other_version_;
     std::size_t sent_early_ = 0;

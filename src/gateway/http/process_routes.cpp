@@ -104,7 +104,7 @@ ProducerId once_for(const Exchange& exchange) {
 }
 
 bool is_bare(const Exchange& exchange) {
-    return !exchange.header("Idempotency-Key") && !exchange.names_version();
+    return !exchange.header("Idempotency-Key");
 }
 
 void get_process(Exchange& exchange) {

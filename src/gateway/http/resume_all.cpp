@@ -14,6 +14,7 @@ namespace tandem::gateway {
 namespace {
 
 constexpr std::uint32_t page_size = 100;
+constexpr wire::Fixed64 every_subject{};  // Its version is the count of all the commands of a shard.
 
 class Resumer final : public Caller, public std::enable_shared_from_this<Resumer> {
 public:
@@ -26,18 +27,17 @@ public:
 
     void start() {
         const auto self = shared_from_this();
+        // A late choice must not follow a command on any one process. A plain resume harms nothing, and a steady run of
+        // other commands must not keep it out.
+        const wire::Fixed64 subject = resumption_.is_a_choice() ? every_subject : wire::Fixed64{hash64("resume all")};
         ++waiting_;
         command_shards(
             calls_,
             {.request = page_after(""),
-             .subject = wire::Fixed64{hash64("resume all")},
+             .subject = subject,
              .consent = reply_.consent(),
              .on_given = [self](ShardId shard, const Fence& fence) { self->fenced_at_[shard] = fence.time; }},
-            [self](ShardId shard, const answer::Any& answer) { self->take(shard, answer); },
-            [self](const std::vector<ShardId>& silent) {
-                self->failed_ |= !silent.empty();
-                self->end_call();
-            });
+            std::bind_front(&Resumer::take, self), std::bind_front(&Resumer::end_command, self));
     }
 
     void on_answer(std::uint64_t shard, const answer::Any& answer) override {
@@ -74,13 +74,20 @@ private:
     }
 
     void resume(ShardId shard, const answer::Processes& page) {
+        const auto self = shared_from_this();
+        // Each is a command on its process, so one that was given up earlier cannot land after it.
         for (const ProcessSummary& process : page.processes) {
-            const request::Any plain = resumption_.request_for(process.name);
-            const std::string encoded = encode_request(plain);
-            const request::Guarded guarded{process.name, is_bare_, fenced_at_[shard], encoded};
-            call(shard, calls_.speaks(protocol_of_0_6) ? guarded : plain);
+            ++waiting_;
+            command_process(calls_, {process.name, is_bare_, fenced_at_[shard]},
+                            {.request = resumption_.request_for(process.name), .owner_of = process.name},
+                            std::bind_front(&Resumer::take, self), std::bind_front(&Resumer::end_command, self));
         }
         if (page.processes.size() == page_size) call(shard, page_after(page.processes.back().name));
+    }
+
+    void end_command(const std::vector<ShardId>& silent) {
+        failed_ |= !silent.empty();
+        end_call();
     }
 
     void end_call() {

@@ -20,6 +20,9 @@ public:
         return request::Resume{process, skip_, once_};
     }
 
+    // It drops the event, or repeats its effects.
+    [[nodiscard]] bool is_a_choice() const { return skip_ || again_; }
+
 private:
     ProducerId once_;
     bool skip_ = false;
