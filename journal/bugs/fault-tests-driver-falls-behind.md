@@ -50,10 +50,16 @@ These ran on seed 1 in the plain build, at loads of 80 to 220. The limit on a wa
 | `erasing` | 2.15 and 2.29 s. The first run [found a bug](repeated-erasure-never-ends.md) | 306 and 361 s | 2.6 and 1.7 |
 | `growing` | **5.17 and 5.70 s** | 142 and 183 s | 2.6 and 2.1 |
 
-`growing` failed both times where two boxes are cut off during a split, with no client late by over 0.09 s. So that known issue is the product's. The scenario marks the splits in which two boxes fail, and a run counts
-as an expected failure only if all its breaches are waits of up to 16 s that began in those.
+`growing` failed both times where two boxes are cut off during a split, with no client late by over 0.09 s. So that known issue is the product's. The scenario marks the split in which two boxes are cut off, and a run counts
+as an expected failure only if all its breaches are waits of up to 16 s that began in it.
 
 Later runs, on an equally busy machine, had longest waits of 2.30, 2.24 and 3.99 s for `growing`, 3.25 and 2.44 for `upgrading`, 2.25 for `interrupted_splits`, and 2.25 and 2.22 for `erasing`.
 The seventeen older scenarios each passed once, within 3.34 s. Under sanitizers `throws`, `guild_faults`, `crashes` and `bad_disks` did, within 3.28 s and on 2.3 to 3.2 cores.
 
 **Plain ids now jump at a restore,** and `growing` took that for missing records. A reader in a restored cluster accepts one jump, at the cut. The chain of digests and the final state still show any record that is skipped there.
+
+## What a second reading found
+
+- The least lengths were added to every outage, also to those of 0 to 0.3 s, which are meant to race the detection of the death. A box with an intact disk could no longer win that race. Those outages now have no least length, and that of `intact` is 0.2 s, as measured, and not 0.6 s.
+- A process of clients that stood still between two requests made no long wait, so the run passed with no load. Standing still for more than 5 s now fails it. So does a process that does not end.
+- The expected failure of `growing` covered four of its seven faults, though only one had ever failed. It now covers that one.

@@ -19,6 +19,7 @@ from record import Late, Recorder, Trouble
 
 NUMBERS = 4096
 NAP = 0.02
+SECONDS_TO_END = 30
 Work = Callable[[Recorder], object]  # It must be possible to pickle it.
 
 
@@ -125,8 +126,10 @@ class ClientProcess:
         return self._process.is_alive() and not all(ended.get() for ended in self._endings)
 
     def close(self) -> bool:
-        """False if it had died."""
+        """False if it had died, or does not end."""
         was_alive = self._process.is_alive()
         self._orders.close()
-        self._process.join()
-        return was_alive
+        self._process.join(SECONDS_TO_END)
+        has_ended = self._process.exitcode == 0
+        self._process.kill()
+        return was_alive and has_ended

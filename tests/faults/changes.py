@@ -16,7 +16,6 @@ from record import Erased, KnownPause
 from stage import Stage, together
 from workloads import heavy_load
 
-OF_TWO_BOXES: list[faults.Fault] = [faults.two_faults, faults.kill_two_holders, faults.kill_leaders, faults.split]
 IN_FLIGHT = 0.5  # A fault also holds up what was sent just before it.
 LEADS = [-0.2, 0, 0.05, 0.1, 0.2, 0.4]
 
@@ -50,7 +49,7 @@ def growing(stage: Stage) -> None:
         total = stage.ask("/v1/status")["shards"]["total"] + 6
         began = time.monotonic()
         beside(stage, fault, "split", "--to", str(total))
-        if fault in OF_TWO_BOXES:  # Acknowledgements then wait for third copies, which the split slows down.
+        if fault is faults.split:  # With two boxes cut off, acknowledgements wait for copies that the split slows down.
             stage.load.recorder.add(KnownPause(began - IN_FLIGHT, time.monotonic()))
         stage.expect(stage.ask("/v1/status")["shards"]["total"] >= total, "the split had no effect")
     stage.until("the sink's account", lambda: not heavy.is_alive())

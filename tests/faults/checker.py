@@ -6,7 +6,7 @@ from typing import Callable, Iterator, NamedTuple
 
 from guild_rules import GUILD_RULES, Breaches
 from history import IDLE_DELAY_US, History, input_id, is_saved, next_digest
-from record import STALLING, Seen
+from record import DRIVER, STALLING, Seen
 
 LONGEST_PAUSE = 5.0
 LONGEST_KNOWN_PAUSE = 16.0  # As in the README's known issues.
@@ -196,6 +196,9 @@ def run_is_complete(history: History) -> Breaches:
     """Without this, a record that is empty or cut short would pass."""
     for trouble in history.troubles:
         yield f"at {trouble.at:.3f}: {trouble.text}"
+    for late in history.lateness.values():
+        if late.process != DRIVER and late.seconds > LONGEST_PAUSE:
+            yield f"the clients' process {late.process} stood still for {late.seconds:.2f} s, which could hide a pause"
     if not history.saved_at:
         yield "no input was acknowledged"
     finals = {read.name: read.number for read in history.reads if read.final}

@@ -235,6 +235,10 @@ class CheckerTest(unittest.TestCase):
         self.story.events.append(Late(self.story.at, "walk", 5.0))
         self.breaks("pauses_are_short")
 
+    def test_clients_that_stood_still_with_nothing_under_way(self) -> None:
+        self.story.events.append(Late(self.story.at, "walk", 5.1))
+        self.breaks("run_is_complete")
+
     def test_a_known_pause_explains_only_a_wait_of_its_time_and_length(self) -> None:
         def is_known(delay: float, *events: Event) -> bool:
             story = Story()

@@ -75,7 +75,7 @@ def flipped(data: Path, chance: random.Random) -> None:
 
 DAMAGES: list[Damage] = [intact, old, empty, torn, flipped]
 # The time that each takes is part of an outage, so a quick driver or disk must not make the clients' backlog smaller.
-LEAST_SECONDS: dict[Damage, float] = {intact: 0.6, old: 0.7, empty: 1.0, torn: 0.1, flipped: 1.4}
+LEAST_SECONDS: dict[Damage, float] = {intact: 0.2, old: 0.7, empty: 1.0, torn: 0.1, flipped: 1.4}
 
 
 @contextmanager

@@ -13,6 +13,7 @@ from record import Cut
 from stage import Stage, together
 
 OUTAGES = [0.0, 0.1, 0.2, 0.3, 0.6, 1.2, 3.0, 7.0]  # Around the detection time, and beyond the longest allowed pause.
+QUICK_RETURN = 0.3  # A box that is back so soon races its own detection, so nothing must delay it.
 PAUSES = [0.1, 0.15, 0.2, 0.3, 0.6, 1.5, 3.0, 7.0, 15.0]
 STUCK = 3600.0
 SYNC_DELAYS = [0.03, 0.1, 0.2, 0.35, 0.7, 1.5, STUCK]  # Around the 0.45 s at which a disk counts as stuck.
@@ -58,18 +59,18 @@ def dead(stage: Stage, *boxes: Box, silently: bool = True) -> Iterator[None]:
         box.start()
 
 
-def harm_disk(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None:
+def harm_disk(stage: Stage, box: Box, damage: disks.Damage | None = None, is_hurried: bool = False) -> None:
     damage = damage or stage.chance.choice(disks.DAMAGES)
     stage.note(f"the disk of {box.name} is {damage.__name__}")
-    ends = time.monotonic() + disks.LEAST_SECONDS[damage]
+    ends = time.monotonic() + (0 if is_hurried else disks.LEAST_SECONDS[damage])
     damage(box.data, stage.chance)
     time.sleep(max(0, ends - time.monotonic()))
 
 
 def kill_box(stage: Stage, box: Box, damage: disks.Damage | None = None) -> None:
     with dead(stage, box, silently=stage.chance.random() < 0.5):
-        time.sleep(stage.chance.choice(OUTAGES))
-        harm_disk(stage, box, damage)
+        time.sleep(outage := stage.chance.choice(OUTAGES))
+        harm_disk(stage, box, damage, is_hurried=outage <= QUICK_RETURN)
 
 
 def kill_for_long(stage: Stage, *boxes: Box) -> None:

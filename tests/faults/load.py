@@ -12,7 +12,7 @@ from apart import NAP, Board, ClientProcess, Shared, Work, spawn, watch_lateness
 from gateways import Access, Gateways
 from producers import Producer
 from readers import Reader, read_state
-from record import STALLING, Recorder, Seen, Trouble
+from record import DRIVER, STALLING, Recorder, Seen, Trouble
 
 WALKERS = [f"walker/{key}" for key in range(32)]
 BUSY_WALKERS = WALKERS[:3]
@@ -102,7 +102,7 @@ class Load:
         self._done = self._board.add()
         self._sending = {name: ClientProcess(name, folder, self._board) for name in ("walk", "others")}
         self._following = [ClientProcess(f"readers{serial}", folder, self._board) for serial in range(READER_PROCESSES)]
-        spawn(self.recorder, partial(watch_lateness, self.recorder, "driver"))
+        spawn(self.recorder, partial(watch_lateness, self.recorder, DRIVER))
 
     def start(self) -> None:
         for walker in WALKERS + BUSY_WALKERS:
@@ -170,7 +170,7 @@ class Load:
         """Ends the clients' processes, so that the record stands still."""
         for process in [*self._sending.values(), *self._following]:
             if not process.close():
-                self.recorder.add(Trouble(time.monotonic(), f"the clients' process {process.name} died"))
+                self.recorder.add(Trouble(time.monotonic(), f"the clients' process {process.name} died or hung"))
 
     def _identity(self, name: str = "") -> Identity:
         serial = next(self._serials)

@@ -9,6 +9,7 @@ from collections import deque
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple, get_args
 
+DRIVER = "driver"  # The process that injects the faults.
 STALLING = "stalling"  # Begins the name of a reader that stops reading on purpose.
 LIVE = "live"  # The consumer that is read and acknowledged throughout.
 ARCHIVE = "archive"  # The one that keeps everything until the end.

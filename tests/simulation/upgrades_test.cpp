@@ -1,5 +1,6 @@
 // Boxes that restart with another program. Every simulated box runs this code, and only says that it is another.
 #include "base/box_ids.hpp"
+#include "base/rare.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -44,6 +45,7 @@ TEST(Upgrade, WaitsForEveryBoxAndThenAdmitsNoOlderOne) {
 }
 
 TEST(Upgrade, OutlastsABlackoutBetweenSplits) {
+    const auto short_events = [] { return rare_paths_taken()["a shard is told only of the new splits"]; };
     Options options = with_boxes(5);
     options.protocol = newest_protocol - 1;
     Story story(options, busy);
@@ -58,7 +60,9 @@ TEST(Upgrade, OutlastsABlackoutBetweenSplits) {
     EXPECT_EQ(cluster.map().protocol, newest_protocol - 1);
 
     ASSERT_EQ(cluster.change(change::Upgrade{}), std::nullopt);
+    const std::uint64_t before = short_events();
     split_to(30);
+    EXPECT_GT(short_events(), before);
     for (const BoxId box : box_ids(5)) cluster.power_off(box);
     cluster.end_faults();
     story.settle();
