@@ -14,6 +14,7 @@ class Consuming(ClusterTest):
     def assert_complete(self, records: list[tandem.ConsumedRecord], count: int) -> None:
         found = collections.defaultdict(list)
         for record in records:
+            self.assertEqual(record, (record.process, record.number, record.type, record.body, record.id, record.reset))
             found[record.process].append((record.number, record.body["total"]))
         self.assertEqual(found, {name: [(number, number) for number in range(1, count + 1)] for name in NAMES})
 

@@ -8,15 +8,24 @@ from ._stream import Event, Stream
 from ._text import escape, to_json
 
 
-class ConsumedRecord(NamedTuple):
+class _ConsumedFields(NamedTuple):
     process: str
     number: int
     type: str
     body: Any
     id: str  # The position just after this record. Acknowledge it, or store it and resume from it.
     reset: bool  # The cluster went back to an earlier history, as after a restore, so numbers may come again.
-    missed: bool  # Records before this one were acknowledged while this reader was away, so it did not get them.
-    plain_id: int  # Equals `number` until a restore or a recovery, and unlike that goes on rising through them.
+
+
+class ConsumedRecord(_ConsumedFields):
+    """Programs unpack it as a tuple of six, so its other values are only attributes."""
+    missed: bool = False  # Records before this one were acknowledged while this reader was away, so it lacks them.
+    _id_offset: int = 0
+
+    @property
+    def plain_id(self) -> int:
+        """Equals `number` until a restore or a recovery, and unlike that goes on rising through them."""
+        return self.number + self._id_offset
 
 
 class Consumer(Stream[ConsumedRecord]):
@@ -49,9 +58,13 @@ class Consumer(Stream[ConsumedRecord]):
         if event.name == "":
             if not event.id:
                 raise ValueError("a record came without its id")
-            self._arrived.append(ConsumedRecord(data["process"], data["number"], data["type"], data["body"], event.id,
-                                                self._was_reset, self._has_missed,
-                                                data.get("plain_id", data["number"])))
+            number = data["number"]
+            record = ConsumedRecord(data["process"], number, data["type"], data["body"], event.id, self._was_reset)
+            if self._has_missed:  # Most records need no attribute of their own, and so no dictionary.
+                record.missed = True
+            if "plain_id" in data:
+                record._id_offset = data["plain_id"] - number
+            self._arrived.append(record)
             self._was_reset = self._has_missed = False
         self._was_reset |= event.name == "reset"
         self._has_missed |= event.name == "gap"
