@@ -23,3 +23,28 @@ A test sends 2,499 readings to a pressed process, and sees another device's arri
 **Traps.** Paho 1.6 reads an answer's reason code and discards it, so the bridge overrides one private method. It also sends its old messages again after a reconnection, so each connection gets a new client.
 
 **Cost.** One more input for each device that has had commands in a quarter of a second, and one small process for it. The example grew from one file to seven. Its speed was not measured.
+
+## What a second look found
+
+**A logger at one broker lost another broker's commands.** Broker A refused command 1, so its bridge left that in the outbox, and was restarted. Broker B had a subscriber on `devices/#`, so its bridge reported command 2
+as passed, which emptied the outbox. The device got only 2. An entry now names the bridge that kept it, unless that broker said that it has no subscriber, and only that bridge or the device can clear it.
+An outbox for each bridge would also do (reasoned), but an erasure would have to find them all.
+
+**A module with no outboxes stopped for good.** With two brokers, each has commands that nobody subscribes to, so each bridge stopped at 100,000 unacknowledged ones, where 0.5.1 went on. Dropping them at once would lose
+those of a device that subscribes late. They are now logged and dropped only at that limit.
+
+**One refused command starved every device.** The test of refusals failed in 14 runs of 14 on a busy machine. The first guess, that the probe was denied, was wrong. With `max_queued_messages 0`, Debian's Mosquitto 2.0.11
+hangs up just after it refuses a message. If the bridge read the answer and the hang-up in one turn, it threw the answer away, and began each connection with the same command. It now hears the answer, lets the other devices go
+first after a hang-up, and sends receipts on a connection of their own. `mosquitto.conf` has a large limit in place of 0.
+The first try also held back the first unanswered command after a refusal, and so kept an innocent device behind the refused one for ever.
+
+**Throughput beside 0.5.1's examples,** a second, in alternate runs against one cluster of three boxes, at a load of about 100 on 32 cores, before these three changes:
+
+| | 0.5.1 | 0.6.0 |
+|---|---|---|
+| Commands to one device | 3,258, 4,887, 2,297 | 2,802, 2,266, 2,700 |
+| Commands to 2,000 devices | 3,726, 4,981, 6,579 | 5,494, 3,380, 5,244 |
+| Readings | 7,321, 5,089, 6,925 | 6,497, 5,453, 7,468 |
+| The historian's rows, from a backlog | 25,335, 21,633, 24,014 | 35,494, 28,933, 36,940 |
+
+One device now gets one command for each round trip to the broker, so a distant broker would cost more than this one on loopback did.

@@ -24,6 +24,7 @@ from commands import Commands
 from delivery import TOPICS, Delivery
 from queues import Queues
 from readings import Readings
+from receipts import Receipts
 from topics import topics_of_all
 
 log = logging.getLogger("bridge")
@@ -57,6 +58,8 @@ def main() -> None:
     parser.add_argument("--name", help="the consumer's name, by default mqtt-MACHINE-PORT after the broker")
     parser.add_argument("--outbox-after", type=float, default=60, metavar="SECONDS",
                         help="how long a command waits in the consumer before it moves to its device's outbox")
+    parser.add_argument("--most-waiting", type=int, default=100_000, metavar="COMMANDS",
+                        help="how far the bridge reads past the first command that it cannot acknowledge")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 
@@ -65,14 +68,17 @@ def main() -> None:
     consumer = cluster.consume(name, "device/", types=["Switch"])
     log.info("commands come from the consumer %s", name)
     delivery = Delivery()
-    commands = Commands(consumer, Queues(cluster, "outbox"), delivery, options.outbox_after)
-    readings = Readings(options.cluster, delivery.give_receipt)
+    commands = Commands(consumer, Queues(cluster, "outbox", name), delivery, options.outbox_after, options.most_waiting)
+    receipts = Receipts()
+    readings = Readings(options.cluster, receipts)
 
     address = Address(options.host, options.port)
     subscriber = partial(Broker, address, "tandem-readings", topics_of_all("readings"), keeps_session=True)
     publisher = partial(Broker, address, "tandem-commands", TOPICS, keeps_session=False)
+    notifier = partial(Broker, address, "tandem-receipts", [], keeps_session=False)
     run_until_one_fails(partial(stay_connected, subscriber, readings.carry), readings.empty_inboxes,
-                        partial(stay_connected, publisher, delivery.carry), commands.carry)
+                        partial(stay_connected, publisher, delivery.carry), commands.carry,
+                        partial(stay_connected, notifier, receipts.carry))
 
 
 if __name__ == "__main__":

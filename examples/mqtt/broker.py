@@ -11,6 +11,8 @@ from paho.mqtt.properties import Properties  # type: ignore
 
 BATCH = 1000
 LARGEST_PACKET = (1 << 28) - 1
+LONGEST_TOPIC = (1 << 16) - 1
+PACKET_OVERHEAD = 20
 log = logging.getLogger("bridge")
 
 
@@ -26,6 +28,7 @@ class Broker(mqtt.Client):  # type: ignore
         # MQTT 3.1.1 keeps a session for good. Only MQTT 5 tells a publisher that its message went nowhere.
         version = {"clean_session": False} if keeps_session else {"protocol": mqtt.MQTTv5}
         super().__init__(client_id=name, **version)
+        self.name = name
         self.topics = topics
         self.granted: list[str] | None = None  # Those of the topics that have QoS 1, once the broker has answered.
         self.inbox: list[Any] = []
@@ -49,11 +52,17 @@ class Broker(mqtt.Client):  # type: ignore
         self.loop_write()
         for _ in range(BATCH):
             if not (sock := self.socket()):
-                raise ConnectionError("the broker has hung up")
+                if self.answers:  # They may say why. The next turn raises.
+                    return
+                raise ConnectionError(f"the broker has hung up on {self.name}")
             if not select.select([sock], [sock] if wait and self.want_write() else [], [], wait)[0]:
                 return
             self.loop_read()
             wait = 0
+
+    def fits(self, topic: str, payload: str) -> bool:
+        length = len(topic.encode())
+        return length <= LONGEST_TOPIC and length + len(payload) + PACKET_OVERHEAD <= self.largest_packet
 
     def offer(self, topic: str, payload: str, expiry_seconds: int | None) -> int:
         """Publishes with QoS 1, and returns the id that the answer will have."""
@@ -73,7 +82,8 @@ class Broker(mqtt.Client):  # type: ignore
             raise ConnectionError(f"it refuses the bridge: {mqtt.connack_string(code) if type(code) is int else code}")
         self.window = min(BATCH, getattr(properties, "ReceiveMaximum", BATCH))
         self.largest_packet = getattr(properties, "MaximumPacketSize", LARGEST_PACKET)
-        self.subscribe([(topic, 1) for topic in self.topics])
+        if self.topics:
+            self.subscribe([(topic, 1) for topic in self.topics])
 
     def _hear_grants(self, codes: list[Any]) -> None:
         self.granted = [topic for topic, code in zip(self.topics, codes) if code == 1]

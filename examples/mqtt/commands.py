@@ -1,5 +1,6 @@
 """Takes commands from the consumer, and acknowledges each once it has arrived or lies in its device's outbox."""
 import json
+import logging
 import time
 from collections import deque
 from typing import NamedTuple
@@ -8,7 +9,7 @@ import tandem
 from delivery import Command, Delivery
 from queues import Queues
 
-MOST_UNACKNOWLEDGED = 100_000
+log = logging.getLogger("bridge")
 
 
 class Taken(NamedTuple):
@@ -20,11 +21,13 @@ class Taken(NamedTuple):
 class Commands:
     """An acknowledgement covers all earlier records, so one absent device would otherwise fill the consumer's quota."""
 
-    def __init__(self, consumer: tandem.Consumer, outboxes: Queues, delivery: Delivery, outbox_after: float) -> None:
+    def __init__(self, consumer: tandem.Consumer, outboxes: Queues, delivery: Delivery, outbox_after: float,
+                 most_waiting: int) -> None:
         self.consumer = consumer
         self.outboxes = outboxes
         self.delivery = delivery
         self.outbox_after = outbox_after
+        self.most_waiting = most_waiting
         self.unacknowledged: deque[Taken] = deque()
 
     def carry(self) -> None:
@@ -32,7 +35,7 @@ class Commands:
         self._read_outboxes()
         tidied_at = time.monotonic()
         while True:
-            is_full = len(self.unacknowledged) >= MOST_UNACKNOWLEDGED
+            is_full = len(self.unacknowledged) >= self.most_waiting
             if self.delivery.is_connected and not is_full:
                 self._take(self.consumer.read(timeout=0.25))
             else:
@@ -41,7 +44,10 @@ class Commands:
             if time.monotonic() - tidied_at > self.outbox_after / (10 if is_full else 1):
                 if self.delivery.has_trouble():
                     self._read_outboxes()
-                    kept_before = tidied_at if self._keep_in_outboxes(tidied_at) else 0
+                    if self._keep_in_outboxes(tidied_at):
+                        kept_before = tidied_at
+                    elif is_full and self.outboxes.are_missing():
+                        self._drop_unwanted(tidied_at)
                 tidied_at = time.monotonic()
             self.outboxes.drop_through(self.delivery.take_arrivals())
             self._acknowledge(kept_before)
@@ -59,8 +65,18 @@ class Commands:
             self.delivery.learn(key, outbox)
 
     def _keep_in_outboxes(self, before: float) -> bool:
-        return self.outboxes.keep((command.key, command.number, command.payload)
-                                  for command, _, at in self.unacknowledged if at < before and not command.has_arrived)
+        return self.outboxes.keep((each.key, each.number, each.payload, self.delivery.has_no_subscriber(each.key))
+                                  for each in self._overdue(before))
+
+    def _drop_unwanted(self, before: float) -> None:
+        """With nowhere to keep them, the commands for another broker's devices would stop all others for good."""
+        for command in self._overdue(before):
+            if self.delivery.has_no_subscriber(command.key):
+                log.warning("dropped command %d to %r: it has no subscriber and no outbox", command.number, command.key)
+                self.delivery.give_up(command)
+
+    def _overdue(self, before: float) -> list[Command]:
+        return [command for command, _, at in self.unacknowledged if at < before and not command.has_arrived]
 
     def _acknowledge(self, kept_before: float) -> None:
         taken, last = self.unacknowledged, None

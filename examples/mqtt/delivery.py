@@ -7,7 +7,6 @@ confirmed any, it counts as arrived once the broker has queued it for a subscrib
 import json
 import logging
 import math
-import queue
 import random
 import threading
 import time
@@ -25,9 +24,7 @@ TOPICS = [*topics_of_all("confirmations"), UPTIME, DROPPED]
 
 SECONDS_TO_SAVE = 3  # With mosquitto.conf, the broker takes two.
 LONGEST_PAUSE = 60
-MOST_RECEIPTS = 100_000
-PACKET_OVERHEAD = 20
-NO_SUBSCRIBER, TOO_LARGE = 0x10, 0x95
+NO_SUBSCRIBER, FIRST_REFUSAL, TOO_LARGE = 0x10, 0x80, 0x95
 REASONS = {NO_SUBSCRIBER: "nobody subscribes to its topic", 0x87: "the broker says that the bridge is not authorized",
            TOO_LARGE: "it is too large for the broker", 0x97: "the broker's quota is exceeded"}
 log = logging.getLogger("bridge")
@@ -72,8 +69,8 @@ class Delivery:
         self._confirming: set[str] = set()
         self._due: OrderedDict[str, None] = OrderedDict()  # These may have a command to publish.
         self._offers: dict[int, Command] = {}
+        self._has_just_refused = False  # In the broker's last answer.
         self._arrivals: dict[str, int] = {}
-        self._receipts: queue.SimpleQueue[tuple[str, str]] = queue.SimpleQueue()
         self._dropped: bytes | None = None
         self._reported_at: deque[float] = deque(maxlen=2)
 
@@ -111,14 +108,18 @@ class Delivery:
             arrivals, self._arrivals = self._arrivals, {}
             return [(key, number, key in self._confirming) for key, number in arrivals.items()]
 
+    def has_no_subscriber(self, key: str) -> bool:
+        with self._lock:
+            return key in self._devices and self._devices[key].reason == NO_SUBSCRIBER
+
+    def give_up(self, command: Command) -> None:
+        """Treats it, and its device's earlier ones, as if they had arrived."""
+        with self._lock:
+            self._arrive_through(self._devices[command.key], command.number)
+
     def has_trouble(self) -> bool:
         with self._lock:
             return any(device.failing_since for device in self._devices.values())
-
-    def give_receipt(self, topic: str, payload: str) -> None:
-        """It may get lost, since a device that waits for one sends its reading again."""
-        if self._receipts.qsize() < MOST_RECEIPTS:
-            self._receipts.put((topic, payload))
 
     def carry(self, broker: Broker) -> None:
         try:
@@ -129,6 +130,7 @@ class Delivery:
                 with self._lock:
                     for offer, reason in broker.answers:
                         self._hear_answer(self._offers.pop(offer), reason)
+                        self._has_just_refused = reason >= FIRST_REFUSAL
                     for message in broker.inbox:
                         self._hear(message)
                     if time.monotonic() - swept_at > 0.25:
@@ -142,26 +144,26 @@ class Delivery:
     def _forget_connection(self) -> None:
         with self._lock:
             self.is_connected = False
+            suspects = [] if self._has_just_refused else [command.key for command in self._offers.values()][:1]
+            self._has_just_refused = False
             self._offers.clear()
             self._reported_at.clear()
             self._dropped = None
-            for device in self._devices.values():
+            for key, device in self._devices.items():
                 device.is_offered = False
                 device.start_again()
+                # A broker may hang up on a command that it refuses, so the others get time to go first and be saved.
+                if key in suspects or device.reason >= FIRST_REFUSAL:
+                    device.pause()
+                    device.retry_at = max(device.retry_at, time.monotonic() + 2 * SECONDS_TO_SAVE)
 
     def _publish(self, broker: Broker) -> None:
-        def fits(topic: str, payload: str) -> bool:
-            return len(topic.encode()) + len(payload) + PACKET_OVERHEAD <= broker.largest_packet
-
-        for _ in range(self._receipts.qsize()):
-            if fits(*(receipt := self._receipts.get())):
-                broker.publish(*receipt)
         while self._due and len(self._offers) < broker.window:
             device = self._devices.get(self._due.popitem(last=False)[0])
             if not device or not device.unsent or device.is_offered or time.monotonic() < device.retry_at:
                 continue
             command = device.unsent[0]
-            if not fits(topic := topic_of(command.key, "commands"), command.payload):
+            if not broker.fits(topic := topic_of(command.key, "commands"), command.payload):
                 self._hear_answer(command, TOO_LARGE)
                 continue
             # Otherwise the repeats for a device that is offline would pile up at the broker.
@@ -199,7 +201,7 @@ class Delivery:
     def _hear_drops(self, count: bytes) -> None:
         """Mosquitto accepts a message for a queue that is full. It only counts those, and does not say whose."""
         if self._dropped not in (None, count):
-            log.warning("a queue at the broker is full, so recent commands go out again: set max_queued_messages 0")
+            log.warning("a queue at the broker is full, so recent commands go out again: raise max_queued_messages")
             for device in self._devices.values():
                 if device.accepted:
                     device.start_again()

@@ -36,15 +36,17 @@ TANDEM_FIELDS(Device, serial, readings, total)
 struct Keep {
     std::uint64_t number = 0;
     std::string json;
+    std::string bridge;  // If set, the device may be at this bridge's broker, so another broker's word does not count.
 };
-TANDEM_FIELDS(Keep, number, json)
+TANDEM_FIELDS(Keep, number, json, bridge)
 
 // From the bridge: all up to this number have been passed on.
 struct Passed {
     std::uint64_t number = 0;
     bool by_device = false;  // The device has said so, and not only a broker.
+    std::string bridge;
 };
-TANDEM_FIELDS(Passed, number, by_device)
+TANDEM_FIELDS(Passed, number, by_device, bridge)
 
 // What waits for one device or its process. It sends and emits nothing, so it is not pressed when that process is.
 struct Queue {
@@ -53,15 +55,17 @@ struct Queue {
     bool device_confirms = false;
 
     void on(tandem::Context& /*ctx*/, const Keep& keep) {
-        const auto place = std::ranges::lower_bound(waiting, keep.number, {}, &Keep::number);
-        if (place == waiting.end() || place->number != keep.number) waiting.insert(place, keep);
+        const auto copies = std::ranges::equal_range(waiting, keep.number, {}, &Keep::number);
+        if (std::ranges::count(copies, keep.bridge, &Keep::bridge) == 0) waiting.insert(copies.end(), keep);
     }
 
     void on(tandem::Context& /*ctx*/, const Passed& news) {
         if (device_confirms && !news.by_device) return;
         device_confirms = news.by_device;
         passed = std::max(passed, news.number);
-        waiting.erase(waiting.begin(), std::ranges::upper_bound(waiting, news.number, {}, &Keep::number));
+        std::erase_if(waiting, [&](const Keep& each) {
+            return each.number <= news.number && (news.by_device || each.bridge.empty() || each.bridge == news.bridge);
+        });
     }
 };
 TANDEM_FIELDS(Queue, waiting, passed, device_confirms)

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import tandem
 
+LASTING_FAILURES = ("refused", "denied")
 log = logging.getLogger("bridge")
 
 
@@ -15,37 +16,46 @@ class Queue(NamedTuple):
     device_confirms: bool
 
 
-def queue_in(state: dict[str, Any]) -> Queue:
-    return Queue({each["number"]: each["json"] for each in state["waiting"]}, state["passed"], state["device_confirms"])
+def queue_in(state: dict[str, Any], bridge: str) -> Queue:
+    """Leaves out what has been passed on, and waits only because another bridge has yet to try its own broker."""
+    waiting = {each["number"]: each["json"] for each in state["waiting"]
+               if each["bridge"] in ("", bridge) or each["number"] > state["passed"]}
+    return Queue(waiting, state["passed"], state["device_confirms"])
 
 
 class Queues:
     """One process for each device, of the type `inbox` or `outbox`."""
 
-    def __init__(self, cluster: tandem.Client, kind: str) -> None:
+    def __init__(self, cluster: tandem.Client, kind: str, bridge: str = "") -> None:
         self.cluster = cluster
         self.prefix = kind + "/"
-        self.is_failing = False
+        self.bridge = bridge
+        self.failure: tandem.ErrorKind | None = None  # Of the last write.
+
+    def are_missing(self) -> bool:
+        """Whether the last write failed because the module or the token does not allow for them."""
+        return self.failure in LASTING_FAILURES
 
     def load(self) -> dict[str, Queue]:
         """By the device's key. There are none if the module or the token does not allow for them."""
         while True:
             try:
                 states = self.cluster.scan(self.prefix)
-                return {name.removeprefix(self.prefix): queue_in(state) for name, state in states}
+                return {name.removeprefix(self.prefix): queue_in(state, self.bridge) for name, state in states}
             except tandem.TandemError as error:
                 log.warning("cannot read %s*: %s", self.prefix, error)
-                if error.kind in ("refused", "denied"):
+                if error.kind in LASTING_FAILURES:
                     return {}
                 time.sleep(1)
 
-    def keep(self, messages: Iterable[tuple[str, int, str]]) -> bool:
-        """Takes a key, a number and JSON for each. True if all are saved."""
-        return self._send([(key, "Keep", {"number": number, "json": text}) for key, number, text in messages])
+    def keep(self, messages: Iterable[tuple[str, int, str, bool]]) -> bool:
+        """Takes a key, a number, JSON and whether another bridge may drop it. True if all are saved."""
+        return self._send([(key, "Keep", {"number": number, "json": text, "bridge": "" if is_shared else self.bridge})
+                           for key, number, text, is_shared in messages])
 
     def drop_through(self, positions: Iterable[tuple[str, int, bool]]) -> bool:
         """Takes a key, a number and whether the device itself has confirmed that. True if all are saved."""
-        return self._send([(key, "Passed", {"number": number, "by_device": by_device})
+        return self._send([(key, "Passed", {"number": number, "by_device": by_device, "bridge": self.bridge})
                            for key, number, by_device in positions])
 
     def _send(self, inputs: list[tuple[str, str, Any]]) -> bool:
@@ -53,9 +63,9 @@ class Queues:
             return True
         try:
             self.cluster.send_many((self.prefix + key, message, body) for key, message, body in inputs)
-            self.is_failing = False
+            self.failure = None
         except tandem.TandemError as error:
-            if not self.is_failing:
+            if not self.failure:
                 log.warning("cannot write to %s*, so one device can hold up the others: %s", self.prefix, error)
-            self.is_failing = True
-        return not self.is_failing
+            self.failure = error.kind
+        return not self.failure

@@ -5,14 +5,14 @@ import math
 import sys
 import threading
 import time
-from collections.abc import Callable
 from decimal import Decimal
 from typing import Any, NamedTuple
 
 import tandem
 from broker import Broker
 from queues import Queues
-from topics import key_in, topic_of
+from receipts import Receipts
+from topics import key_in
 
 log = logging.getLogger("bridge")
 PATIENCE = 3  # After so many seconds, a reading goes to its device's inbox.
@@ -52,12 +52,12 @@ def body_of(payload: bytes) -> dict[str, Any]:
 class Readings:
     """The broker sends only so many unacknowledged readings, so those of a pressed process go to its inbox."""
 
-    def __init__(self, access: str, tell_device: Callable[[str, str], None]) -> None:
+    def __init__(self, access: str, receipts: Receipts) -> None:
         # With no window, a client takes all of a device's readings before it can give any up, so they stay in order.
         self.cluster = tandem.Client(access, patience=PATIENCE, window=sys.maxsize)
         # A client of their own keeps the readings that are tried again out of the batches of new ones.
         self.slow_cluster = tandem.Client(access, patience=PATIENCE, window=sys.maxsize)
-        self.tell_device = tell_device
+        self.receipts = receipts
         self.inboxes = Queues(self.cluster, "inbox")
         self.lock = threading.Lock()
         self.waiting = {key: [Reading(key, json.loads(text), place) for place, text in inbox.waiting.items()]
@@ -106,7 +106,7 @@ class Readings:
                 direct = [each for each in readings if each.key not in self.waiting]
                 readings = [each for each in readings if each.key in self.waiting]
             readings += self._send(self.cluster, direct)
-            if self.inboxes.keep((each.key, each.place, json.dumps(each.body)) for each in readings):
+            if self.inboxes.keep((each.key, each.place, json.dumps(each.body), True) for each in readings):
                 break
             time.sleep(0.1)
         with self.lock:
@@ -133,4 +133,4 @@ class Readings:
         return [readings[at] for at in sorted(unsaved)]
 
     def _give_receipt(self, reading: Reading, **more: str) -> None:
-        self.tell_device(topic_of(reading.key, "receipts"), json.dumps({"serial": reading.body["serial"], **more}))
+        self.receipts.give(reading.key, {"serial": reading.body["serial"], **more})

@@ -54,6 +54,15 @@ class BridgeTest(ClusterTest):
                                   *options])
         self.bridge.wait_for(until)
 
+    def start_other_broker(self, port: int) -> Program:
+        """With a bridge of its own."""
+        config = new_folder() / "other.conf"
+        config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nuser root\nlog_type all\nsys_interval 1\n")
+        other = self.start(["/usr/sbin/mosquitto", "-c", config])
+        self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port,
+                    "--outbox-after", 0.2]).wait_for("subscribed")
+        return other
+
     def listen(self, key: str, *more: str) -> Program:
         return self.start(["mosquitto_sub", *BROKER, "-c", "-i", key, "-t", f"devices/{key}/commands", *more])
 

@@ -1,12 +1,11 @@
 """examples/mqtt through kills, outages and bad messages."""
 import signal
-import sys
 import threading
 import time
 from functools import partial
 
-from mqtt_rig import EXAMPLE, KEYS, BridgeTest, commands_had_by, publish, readings
-from rig import PATIENCE, SERVER_PORT, eventually, in_background, new_folder
+from mqtt_rig import KEYS, BridgeTest, commands_had_by, publish, readings
+from rig import PATIENCE, SERVER_PORT, eventually, in_background
 
 
 class Bridge(BridgeTest):
@@ -101,12 +100,7 @@ class Bridge(BridgeTest):
     def test_the_bridge_of_another_broker_takes_no_command_away(self) -> None:
         self.enrol("a")
         self.bridge.stop()
-        port = SERVER_PORT - 1
-        config = new_folder() / "other.conf"
-        config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nuser root\nlog_type all\n")
-        other = self.start(["/usr/sbin/mosquitto", "-c", config])
-        self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port,
-                    "--outbox-after", 0.2]).wait_for("subscribed")
+        other = self.start_other_broker(SERVER_PORT - 1)
         for key in ("a", "b"):
             self.client.send(f"device/{key}", "Switch", {"on": True})
             other.wait_for(f"devices/{key}/commands")

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 from mqtt_rig import BROKER, BridgeTest, commands_had_by, publish, readings
-from rig import FIRST_PORT, PATIENCE, Cluster, eventually, new_folder
+from rig import FIRST_PORT, PATIENCE, SERVER_PORT, Cluster, eventually, new_folder
 
 
 def confirm(key: str, number: int) -> None:
@@ -37,6 +37,20 @@ class Losses(BridgeTest):
         device = self.listen("a")
         eventually(lambda: commands_had_by(device) == [True] * len(refusals))
 
+    def test_a_broker_that_hangs_up_on_each_refusal_holds_up_no_other_device(self) -> None:
+        self.enrol("a")
+        self.bridge.stop()
+        rights = new_folder() / "rights"
+        rights.write_text("topic devices/a/commands\ntopic devices/a/readings\n")
+        self.restart_broker(f"acl_file {rights}\nmax_queued_messages 0")
+        self.switch("denied", True)
+        self.switch("a", True, False)
+        self.start_bridge()
+        publish("a", readings(1, 5))
+        device = self.listen("a")
+        eventually(lambda: commands_had_by(device) == [True, False] and self.state("outbox/a").get("passed") == 2)
+        self.has_readings("a", 5)
+
     def test_commands_wait_for_a_first_subscription_and_hold_up_nobody(self) -> None:
         long_key = "k" * 200
         self.restart_broker("max_packet_size 240")
@@ -55,6 +69,47 @@ class Losses(BridgeTest):
             device = self.listen(key)
             eventually(lambda: commands_had_by(device) == [True, False, True])
         eventually(lambda: self.state("outbox/late")["waiting"] == [])
+
+    def test_a_logger_at_another_broker_takes_no_command_out_of_an_outbox(self) -> None:
+        self.enrol("a")
+        self.bridge.stop()
+        self.restart_broker("message_size_limit 20")
+        self.start_bridge("subscribed", "--outbox-after", 0.2)
+        other = self.start_other_broker(port := SERVER_PORT - 1)
+        self.start(["mosquitto_sub", "-h", "127.0.0.1", "-p", port, "-q", 1, "-i", "logger", "-t", "devices/#"])
+        other.wait_for("Sending SUBACK to logger")
+        self.switch("a", True)
+        eventually(lambda: not any(each["records"] for each in self.request("GET", "/v1/consumers")["consumers"]))
+
+        self.bridge.stop()
+        self.switch("a", False)
+        eventually(lambda: self.state("outbox/a")["passed"] == 2)
+        self.restart_broker()
+        self.start_bridge()
+        device = self.listen("a")
+        device.wait_for("false")
+        eventually(lambda: self.state("outbox/a")["waiting"] == [])
+        self.assertEqual(commands_had_by(device), [True, False])
+
+    def test_without_outboxes_a_command_is_kept_until_it_would_stop_all_others(self) -> None:
+        self.bridge.stop()
+        access = json.loads(self.cluster.file.read_text())
+        access["token"] = self.cluster.token("bridge", "--role", "send", "--prefix", "device/")
+        self.cluster.file.write_text(json.dumps(access))
+        self.start_bridge("subscribed", "--outbox-after", 0.2, "--most-waiting", 3)
+        self.switch("late", True)
+        self.bridge.wait_for("cannot write to outbox/")
+        late = self.listen("late")
+        eventually(lambda: commands_had_by(late) == [True])
+
+        self.enrol("a")
+        self.switch("elsewhere", True, True, True)
+        self.bridge.wait_for("dropped command 1 to 'elsewhere'")
+        self.switch("a", False)
+        device = self.listen("a")
+        eventually(lambda: commands_had_by(device) == [False])
+        publish("a", readings(1, 5))
+        self.has_readings("a", 5)
 
     def test_commands_outlast_a_crash_of_the_broker_and_a_full_queue(self) -> None:
         self.enrol("a")
