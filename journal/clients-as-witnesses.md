@@ -24,6 +24,15 @@ Letting that client through after a timeout was rejected: shards that load slowl
 - **A C++ client of 0.5.1 leaves a box whose history is lower than another's,** so it cannot be sent marks. A newer one asks for them with a second `History` frame, which an old gateway takes without harm.
 - **Streams did not check the header at all,** because they are served while a box is out of touch. They do now.
 
+## What a second look found
+
+- **A false 410 after a recovery.** A gateway that survived still held the time of an entry that the recovery had lost, and gave it out with the new count of forks until its next answer from a shard. A client that took that mark,
+  from the status for example, was turned away by a box that started later (`AreGivenNoTimeThatARecoveryHasLost`). The gateway now forgets the time when the forks change. Keeping the old count with the old time would do as well, but needs a second copy of the counts.
+  Two tries on a real cluster got no 410. One did get an old time with the new count.
+- **A client could not add the box that the shards needed.** After a blackout of three boxes and `recover b2`, nothing commits, so no shard can vouch. With the header, `POST /v1/boxes` and the reads of the map and the tokens
+  got 503 after 10 s. Routes that concern only the map no longer wait. They show nothing of a log, and their answers leave the doubtful mark with the client.
+- **A wrong guess:** that a child born after a step back would log inside a pause which it had inherited. `ClockMoved` already prevents that, and a test now says so.
+
 **Cost.** A lane sends each gateway one frame of about 9 bytes for each millisecond in which it answers it. It was not measured.
 
 **Tests.** `ClientsAsWitnesses.*` notices the loss of one input that came 2 ms after the copies, and steps the clocks by hours across four blackouts. `WitnessesOfFaults` takes a mark every 7 ms amid random faults, and judges each after a blackout.

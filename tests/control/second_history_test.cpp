@@ -241,6 +241,24 @@ TEST(EveryDiskGoesBack, ClientsThatSawMoreAreToldSoAndAfterABlackoutAreNot) {
     EXPECT_THAT(serialize(cluster.status().at("alerts")), HasSubstr("the cluster has gone back in time"));
 }
 
+TEST(NamedAsGone, AClientForWhichNoShardCanVouchMayAddTheBoxThatTheyNeed) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 3});
+    const std::string seen = std::to_string(history_in(add_at(cluster, 0, "first")));
+    for (const BoxId box : cluster.boxes()) cluster.freeze(box);
+    for (const BoxId box : cluster.boxes()) cluster.kill(box);
+    for (const BoxId box : {0, 1}) cluster.start(box);
+    ASSERT_TRUE(comes_to_say(cluster, 0, "reconnect b2"));
+    ASSERT_THAT(cluster.tandem({"recover", "b2", "--yes"}), prints());
+    ASSERT_TRUE(eventually([&] { return cluster.call(0, {.target = "/v1/tokens"}).ok(); }));
+
+    for (const char* target : {"/v1/map", "/v1/shards", "/v1/tokens"})
+        EXPECT_EQ(cluster.call(0, {.target = target, .headers = {{"Tandem-History", seen}}}).status, 200) << target;
+    const rest::Response added = cluster.call(
+        0, {"POST", "/v1/boxes", R"({"name":"b3","address":"127.0.0.1","port":9})", {{"Tandem-History", seen}}});
+    EXPECT_TRUE(added.ok()) << added.body;
+    EXPECT_FALSE(added.headers.contains("tandem-history")) << "the client must keep the mark that is still in doubt";
+}
+
 TEST(NamedAsGone, AMajorityThatRanOnKeepsItsClusterAndTheRestAreANewOneThatIsHeld) {
     TestCluster cluster({.module = TALLY_MODULE, .boxes = 7});
     for (const BoxId box : {4, 5, 6}) {

@@ -132,6 +132,35 @@ TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {
     EXPECT_TRUE(eventually([&] { return status().at("boxes").at(0).at("state") == "removed"; }));
 }
 
+TEST_F(OperatorsEtcd, ShutsOutAMajorityThatRanOnAndSaysSinceWhen) {
+    const auto call_at = [&](BoxId box, const std::string& target) {
+        rest::Connection connection(cluster->cluster_file(), cluster->endpoint(box), patience);
+        return connection.call({.target = target}, patience);
+    };
+    const auto comes_to_say = [&](BoxId box, std::string_view words) {
+        return eventually([&] {
+            try {
+                return call_at(box, "/v1/status").body.find(words) != std::string::npos;
+            } catch (const rest::Unreachable&) {
+                return false;
+            }
+        });
+    };
+    for (const BoxId box : {3, 4}) {
+        cluster->kill(box);
+        expect_service();
+    }
+    for (const BoxId box : {0, 1, 2}) cluster->freeze(box);
+    for (const BoxId box : {3, 4}) cluster->start(box);
+    ASSERT_TRUE(comes_to_say(3, R"("waiting_for":["b0","b1","b2"])"));
+    ASSERT_THAT(run_tandem({"recover", "b0", "b1", "b2", "--yes", "--cluster", cluster->folder().cluster_file()}),
+                prints());
+    for (const BoxId box : {0, 1, 2}) cluster->thaw(box);
+    EXPECT_TRUE(comes_to_say(3, "only cut off: b0, b1, b2. They ran as a second cluster from 20"));
+    EXPECT_TRUE(comes_to_say(0, "only cut off: b0"));
+    EXPECT_EQ(call_at(0, "/v1/processes/tally/a").status, 503);
+}
+
 TEST_F(OperatorsEtcd, CountsAsAwayWhileItIsFullAndARecoveryThenChangesNothing) {
     etcd.reset();
     start_etcd("1");

@@ -28,9 +28,12 @@ HistoryMark mark_after_an_input(Story& story) {
     return highest_mark(story.cluster);
 }
 
+BoxId judging_box(const Cluster& cluster) {
+    return static_cast<BoxId>(std::ranges::find_if(cluster.map().boxes, &Box::serves) - cluster.map().boxes.begin());
+}
+
 MarkVerdict verdict_on(Cluster& cluster, HistoryMark mark) {
-    const auto box =
-        static_cast<BoxId>(std::ranges::find_if(cluster.map().boxes, &Box::serves) - cluster.map().boxes.begin());
+    const BoxId box = judging_box(cluster);
     ClientHistory& history = client_history_at(cluster, box);
     if (history.judge(mark) != MarkVerdict::undecided) return history.judge(mark);
     const auto has_ended = std::make_shared<bool>();
@@ -79,6 +82,61 @@ TEST(ClientsAsWitnesses, AreNotMisledByClocksThatStepInABlackout) {
         restart_every_box(story, [&](BoxId, Machine& machine) { machine.clock_error = error; });
         for (const HistoryMark mark : marks) EXPECT_EQ(verdict_on(story.cluster, mark), MarkVerdict::stands);
     }
+}
+
+// A child inherits its parent's pauses, so none of its own entries may fall into those.
+TEST(ClientsAsWitnesses, AreNotMisledByAChildThatIsBornAfterTheClocksStepBack) {
+    Options options = with_boxes(5);
+    options.shards = 1;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    for (const Duration error : {2h, 1h})
+        restart_every_box(story, [&](BoxId, Machine& machine) { machine.clock_error = error; });
+    ASSERT_EQ(cluster.change(change::SplitShards{8}), std::nullopt);
+    cluster.run_for(10s);
+    ASSERT_EQ(cluster.map().shard_count(), 8);
+    std::set<HistoryMark> marks;
+    for (const BoxId box : box_ids(5)) {
+        story.client_at(box).call(7 - box, request::ListPauses{}, [](const answer::Any&) {});
+        cluster.run_for(100ms);
+        marks.insert(client_history_at(cluster, box).mark());
+    }
+    restart_every_box(story, [](BoxId, Machine& machine) { machine.clock_error = 1h; });
+    for (const HistoryMark mark : marks) EXPECT_EQ(verdict_on(cluster, mark), MarkVerdict::stands);
+}
+
+TEST(ClientsAsWitnesses, AreGivenNoTimeThatARecoveryHasLost) {
+    Options options = with_boxes(9);
+    options.shards = 1;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    const BoxId away = story.member(1);
+    cluster.power_off(away);
+    cluster.run_for(1s);
+    BoxId survivor = 0;
+    while (survivor == away || cluster.map().shards[0].lists(survivor)) ++survivor;
+    story.client_at(survivor).call(0, request::ListPauses{}, [](const answer::Any&) {});
+    cluster.run_for(100ms);
+    change::Recover recover;
+    for (const Member& member : Members(cluster.map().shards[0].members())) {
+        cluster.power_off(member.box);
+        recover.gone.push_back(cluster.map().boxes[member.box].name);
+    }
+    cluster.start(away);
+    cluster.run_for(3s);
+    ASSERT_EQ(cluster.change(recover), std::nullopt);
+    std::set<HistoryMark> marks;  // As new clients get them with the status.
+    for (int turn = 0; turn < 10'000; ++turn) {
+        cluster.run_for(1ms);
+        marks.insert(client_history_at(cluster, survivor).mark());
+    }
+    const BoxId judge = judging_box(cluster);
+    cluster.power_off(judge);
+    cluster.start(judge);
+    cluster.run_for(10s);
+    for (const HistoryMark mark : marks) EXPECT_EQ(verdict_on(cluster, mark), MarkVerdict::stands);
 }
 
 class WitnessesOfFaults : public testing::TestWithParam<std::uint64_t> {};

@@ -41,7 +41,10 @@ struct MarkFields {
 }  // namespace
 
 void ClientHistory::on_map(const Map& map) {
-    timeless_mark_ = MarkFields::of(map).packed();
+    const MarkFields fields = MarkFields::of(map);
+    // That entry may be among the lost ones, and a mark with the new count would claim that the logs still have it.
+    if (fields.forks != MarkFields::in(timeless_mark_).forks) latest_committed_ = {};
+    timeless_mark_ = fields.packed();
 }
 
 void ClientHistory::on_committed(WallTime time) {

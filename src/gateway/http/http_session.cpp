@@ -219,11 +219,9 @@ private:
 
     void handle() {
         stage_ = Stage::answering;
-        const HistoryMark seen = history_seen().value_or(0);
-        if (!reveals_state() || !services_.calls().speaks(protocol_of_0_6) ||
-            services_.history().judge(seen) != ClientHistory::Verdict::undecided)
+        if (!needs_history_check() || !services_.calls().speaks(protocol_of_0_6) || !is_history_undecided())
             return carry_out();
-        services_.history().inquire(seen, [weak = weak_from_this()] {
+        services_.history().inquire(history_seen().value_or(0), [weak = weak_from_this()] {
             const auto session = weak.lock();
             try {
                 if (session && session->attached()) session->carry_out();
@@ -239,7 +237,7 @@ private:
         }
         // The body may have taken a minute.
         if (route_->role) services_.access.require_still_valid(token_, route_->judging);
-        if (reveals_state()) check_history();
+        if (needs_history_check()) check_history();
         auto& request = parser_->get();
         if (const auto head = std::move(head_of_chunks_)) request.base() = std::move(*head);
         std::string body = std::move(request.body());
@@ -253,7 +251,12 @@ private:
         return route_ != nullptr && (route_->handle == get_output || route_->handle == get_consumer_output);
     }
 
-    [[nodiscard]] bool reveals_state() const {
+    [[nodiscard]] bool is_history_undecided() const {
+        return services_.history().judge(history_seen().value_or(0)) == ClientHistory::Verdict::undecided;
+    }
+
+    [[nodiscard]] bool needs_history_check() const {
+        if (route_->concerns_only_the_map && is_history_undecided()) return false;
         return route_->role && services_.is_serving() && (!route_->works_out_of_touch || is_resumable_stream());
     }
 

@@ -21,6 +21,12 @@ constexpr Route even_in_an_outage(Route route) {
     return even_out_of_touch(route);
 }
 
+// These mend a cluster in which nothing commits, so they must not wait for a shard to vouch for their client.
+constexpr Route of_the_map(Route route) {
+    route.concerns_only_the_map = true;
+    return route;
+}
+
 constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
     {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
@@ -44,14 +50,14 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/tables/*", get_table, read, whole_cluster},
     {verb::get, "/v1/schema", get_schema, read, some_processes, "encoded"},
     even_in_an_outage({verb::post, "/v1/session", post_session, read, some_processes, "bearer"}),
-    {verb::delete_, "/v1/session", end_session, read},
+    of_the_map({verb::delete_, "/v1/session", end_session, read}),
 
     even_in_an_outage({verb::get, "/v1/status", get_status, read, whole_cluster}),
     even_in_an_outage({verb::get, "/v1/history", get_history, read, whole_cluster, "since_ms"}),
     even_in_an_outage({verb::get, "/metrics", get_metrics, read, whole_cluster}),
     {verb::get, "/v1/ping", get_ping, anyone},
-    {verb::get, "/v1/map", get_map, read, whole_cluster},
-    {verb::get, "/v1/shards", get_shards, read, whole_cluster},
+    of_the_map({verb::get, "/v1/map", get_map, read, whole_cluster}),
+    of_the_map({verb::get, "/v1/shards", get_shards, read, whole_cluster}),
 
     {verb::delete_, "/v1/processes/*/*", kill_process, admin},
     {verb::post, "/v1/processes/*/*/erase", erase_process, admin, whole_cluster},
@@ -61,15 +67,15 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/deploy", post_deploy, admin, whole_cluster, "check drop", limits::module_bytes},
     {verb::post, "/v1/rollback", post_rollback, admin, whole_cluster, "check drop to"},
     {verb::put, "/v1/tables/*", put_table, admin, whole_cluster, "", limits::table_json_bytes},
-    {verb::post, "/v1/boxes", add_box, admin, whole_cluster},
-    {verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster},
+    of_the_map({verb::post, "/v1/boxes", add_box, admin, whole_cluster}),
+    of_the_map({verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster}),
     {verb::post, "/v1/split", post_split, admin, whole_cluster},
     {verb::post, "/v1/upgrade", post_upgrade, admin, whole_cluster},
-    {verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster},
+    of_the_map({verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster}),
     even_in_an_outage({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),
-    {verb::post, "/v1/tokens", add_token, admin, whole_cluster},
-    {verb::get, "/v1/tokens", list_tokens, admin, whole_cluster},
-    {verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster},
+    of_the_map({verb::post, "/v1/tokens", add_token, admin, whole_cluster}),
+    of_the_map({verb::get, "/v1/tokens", list_tokens, admin, whole_cluster}),
+    of_the_map({verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster}),
 
     {verb::post, "/v1/cuts", post_cut, admin, whole_cluster},
     {verb::post, "/v1/cuts/*", keep_cut, admin, whole_cluster},

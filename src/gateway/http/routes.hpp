@@ -21,6 +21,7 @@ struct Route {
     std::size_t body_bytes = limits::command_bytes;
     bool works_out_of_touch = false;
     Judging judging = Judging::by_current_map;
+    bool concerns_only_the_map = false;
 };
 
 // Null if there is none.
