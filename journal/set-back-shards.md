@@ -18,6 +18,9 @@ The primary logs only the inner request, so the log needs no new rule.
 **Modules.** It used to wait for a deploy to end, but that deploy now waits for the shard. So it takes the shard through the ended deploys, prepares it for the open one, and switches it if any shard has switched.
 Sound shards may then need that switch too, or their tables would have another type. A setback also voids an `EndDeploy` that is on its way, since the shard may have lost the switch that it had confirmed.
 
+A rollback hid modules in the same way. A shard whose copy was from the first run of the module that runs again looked level, and never learned those between (2 of the 18 cases of
+`AShardThatIsSetBackDuringOrAfterARollbackMissesNoModule`). It now starts from the first module that it lacks and that was first deployed after its own. An older one that it lacks is left out, since running that would convert its states backwards.
+
 **Tables.** Copying higher versions is too little. The shard may have confirmed a coming value and lost it, or have a table that was dropped since. So every other table is deleted, by version and checksum, and the
 coming value is copied under its change's id. A shard 0 that was set back leads that change again from the start. Deleting all tables and copying them anew is simpler, but a second reviver could then delete them just before the first lets the shard serve.
 

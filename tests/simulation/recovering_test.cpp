@@ -239,6 +239,52 @@ TEST(Recovering, AShardThatIsEmptiedDuringADeploySkipsNoModule) {
     }
 }
 
+// The shard goes on from a copy that had seen so many deploys.
+void expect_recovery_during_rollback(ModuleHash target, ShardId switched, std::size_t deploys_seen) {
+    SCOPED_TRACE(fmt::format("to {}, {} switched, {} seen", name_of_module(target), switched, deploys_seen));
+    Disaster disaster(5, 3);
+    ASSERT_EQ(disaster.cluster.set_table("prices", encode_message(Prices{1})), std::nullopt);
+    std::vector<std::vector<Disk>> copies{disaster.copy_disks()};
+    for (const ModuleHash module : {second_idler, third_idler, target}) {
+        disaster.deploy(module, copies.size() < 3 ? 3 : switched);
+        copies.push_back(disaster.copy_disks());
+    }
+    disaster.lose(2, copies.at(deploys_seen));
+    disaster.recover();
+    ASSERT_THAT(disaster.cluster.map().later.set_back, testing::IsEmpty());
+    const answer::Modules modules = disaster.modules_after(2, request::WhichModules{});
+    EXPECT_EQ(modules.current, switched == 0 ? third_idler : target);
+    EXPECT_THAT(modules.known, testing::UnorderedElementsAre(Options::first_module, second_idler, third_idler));
+    EXPECT_EQ(disaster.version_of_prices(2), 1);
+}
+
+TEST(Recovering, AShardThatIsSetBackDuringOrAfterARollbackMissesNoModule) {
+    for (const ModuleHash target : {Options::first_module, second_idler}) {
+        for (const ShardId switched : {0, 1, 3}) {
+            for (const std::size_t seen : {0, 1, 2}) expect_recovery_during_rollback(target, switched, seen);
+        }
+    }
+}
+
+TEST(Recovering, AReviverThatWakesLateUndoesNothing) {
+    for (Duration delay = 2ms; delay < 1s; delay = delay * 3 / 2) {
+        Disaster disaster(5, 3);
+        Cluster& cluster = disaster.cluster;
+        ASSERT_EQ(cluster.set_table("prices", encode_message(Prices{1})), std::nullopt);
+        disaster.deploy(second_idler, 3);
+        disaster.lose(2);
+        ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().is_set_back(2); }));
+        cluster.run_for(delay);
+        cluster.pause(0, 5s);
+        ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().is_set_back(2); }));
+        disaster.deploy(tableless_idler, 3, {"prices"});
+        cluster.run_for(10s);
+        EXPECT_EQ(disaster.modules_after(2, request::WhichModules{}).current, tableless_idler) << delay.count();
+        EXPECT_EQ(disaster.version_of_prices(2), 0) << delay.count();
+    }
+}
+
 TEST(Recovering, KeepsTheHalfThatASoundParentStillHolds) {
     Disaster disaster(15);
     Cluster& cluster = disaster.cluster;

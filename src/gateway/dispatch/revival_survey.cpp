@@ -3,6 +3,15 @@
 #include "gateway/dispatch/deployer.hpp"
 
 namespace tandem {
+namespace {
+
+// A rollback to the shard's module puts that behind others which the shard has never run.
+bool is_news_to_shard(const Map& map, const answer::Modules& own, ModuleHash module) {
+    const auto first_deployed = [&](ModuleHash of) { return std::ranges::find(map.modules.known, name_of_module(of)); };
+    return std::ranges::count(own.known, module) == 0 && first_deployed(module) > first_deployed(own.current);
+}
+
+}  // namespace
 
 bool RevivalSurvey::is_sound(ShardId shard) const {
     return !map->is_set_back(shard) && !map->shards[shard].may_lose && !std::ranges::binary_search(map->lost, shard);
@@ -58,6 +67,7 @@ std::vector<request::Any> RevivalSurvey::missed_steps(ShardId shard) const {
         const std::vector<ModuleHash> ran = ended_deploys();
         auto next = own.current == ModuleHash{} ? ran.begin() : std::ranges::find(ran, own.current);
         if (own.current != ModuleHash{} && next != ran.end()) ++next;
+        next = std::find_if(ran.begin(), next, [&](ModuleHash module) { return is_news_to_shard(*map, own, module); });
         // The versions rise to that of the recovery, so a late step can undo neither a later one nor a later deploy.
         const std::uint64_t since = std::ranges::find(map->later.set_back, shard, &SetBack::shard)->since;
         for (; next != ran.end(); ++next) {
