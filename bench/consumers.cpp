@@ -78,7 +78,7 @@ public:
             for (std::size_t end = 0; (end = text.find("\n\n")) != std::string_view::npos;
                  text.remove_prefix(end + 2)) {
                 std::string_view event = text.substr(0, end);
-                if (!event.starts_with("id: ")) continue;
+                if (!event.starts_with("id: ") || event.find("\ndata: ") == std::string_view::npos) continue;
                 const std::string_view id = event.substr(4, event.find('\n') - 4);
                 const std::uint64_t meter = number_after(prefix_, event);
                 take(meter, number_after(R"("number":)", event), id);
