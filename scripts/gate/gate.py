@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from xml.etree import ElementTree
 
-from job import create_pool
+from job import STARTING, create_pool
 from schedule import JOB, Test, list_tests, read_usage, write_schedule
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -68,7 +68,7 @@ class Gate:
         with subprocess.Popen([JOB, "--record", PHASE_USAGE, name, "env", *settings, *command], cwd=ROOT,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace") as process:
             for line in process.stdout or []:
-                if not re.match(r" +Start +\d+: ", line):
+                if line.strip() != STARTING and not re.match(r" +Start +\d+: ", line):
                     print(f"[{name}] {line}", end="", flush=True)
         phase.passed = process.returncode == 0
         return phase.passed

@@ -5,6 +5,7 @@ Runs one job of the gate: a compiler, a linter or a test. It ends as the command
 
 If TANDEM_POOL names a pool, the job first waits for a free slot in it. A slot is a locked file, so it comes free
 however the job ends. With --record, the job adds a line to FILE: NAME, its seconds, and its processor seconds.
+If CTest has given the job cores, it runs only on those.
 """
 
 import contextlib
@@ -17,6 +18,7 @@ import sys
 import time
 
 PR_SET_CHILD_SUBREAPER = 36
+STARTING = "The job is starting."
 
 
 def create_pool(folder: str, size: int) -> None:
@@ -39,6 +41,14 @@ def take_slot(pool: str) -> None:
         time.sleep(0.005)
 
 
+def keep_to_given_cores() -> None:
+    """CTest's own PROCESSOR_AFFINITY does nothing in Debian's build of it."""
+    count = int(os.environ.get("CTEST_RESOURCE_GROUP_COUNT", 0))
+    groups = (os.environ[f"CTEST_RESOURCE_GROUP_{group}_CORES"] for group in range(count))  # Such as "id:3,slots:1".
+    if cores := [int(group.removeprefix("id:").split(",")[0]) for group in groups]:
+        os.sched_setaffinity(0, cores)
+
+
 def run(command: list[str]) -> int:
     """Returns the command's wait status."""
     # This process adopts the command's orphans, or their processor time would not be counted.
@@ -52,6 +62,7 @@ def run(command: list[str]) -> int:
 
 
 def run_and_record(command: list[str], file: str, name: str) -> int:
+    print(STARTING, flush=True)
     began = time.monotonic()
     status = run(command)
     used = resource.getrusage(resource.RUSAGE_CHILDREN)
@@ -75,6 +86,7 @@ def main(words: list[str]) -> None:
     # What the job starts shares its slot. If that waited for another, a full pool would never move again.
     if pool := os.environ.pop("TANDEM_POOL", None):
         take_slot(pool)
+    keep_to_given_cores()
     end_with(run_and_record(words[3:], file=words[1], name=words[2]) if words[0] == "--record" else run(words))
 
 

@@ -1,11 +1,14 @@
 """Turns the tests that builds define into a schedule for CTest, which may mix the tests of several builds."""
 
 import json
+import os
 import subprocess
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from job import STARTING
 
 JOB = Path(__file__).resolve().with_name("job.py")
 LONG_TESTS = JOB.with_name("long-tests.tsv")  # It decides only the order, so it may be out of date.
@@ -79,11 +82,22 @@ def in_starting_order(tests: list[Test]) -> list[Test]:
     return sorted(tests, key=urgency, reverse=True)
 
 
+def properties_in_schedule(test: Test, rank: int, core_count: int) -> dict[str, Any]:
+    properties = test.properties | {"COST": rank}
+    # The wait for a slot in the pool is no part of a test's time.
+    properties |= {"TIMEOUT": 0, "TIMEOUT_AFTER_MATCH": [str(properties.get("TIMEOUT", 900)), STARTING]}
+    if test.needs_cluster and not test.runs_alone:
+        properties["RESOURCE_GROUPS"] = f"{min(test.cores, core_count)},cores:1"
+    return properties
+
+
 def write_schedule(folder: Path, tests: list[Test], usage_file: Path) -> None:
     folder.mkdir(parents=True)
+    cores = [{"id": f"{core:04}"} for core in os.sched_getaffinity(0)]
+    (folder / "cores.json").write_text(json.dumps({"version": {"major": 1, "minor": 0}, "local": [{"cores": cores}]}))
     with open(folder / "CTestTestfile.cmake", "w") as file:
+        file.write(cmake_call("set", "CTEST_RESOURCE_SPEC_FILE", folder / "cores.json"))
         for place, test in enumerate(in_starting_order(tests)):
             file.write(cmake_call("add_test", test.name, JOB, "--record", usage_file, test.name, *test.command))
-            placement = {"COST": len(tests) - place, "PROCESSOR_AFFINITY": test.needs_cluster and not test.runs_alone}
-            for name, value in (test.properties | placement).items():
+            for name, value in properties_in_schedule(test, len(tests) - place, len(cores)).items():
                 file.write(cmake_call("set_tests_properties", test.name, "PROPERTIES", name, value))

@@ -20,7 +20,6 @@ namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using Kind = ClientError::Kind;
 using testing::ElementsAre;
-using testing::HasSubstr;
 using testing::Pair;
 using to_client::Fault;
 

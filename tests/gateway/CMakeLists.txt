@@ -3,6 +3,6 @@ tandem_test(gateway tandem_gateway tandem_test_cluster UNITS Accept.*:Catalog.*:
 foreach(version 1 2 3 4)
     tandem_add_module(tally${version} tally.cpp)
     target_compile_definitions(tally${version} PRIVATE TALLY_VERSION=${version})
-    target_compile_definitions(gateway_test PRIVATE TALLY${version}_MODULE="$<TARGET_FILE:tally${version}>")
+    tandem_give_strings(gateway_test TALLY${version}_MODULE="$<TARGET_FILE:tally${version}>")
     add_dependencies(gateway_test tally${version})
 endforeach()

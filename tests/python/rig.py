@@ -63,7 +63,7 @@ class Program:
     """It dies with the test, however that ends."""
 
     def __init__(self, words: Sequence[object], **options: Any) -> None:
-        self._log = new_folder() / "log"
+        self._log = new_folder() / "program.log"
         prctl = ctypes.CDLL(None).prctl
         with self._log.open("w") as log:
             self.process = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log, **options,

@@ -10,3 +10,8 @@ add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
 add_dependencies(tandem tandem-bench)
 install(TARGETS tandem)
+
+# Or each process would spend two fifths of its start in relocating the sanitizers' tables.
+if(TANDEM_SANITIZE)
+    target_link_options(tandem PRIVATE -no-pie)
+endif()

@@ -1,0 +1,71 @@
+# The gate: one pool, and one schedule
+
+## The problem
+
+`.ci/run` had grown from 20 minutes to 55 on 32 cores, and had refused two of three good commits, each for one cluster test under
+sanitizers. Its phases ran one after another. Compiling and lint alone needed about 17 minutes of all cores. A cluster test reserved eight
+processors and used 0.6, and the reservation was only a count, so no test owned any core.
+
+All figures below were taken once, on 32 cores that others were loading to between 50 and 220. Times on the clock mean little there, so
+the gains are in processor time. Figures for 0.5.1 that say "scaled" come from samples of a few files.
+
+## What each step gained
+
+| Step | Before | After |
+|---|---|---|
+| Groups of about eight files, plain build with tests | 125 core-minutes, scaled | 46, with the product's ungrouped files and some modules already cached |
+| The same under sanitizers | 200, scaled | 119, with a few groups already cached |
+| The same for 0.5.1, which the upgrade tests roll from | About 58 | 13, with some groups already cached |
+| clang-tidy on the groups | 208 for all code, scaled | 100, with the other linters |
+| A cluster test's reservation, plain | 8 processors | 2 to 4 cores of its own. They used 0.42 on average, and 0.87 at most |
+| The same under sanitizers | 8 | 4 to 6. They used 0.8 to 3.0 |
+| Heavy tests | Alone, so 32 processors each | One of each build at a time, beside the rest |
+| Sanitized programs at a fixed address | 0.20 s to start a process | 0.12 s. A small cluster starts over a dozen |
+| One pool | | It saves no processor time, only the idle ends of phases. Not measured |
+
+## Groups
+
+CMake's `UNITY_BUILD` was rejected by reasoning. It includes files by absolute path, which keeps checkouts from sharing a cache, and it cuts
+the sorted list, so one new file changes every later group. `cmake/Unity.cmake` includes by relative path, and hashes the name. The price is uneven groups.
+
+A folder is regrouped when its count passes a multiple of eight, which could bring out a clash that nobody had caused. So each folder was once
+compiled as a single file. Dozens of clashes were expected, and there were ten.
+
+Precompiled headers were not tried. Groups already share the parsing, and ccache takes such headers only if it is told to be sloppy.
+
+## The cache
+
+Tests got their modules' paths as macros, so 43 of their objects depended on the checkout's folder. They now get constants from one tiny generated file.
+
+## clang-tidy on groups
+
+A finding was planted for each of the 89 enabled checks and for the analyzer's four families. The file was then checked alone and through a group.
+
+| Checks | Alone | In a group |
+|---|---|---|
+| 84 of the 89 | Found | Found, once `HeaderFilterRegex` takes `.cpp` too |
+| `misc-unused-using-decls` | Found | **Missed.** It now runs by itself on each file that has such a declaration |
+| The analyzer's `core`, `cplusplus` and `unix` | Found | **Missed** in a file named `unity_0.cpp`, and found in one named `UnifiedSource0.cpp` |
+| The analyzer's `deadcode` | Found | Found |
+| `bugprone-no-escape`, `-signal-handler`, `-dynamic-static-initializers` | Not provoked. They are for blocks, C++14 and a compiler option that Tandem does not use | |
+| `bugprone-spuriously-wake-up-functions` | Two plants were not found, so this one is unproved | |
+
+## The pool
+
+Ninja 1.11 has no jobserver. Letting every phase run 32 jobs at once could exhaust the memory, and would starve the tests that have sockets and
+timeouts. So each compiler, linter and test takes a slot, which is a locked file. Tokens in a pipe would be simpler, but a job that is killed would lose its token.
+A test of a few seconds once waited over two minutes for its slot, so its time limit now starts when it has one.
+
+## The schedule
+
+CTest's `PROCESSOR_AFFINITY` looked like the whole answer, and it does nothing in Debian's build of CTest, in silence. Only a test that printed its own
+cores showed that. The schedule now hands out cores as `RESOURCE_GROUPS`, and `job.py` pins the test. The uses above were thus measured unpinned.
+
+Pinning changes one thing in the product. A lane replays as many shards at once as a quarter of its box's cores. That was three on this machine,
+and is now one in most tests, two in sanitized fault scenarios, and unchanged in `Lifetime`. `hardware_concurrency` ignores the pinning.
+
+Three cores for a sanitized cluster was a wrong guess. The smallest one costs 8 processor seconds against about 1 in the plain build. A profile put half of
+that in the kernel's page faults, 23% in the sanitizer's library, 7% in the loader and only 4% in Tandem.
+
+Sharing one cluster among the cases of a suite was not built. Starting and stopping takes about 2 s, so the gateway's 69 cases would save under
+half a minute of the whole machine, and each would then depend on the cases before it.
