@@ -24,6 +24,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Upgrading box by box](rolling-upgrades.md)
 - [Opening the data of any release, while speaking only two protocols](opening-old-data.md)
 - [Records and replies are logged before they leave](transcripts.md)
+- [Long transcripts](long-transcripts.md)
 
 ## Finding faults
 
@@ -117,7 +118,6 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The MQTT bridge no longer takes the broker's word](mqtt-from-end-to-end.md)
 - [Telling of overload and outages](telling-of-overload.md)
 - [A shard never answers as if it knew what it has forgotten](what-is-forgotten.md)
-- [Long transcripts](long-transcripts.md)
 
 ## Speed and scale
 
