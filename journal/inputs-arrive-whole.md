@@ -25,6 +25,17 @@ had `"1,250.40"` billed as 1.40, because Boost reads digits only up to the first
 Blanks, case, the spelling of a number, a list's order and a rounding error do not count, since no library changes those by accident. A `load` that changes more on purpose
 says `normalizes`. That breaks such a program when it is rebuilt, with a 400 that names the field. The other default would have left every program open to the fault.
 
+**What a second model found** on a real cluster, with 62 values each sent alone, in a batch, to a parked process and as a table.
+
+| Fault | Cure |
+|---|---|
+| A deploy from text to a decimal turned a saved `"1,250.40"` into 1.4, in a state and in mail. A table passed too | A deploy vets as an input does. A state or a table is vetted only if saving it gives other bytes, so an unchanged type pays one save |
+| A type that keeps Kelvin and saves Celsius took 21.3 and refused 0.1. The error of a shift is absolute, and the tolerance was relative | The tolerance has an absolute part, about 2e-13 for a `double`. A `float`'s relative error for all was rejected: it would hide a lost cent of a million |
+| A `float` that is saved as a `double` refused 0.1. Maps, sets and variants allowed no difference at all | Both are allowed |
+| `normalizes` did not help a `load` that drops a map's zeros, since the node counted entries by itself | The module says whether an order merged any, and only then does the node count |
+
+A module of 0.5.1 cannot say that, so such a `load` in it has its inputs refused until it is built again.
+
 **Cost.** An input that holds a set, a map or a `SavedAs` is decoded up to three times. It was not timed. Other inputs pay one test of a flag.
 
 **Tests.** `WholeInput.*`, `Json.ADoubleRoundsNoWholeNumberThoughAFloatDoes`.

@@ -113,6 +113,7 @@ void put(abi::Output& out, const T& value) {
 struct Vetting {
     std::string_view field;    // The innermost one that failed.
     bool was_changed = false;  // Otherwise `load` threw.
+    bool has_merged = false;   // A set or a map has taken two keys for equal. That is no failure here.
 };
 
 // Once it has failed, an Input is empty and yields zeros.
@@ -237,7 +238,9 @@ void get_items(Input& in, T& items) {
         for (Item& item : items) get_item(in, item);
     } else {
         items.clear();
-        for (std::size_t count = in.count(1); count > 0 && in.ok(); --count) append_item(in, items);
+        const std::size_t count = in.count(1);
+        for (std::size_t left = count; left > 0 && in.ok(); --left) append_item(in, items);
+        if (in.vetting() != nullptr && items.size() != count) in.vetting()->has_merged = true;
     }
 }
 

@@ -59,13 +59,15 @@ abi::Status reload_message(abi::Bytes body, abi::Output* same, abi::Output* erro
     });
 }
 
-// For a client's message or a table's value. If it is malformed, `error` has the field and what its SavedAs did.
+// For a message, a table's value or a state. If it is malformed, `error` has the field and what its SavedAs did.
+// `merged` gets a byte if a set or a map has lost an entry to its order.
 template <class Message>
-abi::Status vet_message(abi::Bytes body, abi::Output* /*nothing*/, abi::Output* error) noexcept {
+abi::Status vet_message(abi::Bytes body, abi::Output* merged, abi::Output* error) noexcept {
     return guarded(error, [&] {
         Vetting vetting;
         Input in({body.data, body.size}, &vetting);
         detail::get(in, *std::make_unique<Message>());
+        if (vetting.has_merged) detail::put(*merged, true);
         if (in.ok()) return abi::Status::ok;
         const std::string why = std::string(vetting.field) + ": the module refuses this value: its SavedAs::load " +
                                 (vetting.was_changed ? "would change it, or lose a part of it" : "threw");

@@ -56,7 +56,17 @@ std::multiset<std::string> encoded_items(const List& items) {
     return encoded;
 }
 
-// A list may come back in another order, and a floating number with the rounding error of a change of units.
+// A change of units scales a number, or shifts it by some hundreds, as from Celsius to Kelvin. The error of a shift
+// does not shrink with the number. A type may also keep a double in a float.
+template <std::floating_point Floating>
+bool is_only_rounded(Floating sent, Floating kept) {
+    constexpr Floating largest_shift = 1024;
+    const Floating scale = 4 * std::min(std::abs(sent), std::abs(kept)) + largest_shift;
+    return std::abs(sent - kept) < std::numeric_limits<Floating>::epsilon() * scale ||
+           (std::isnormal(static_cast<float>(sent)) && kept == Floating{static_cast<float>(sent)});
+}
+
+// A list may come back in another order, and a floating number with a rounding error.
 template <class T>
 bool is_same_value(const T& sent, const T& kept) {
     constexpr Kind kind = kind_of<T>;
@@ -70,8 +80,7 @@ bool is_same_value(const T& sent, const T& kept) {
     } else if constexpr (kind == Kind::text) {
         is_same = plainest_spelling(sent) == plainest_spelling(kept);
     } else if constexpr (kind == Kind::floating) {
-        const auto smaller = std::min(std::abs(plain(sent)), std::abs(plain(kept)));
-        is_same = std::abs(plain(sent) - plain(kept)) <= 4 * std::numeric_limits<Plain<T>>::epsilon() * smaller;
+        is_same = is_only_rounded(plain(sent), plain(kept));
     } else if constexpr (kind == Kind::optional) {
         is_same = sent && kept && same(*sent, *kept);
     } else if constexpr (kind == Kind::structure) {
@@ -82,9 +91,17 @@ bool is_same_value(const T& sent, const T& kept) {
             return std::apply([&](const auto&... others) { return (same(ones, others) && ...); }, kept);
         };
         is_same = std::apply(against_kept, sent);
-    } else if constexpr (kind == Kind::array || kind == Kind::list) {
-        is_same = std::equal(sent.begin(), sent.end(), kept.begin(), kept.end(), same) ||
-                  (kind == Kind::list && encoded_items(sent) == encoded_items(kept));
+    } else if constexpr (kind == Kind::variant) {
+        const auto against_kept = [&]<class Part>(const Part& one) { return same(one, std::get<Part>(kept)); };
+        is_same = sent.index() == kept.index() && std::visit(against_kept, sent);
+    } else if constexpr (kind == Kind::map) {
+        is_same = std::ranges::equal(sent, kept, [&](const auto& one, const auto& other) {
+            return same(one.first, other.first) && same(one.second, other.second);
+        });
+    } else if constexpr (kind == Kind::array || kind == Kind::set) {
+        is_same = std::ranges::equal(sent, kept, same);
+    } else if constexpr (kind == Kind::list) {
+        is_same = std::ranges::equal(sent, kept, same) || encoded_items(sent) == encoded_items(kept);
     }
     return is_same;
 }

@@ -146,6 +146,7 @@ public:
                             nullptr};
             (note_rules<Process, Messages>(defined.rules), ...);
             (remark_on<Process, Messages>(name), ...);
+            offer_vetting<Process>();
             if (!detail::holds<detail::HasOwnLoading, Process>())
                 describer_.remark(description::remark::always_loads, defined.description.state);
             return ProcessOptions<Process, Messages...>(describer_, defined);

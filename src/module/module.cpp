@@ -112,44 +112,51 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
 
 schema::Problem Module::check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
                                      ByteView loaded, const schema::Conversion& rules) const {
-    if (!schema::holds_map_or_set(schema_, type)) return std::nullopt;
+    if (!(rules.vets ? may_arrive_changed(type) : schema::holds_map_or_set(schema_, type))) return std::nullopt;
     Buffer saved;
     {
         BufferOutput output(saved);
         code.save(object, &output);
     }
+    if (saved.view() == loaded) return std::nullopt;
+    if (Vetted vetted = vet(type, loaded, rules); vetted.problem || vetted.is_whole) return std::move(vetted.problem);
     return schema::check_entries_kept(schema_, type, loaded, saved.view(), rules);
 }
 
-schema::Problem Module::reload_message(ByteView message, Buffer& out) const {
-    const auto reload = reloads_.find(schema_.find_message(schema::fingerprint_in(message))->type);
-    if (reload == reloads_.end()) {
-        out.append(message);
-        return std::nullopt;
+schema::Problem Module::check_message(ByteView message, const std::optional<schema::Conversion>& rules) const {
+    const schema::TypeId type = schema_.find_message(schema::fingerprint_in(message))->type;
+    const ByteView body = message.substr(schema::fingerprint_size);
+    const auto reload = reloads_.find(type);
+    if (reload == reloads_.end()) return std::nullopt;
+    if (Vetted vetted = rules ? vet(type, body, *rules) : Vetted{}; vetted.problem || vetted.is_whole)
+        return std::move(vetted.problem);
+    Buffer reloaded;
+    {
+        Buffer reason;
+        BufferOutput error(reason);
+        BufferOutput same(reloaded);
+        if (reload->second(to_abi(body), &same, &error) != abi::Status::ok) return std::string(unloadable_value);
     }
-    Buffer reason;
-    BufferOutput error(reason);
-    BufferOutput same(out);
-    if (reload->second(to_abi(message.substr(schema::fingerprint_size)), &same, &error) == abi::Status::ok)
-        return std::nullopt;
-    return std::string(unloadable_value);
+    if (!rules) return std::nullopt;
+    return schema::check_entries_kept(schema_, type, body, reloaded.view().substr(schema::fingerprint_size), *rules);
 }
 
 bool Module::may_arrive_changed(schema::TypeId type) const {
     return vettings_.contains(type) || schema::holds_map_or_set(schema_, type);
 }
 
-schema::Problem Module::vet_message(ByteView message) const {
-    const schema::Message& described = *schema_.find_message(schema::fingerprint_in(message));
-    const auto vet = vettings_.find(described.type);
-    if (vet == vettings_.end()) return std::nullopt;
+Module::Vetted Module::vet(schema::TypeId type, ByteView value, const schema::Conversion& rules) const {
+    const auto vetting = vettings_.find(type);
+    if (!rules.vets || vetting == vettings_.end()) return {};
+    Buffer merged;
     Buffer reason;
-    {
+    const abi::Status status = [&] {
+        BufferOutput merged_output(merged);
         BufferOutput error(reason);
-        if (vet->second(to_abi(message.substr(schema::fingerprint_size)), nullptr, &error) == abi::Status::ok)
-            return std::nullopt;
-    }
-    return fmt::format("in {}, {}", described.name, reason.view());
+        return vetting->second(to_abi(value), &merged_output, &error);
+    }();
+    if (status == abi::Status::ok) return {.is_whole = merged.empty()};
+    return {fmt::format("in {}, {}", schema_.type(type).name, reason.view())};
 }
 
 schema::Problem Module::upgrade_message(std::size_t hook, ByteView message, Buffer& out) const {

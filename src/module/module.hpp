@@ -63,19 +63,25 @@ public:
                                                      ByteView state, const schema::Conversion& rules = {}) const;
     // Appends what the hook at that place in schema().message_hooks() makes of the earlier message.
     [[nodiscard]] schema::Problem upgrade_message(std::size_t hook, ByteView message, Buffer& out) const;
-    // Appends one of this module's messages as a handler would be given it. A module that was built before 0.5.1
-    // cannot show that, and the message is then appended as it is.
-    [[nodiscard]] schema::Problem reload_message(ByteView message, Buffer& out) const;
+    // Whether one of this module's messages can be decoded, which a module from before 0.5.1 cannot tell. With `rules`,
+    // it must also lose nothing that they do not allow.
+    [[nodiscard]] schema::Problem check_message(ByteView message, const std::optional<schema::Conversion>& rules) const;
     // Whether a message or table of this type can be decoded into less than its bytes say, or into another value.
     [[nodiscard]] bool may_arrive_changed(schema::TypeId type) const;
-    // Whether every SavedAs in the message keeps the value that it is given. A module from before 0.6.0 cannot tell.
-    [[nodiscard]] schema::Problem vet_message(ByteView message) const;
     // Whether a state or a table, which has just been `loaded`, holds all that it was given.
     [[nodiscard]] schema::Problem check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
                                                ByteView loaded, const schema::Conversion& rules) const;
 
 private:
+    struct Vetted {
+        schema::Problem problem;
+        bool is_whole = false;  // If it is neither, only counting the entries of sets and maps can tell.
+    };
+
     Module(Library library, abi::Entry entry);
+
+    // Whether every SavedAs keeps the value that it is given. A module from before 0.6.0 cannot tell.
+    [[nodiscard]] Vetted vet(schema::TypeId type, ByteView value, const schema::Conversion& rules) const;
 
     Library library_;
     abi::Module exports_;

@@ -16,6 +16,25 @@ struct Peaks {
     std::vector<int> values;
 };
 
+// Kept in Kelvin, and saved in Celsius.
+struct Temperatures {
+    using ByRoom = std::map<std::string, std::variant<bool, double>>;
+    static ByRoom shifted(ByRoom rooms, double by) {
+        for (auto& [room, degrees] : rooms) degrees = std::max(std::get<double>(degrees) + by, -273.15);
+        return rooms;
+    }
+    ByRoom kelvin;
+};
+
+struct Narrow {
+    float value = 0;
+};
+
+// Keeps no zeros.
+struct Sparse {
+    std::map<int, int> counts;
+};
+
 }  // namespace tandem::rig::whole
 
 template <bool Normalizes>
@@ -32,6 +51,29 @@ struct tandem::SavedAs<tandem::rig::whole::Peaks> {
         std::ranges::sort(values, std::greater());
         values.resize(std::min<std::size_t>(values.size(), 2));
         return {values};
+    }
+};
+
+template <>
+struct tandem::SavedAs<tandem::rig::whole::Temperatures> {
+    using Value = rig::whole::Temperatures;
+    static Value::ByRoom save(const Value& value) { return Value::shifted(value.kelvin, -273.15); }
+    static Value load(const Value::ByRoom& celsius) { return {Value::shifted(celsius, 273.15)}; }
+};
+
+template <>
+struct tandem::SavedAs<tandem::rig::whole::Narrow> {
+    static double save(const rig::whole::Narrow& narrow) { return narrow.value; }
+    static rig::whole::Narrow load(double value) { return {static_cast<float>(value)}; }
+};
+
+template <>
+struct tandem::SavedAs<tandem::rig::whole::Sparse> {
+    static constexpr bool normalizes = true;
+    static std::map<int, int> save(const rig::whole::Sparse& sparse) { return sparse.counts; }
+    static rig::whole::Sparse load(std::map<int, int> counts) {
+        std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });
+        return {counts};
     }
 };
 
@@ -117,12 +159,71 @@ TEST_F(WholeInput, ALoadThatIsMeantToNormalizeMay) {
     EXPECT_EQ(give(std::string("31.45p")), "");
 }
 
+TEST_F(WholeInput, ALoadThatIsMeantToNormalizeMayDropEntries) {
+    deploy(version<takes<Sparse>>());
+    EXPECT_EQ(give(std::map<int, int>{{1, 0}, {2, 7}}), "");
+}
+
+TEST_F(WholeInput, AChangeOfUnitsMayRoundInAnyContainer) {
+    deploy(version<takes<Temperatures>>());
+    for (const double celsius : {0.1, 21.3, -0.7, 1500.9})
+        EXPECT_EQ(give(Temperatures::ByRoom{{"hall", celsius}}), "") << celsius;
+    EXPECT_THAT(give(Temperatures::ByRoom{{"hall", -300.0}}), HasSubstr("would change"));
+}
+
+TEST_F(WholeInput, AFloatThatIsSavedAsADoubleMayRound) {
+    deploy(version<takes<Narrow>>());
+    EXPECT_EQ(give(0.1), "");
+    for (const double beyond : {1e40, -1e40}) EXPECT_THAT(give(beyond), HasSubstr("would change"));
+}
+
 TEST_F(WholeInput, ABoundedContainerDropsNothing) {
     deploy(version<takes<std::pair<Peaks, std::bitset<3>>>>());
     using Sent = std::pair<std::vector<int>, std::string>;
     EXPECT_EQ(give(Sent{{1, 2}, "11"}), "");
     EXPECT_THAT(give(Sent{{1, 2, 3}, "101"}), HasSubstr("lose a part"));
     EXPECT_THAT(give(Sent{{1, 2}, "1010"}), HasSubstr("lose a part"));
+}
+
+template <class Value>
+struct Keeper {
+    Value value{};
+    void on(Context& /*context*/, const Give<Value>& given) { value = given.value; }
+};
+template <class Value>
+constexpr auto tandem_fields(detail::Tag<Keeper<Value>> /*type*/) {
+    return detail::list_fields("Keeper", detail::Field{"value", &Keeper<Value>::value});
+}
+
+TEST_F(WholeInput, ADeployMisreadsNoState) {
+    deploy(version<plain<Keeper<std::string>, Give<std::string>>>());
+    const ModuleHash next = version<plain<Keeper<Lax<false>>, Give<Lax<false>>>>();
+    rig.input(p, Give<std::string>{"1,250.40"});
+    EXPECT_THAT(check(next), HasSubstr("would change"));
+    EXPECT_EQ(check(version<plain<Keeper<Lax<true>>, Give<Lax<true>>>>()), "");
+    rig.input(p, Give<std::string>{"1250.40"});
+    EXPECT_EQ(check(next), "");
+    EXPECT_TRUE(is<answer::Busy>(rig.input(p, Give<std::string>{"1,250.40"})));
+}
+
+TEST_F(WholeInput, ADeployMisreadsNoTable) {
+    deploy(version<takes<std::string>>());
+    give(std::string("1,250.40"));
+    EXPECT_THAT(check(version<takes<Lax<false>>>()), HasSubstr("would change"));
+    give(std::string("1250.40"));
+    EXPECT_EQ(check(version<takes<Lax<false>>>()), "");
+}
+
+struct Failer {
+    static void on(Context& /*context*/, const Give<std::string>& /*given*/) { throw std::runtime_error("a bug"); }
+};
+TANDEM_FIELDS(Failer)
+
+TEST_F(WholeInput, ADeployMisreadsNoMail) {
+    deploy(version<plain<Failer, Give<std::string>>>());
+    rig.input(p, Give<std::string>{"1,250.40"});
+    ASSERT_TRUE(rig.summary(p).parked);
+    EXPECT_THAT(check(version<plain<Taker, Give<Lax<false>>>>()), HasSubstr("would change"));
 }
 
 }  // namespace tandem::rig::whole

@@ -75,9 +75,6 @@ schema::Problem check_loadable(Turn& turn, const ProcessType& type, ByteView mes
     loaded.keep({&type, value});
     if (loaded.load_kept()) return std::string(unloadable_value);
     if (!rules) return std::nullopt;
-    if (rules->origin == schema::Origin::client) {
-        if (schema::Problem problem = type.program->module().vet_message(message)) return problem;
-    }
     const schema::TypeId described = type.program->schema().find_table(type.name)->value.type;
     return type.program->module().check_loaded(type.code, loaded.object(), described, value, *rules);
 }
@@ -90,7 +87,7 @@ schema::Problem convert(Turn& turn, const item::SharedTable& table, const Progra
 
 // A value that was set before protocol 9 may repeat a key, and then loses that entry under the running module too.
 schema::Problem check_entries(Turn& turn, const Tables::Table& table, const ProcessType& type, schema::Drops drops) {
-    const schema::Conversion rules{.drops = drops};
+    const schema::Conversion rules = rules_for_deploys(turn.shard, drops);
     schema::Problem cause = check_loadable(turn, type, turn.workspace.converted.view(), rules);
     const TableValue& value = *table.value;
     if (cause && value.type != nullptr && check_loadable(turn, *value.type, value.message, rules) == cause)
@@ -137,7 +134,7 @@ bool would_escape_check(Turn& turn, const request::SetTable& set) {
         if (convert(turn, {set.name, set.version, set.message}, next, {.drops = deploy.drops})) return true;
         return shard.protocol >= protocol_of_0_6 &&
                check_loadable(turn, *next.table_named(set.name), turn.workspace.converted.view(),
-                              schema::Conversion{.drops = deploy.drops});
+                              rules_for_deploys(shard, deploy.drops));
     };
     if (shard.protocol >= protocol_of_0_6) return std::ranges::any_of(shard.later.since_9.coming_deploys, refuses);
     constexpr Duration longest_until_prepared = std::chrono::seconds(15);

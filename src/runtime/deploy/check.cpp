@@ -133,7 +133,7 @@ private:
 
     schema::Problem check_decoding(const ProcessType& type, std::string_view receiver, ByteView sent,
                                    ByteView accepted) {
-        const schema::Conversion rules{.drops = loss_.drops};
+        const schema::Conversion rules = rules_for_deploys(turn_.shard, loss_.drops);
         schema::Problem cause = check_decodable(turn_, type, accepted, rules);
         const bool fails_already = cause && as_running(receiver, sent) != nullptr &&
                                    check_decodable(turn_, *turn_.shard.type_of(receiver), sent, rules) == cause;

@@ -67,8 +67,9 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     // Saving had the time of the largest state, which would let a hook that loops hold the node for half a minute.
     constexpr std::size_t room_to_grow = 8;
     turn.workspace.activity.state_bytes = std::min(room_to_grow * state.size(), limits::state_bytes);
-    const schema::Problem problem =
-        converted.migrate(*type, state.view(), process.instance.type(), loss.conversion(edition_of(turn.shard)));
+    schema::Conversion rules = loss.conversion(edition_of(turn.shard));
+    rules.vets = turn.shard.protocol >= protocol_of_0_6;
+    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type(), rules);
     if (!problem) return std::nullopt;
     return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
 }

@@ -91,15 +91,7 @@ schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView me
     const schema::Message& accepted = *schema::find_accepted(*type.description, schema::fingerprint_in(message));
     if (const event::Park* const park = turn.take_park()) return park->reason;
     const RunningStep step(turn, accepted.name, "being decoded");
-    const Module& module = type.program->module();
-    if (rules && rules->origin == schema::Origin::client) {
-        if (schema::Problem problem = module.vet_message(message)) return problem;
-    }
-    Buffer reloaded;
-    schema::Problem problem = module.reload_message(message, reloaded);
-    if (problem || !rules) return problem;
-    return schema::check_entries_kept(type.program->schema(), accepted.type, message.substr(schema::fingerprint_size),
-                                      reloaded.view().substr(schema::fingerprint_size), *rules);
+    return type.program->module().check_message(message, rules);
 }
 
 }  // namespace tandem::runtime

@@ -13,7 +13,12 @@ inline schema::Edition edition_of(const ShardState& shard) {
 // A client's input or table must arrive whole. Before protocol 9 it only had to be decodable.
 inline std::optional<schema::Conversion> rules_for_clients(const ShardState& shard) {
     if (shard.protocol < protocol_of_0_6) return std::nullopt;
-    return schema::Conversion{.origin = schema::Origin::client};
+    return schema::Conversion{.origin = schema::Origin::client, .vets = true};
+}
+
+// So must a message or a table that a new module takes over, but for the deploy's drops.
+inline schema::Conversion rules_for_deploys(const ShardState& shard, schema::Drops drops) {
+    return {.drops = drops, .vets = shard.protocol >= protocol_of_0_6};
 }
 
 // The module that knows this version of a message, or null.
