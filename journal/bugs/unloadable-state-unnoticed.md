@@ -14,6 +14,11 @@ After a blackout it parked on its first event after the snapshot, and a resume r
 
 After the trial every copy holds the bytes and no object, so they all fare alike. A process that cannot be loaded does not rest, and is not resumed.
 
-**Cost.** Each snapshot loads again the states whose loading runs the author's code. A module says which types have none, so one from before 0.6.0 pays for all its states. This was not timed.
+**Cost.** Each snapshot loads again the states whose loading runs the author's code. A module says which types have none, so one from before 0.6.0 pays for all its states.
+With one map of a million entries and 5 MB of inputs a second for 12 s, on a busy machine, the longest waits of two runs each were 177 and 145 ms under 0.5.1,
+200 and 250 ms with that module under 0.6.0, and 66 and 167 ms once it was rebuilt.
+
+**A deadlock that this caused.** After `recover` from one disk, the shard never came back. Its revival waited for three copies, the copies for a snapshot, and the snapshot for
+a `TryLoading`, which a shard that is set back turned away like any request. That one is never answered, so it is now logged.
 
 **Tests.** `UnloadableState.*` in `tests/runtime` and `tests/simulation`.

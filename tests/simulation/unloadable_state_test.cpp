@@ -96,6 +96,29 @@ TEST_P(UnloadableState, IsInNoSnapshotThatItsEventsFollow) {
     EXPECT_THAT(cluster.problems(), testing::IsEmpty());
 }
 
+// The shard is revived only once it has three copies, and those need a snapshot of the one that is left.
+TEST_P(UnloadableState, DoesNotHoldUpARecoveryFromOneDisk) {
+    const ExpectRarePath rare_path("a snapshot waits for a state that cannot be loaded");
+    Cluster cluster({.seed = GetParam(), .module = Module::linked(&module_entry<&define<false>>)});
+    Client& client = cluster.add_client("client");
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    const ShardId shard = cluster.shard_of("tank/1");
+    for (const int percent : {0, 0, 110}) client.send("tank/1", encode_message(Pour{percent}));
+    ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+
+    const BoxId survivor = cluster.map().shards[shard].members()[2].box;
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.power_off(box);
+        if (box != survivor) cluster.machine(box).disk = {};
+    }
+    cluster.end_faults();
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    ASSERT_TRUE(cluster.map().is_set_back(shard));
+    cluster.run_for(30s);
+    EXPECT_FALSE(cluster.map().is_set_back(shard));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, UnloadableState, testing::Range<std::uint64_t>(1, 6));
 
 }  // namespace tandem::sim::tanks

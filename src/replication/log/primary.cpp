@@ -16,6 +16,8 @@ using Deferred = std::variant<peer::Message, peer::ChannelProbe, peer::Request>;
 // What the shard is to log of a request, if it may take it. One that is set back would answer from a state that others
 // have left behind, so it takes only what revives it. Once it has caught up, a late copy of that could set it back.
 std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer::Request& request) {
+    // This one has no answer, and the copies that a revival needs may be waiting for it.
+    if (!request.is_input && request::is_any_of<request::TryLoading>(request.payload)) return request.payload;
     wire::Reader reader(request.payload);
     if (request.is_input || reader.varint() != wire::tag_of<request::Any, request::Revive>) {
         const bool waits = map.is_set_back(shard) && (request.is_input || map.protocol >= protocol_of_0_6);
