@@ -19,7 +19,7 @@ the gains are in processor time. Figures for 0.5.1 that say "scaled" come from s
 | clang-tidy on the groups | 208 for all code, scaled | 100, with the other linters |
 | A cluster test's reservation, plain | 8 processors | 2 to 4 cores of its own. They used 0.42 on average, and 0.87 at most |
 | The same under sanitizers | 8 | 4 to 6. They used 0.8 to 3.0 |
-| Heavy tests | Alone, so 32 processors each | One of each build at a time, beside the rest |
+| Heavy tests | Alone, so 32 processors each | One of each build at a time, beside the rest. Four still run alone |
 | Sanitized programs at a fixed address | 0.20 s to start a process | 0.12 s. A small cluster starts over a dozen |
 | One pool | | It saves no processor time, only the idle ends of phases. Not measured |
 
@@ -69,3 +69,15 @@ that in the kernel's page faults, 23% in the sanitizer's library, 7% in the load
 
 Sharing one cluster among the cases of a suite was not built. Starting and stopping takes about 2 s, so the gateway's 69 cases would save under
 half a minute of the whole machine, and each would then depend on the cases before it.
+
+## What failed on the loaded machine
+
+Pinning keeps tests from each other, but not from other programs. Under a load of 70 to 220, about fifteen tests missed a bound on time or on memory,
+nearly all in `tests/containment`. The worst were `Load.Floods...` (a wait of 15 s, in one of two sanitized runs), `Clients.AStateThatOutgrows...` (four of six sanitized runs) and
+`Clients.LargeAnswers...` (four of five runs). They had run alone before, and nothing showed that they can share the machine, so they still do not.
+
+## The floor
+
+With an empty cache the pool needs about 400 core-minutes: 65 for the plain build, 120 for the sanitized one, 20 for the previous release, 100 for lint,
+and 30 and 65 for the tests. That is 12 or 13 minutes of 32 cores. The cluster tests use about 250 more, which is an estimate. Giving each twice what it
+uses thus takes another 15 minutes, unless a quiet machine makes them much cheaper. So a cold run of 20 minutes needs less work, and not a better schedule.

@@ -69,10 +69,10 @@ def cmake_call(function: str, *arguments: Any) -> str:
 
 def in_starting_order(tests: list[Test]) -> list[Test]:
     """CTest starts the first waiting test that fits on the free cores."""
-    known = read_usage(LONG_TESTS)
+    known = dict(line.split("\t") for line in LONG_TESTS.read_text().splitlines())
     seconds_of_queue: dict[str, float] = defaultdict(float)
     for test in tests:
-        seconds_of_queue[test.queue] += known[test.name].seconds if test.name in known else USUAL_SECONDS
+        seconds_of_queue[test.queue] += float(known.get(test.name.partition(":")[2], USUAL_SECONDS))
 
     # What could outlast all the rest goes first. Then width counts, since narrow tests take each core as it comes free.
     def urgency(test: Test) -> tuple[bool, float, int, float]:
