@@ -78,6 +78,6 @@ nearly all in `tests/containment`. The worst were `Load.Floods...` (a wait of 15
 
 ## The floor
 
-With an empty cache the pool needs about 400 core-minutes: 65 for the plain build, 120 for the sanitized one, 20 for the previous release, 100 for lint,
-and 30 and 65 for the tests. That is 12 or 13 minutes of 32 cores. The cluster tests use about 250 more, which is an estimate. Giving each twice what it
+With an empty cache the pool needs an estimated 430 core-minutes: 65 for the plain build, 120 for the sanitized one, 20 for the previous release, 100 for lint,
+and 30 and 96 for the tests. That is 13 or 14 minutes of 32 cores. The cluster tests use about 250 more, which is an estimate. Giving each twice what it
 uses thus takes another 15 minutes, unless a quiet machine makes them much cheaper. So a cold run of 20 minutes needs less work, and not a better schedule.
