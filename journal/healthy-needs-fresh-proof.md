@@ -18,6 +18,7 @@ Reading the code showed a second hole: requests that overlapped shared one round
 Making it wait for the open round would take up to 500 ms. Rounds now overlap, and start at most every 30 ms. A round also allows once for its own thread having been late.
 
 At most 16 boxes are pinged, since each ping may cost the control thread a handshake. So the first status on hundreds of boxes, with no links open yet, may say unhealthy. That was not measured.
+On 60 and on 100 idle boxes of one busy machine, each box was asked three times in turn after `tandem up`. All 480 answers said healthy, and the slowest took 100 ms.
 
 **What failed.** `waiting_for` at first named a box as soon as it missed one answer. A test then ran `tandem recover` on those boxes, which refused, since they had been heard within the second.
 The list again names only boxes that are unheard.

@@ -26,8 +26,18 @@ No box can follow an input through its client's retries, so the history records 
 | A second small value that merges in the same way | Chosen |
 
 The "stuck disk" was a write that was under way when the box froze, and so was 12 s old when it woke. The first try counted a disk's stall only from the box's last long pause. A box which pauses often would then never report a disk that really is stuck,
-so only the pause's own length is taken off. A failing story of the simulator led to that thought, but the guess at its cause was wrong: it also failed with the excuse switched off.
+so only the pause's own length is taken off.
 In three freezes of three boxes with each rule, none was taken out afterwards.
+
+The story `EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound` led to that thought. It seemed to fail with the excuse switched off too, so the first try was wrongly cleared.
+Fresh builds did not bear that out: the failing tree passes with the excuse off. One seed proves little here, since the first try also passes in a later tree. Many seeds settle it:
+
+| Rule | Seeds on which the stuck disk is missed, without a spare |
+|---|---|
+| Count from the last pause | 12 of 60 |
+| Take off the pause's length | 0 of 360 (and 0 of 30 with a spare) |
+
+Another wrong guess was the rule that makes a coordinator which has slept watch a stall anew. Both rows have that rule.
 
 ## A process's figures
 

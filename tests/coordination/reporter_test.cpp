@@ -41,5 +41,13 @@ TEST_F(ReporterTest, ADiskIsBlamedOnlyForTheTimeSinceItsBoxThawed) {
     EXPECT_EQ(reported_disk_stall(13s), 1s);
 }
 
+TEST_F(ReporterTest, ABoxThatPausesOftenStillTellsOfAStuckDisk) {
+    for (Duration stuck_for = 1s; stuck_for <= 5s; stuck_for += 1s) {
+        now += 1s;
+        reporter.excuse(300ms, now);
+        EXPECT_EQ(reported_disk_stall(stuck_for), stuck_for - 300ms);
+    }
+}
+
 }  // namespace
 }  // namespace tandem
