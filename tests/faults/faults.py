@@ -251,9 +251,9 @@ def kill_two_holders(stage: Stage) -> None:
     """Two of the three boxes of the busiest process, and both their disks."""
     victims = stage.chance.sample(stage.holders("walker/0"), 2)
     with dead(stage, *victims):
-        time.sleep(stage.chance.choice(OUTAGES))
+        time.sleep(outage := stage.chance.choice(OUTAGES))
         for box in victims:
-            harm_disk(stage, box, stage.chance.choice([disks.empty, disks.old]))
+            harm_disk(stage, box, stage.chance.choice([disks.empty, disks.old]), is_hurried=outage <= QUICK_RETURN)
 
 
 def kill_leaders(stage: Stage) -> None:

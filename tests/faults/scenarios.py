@@ -78,7 +78,7 @@ def bad_disks(stage: Stage) -> None:
     """A box's disk fills up; then a primary returns with each kind of damaged disk."""
     def restart(damage: disks.Damage) -> None:
         with dead(stage, box := primary(stage), silently=False):
-            faults.harm_disk(stage, box, damage)
+            faults.harm_disk(stage, box, damage, is_hurried=True)
     in_turn(stage, lambda: faults.fill_disk(stage, primary(stage), megabytes=1),
             *(partial(restart, damage) for damage in disks.DAMAGES))
 
@@ -293,7 +293,7 @@ def lone_learner(stage: Stage) -> None:
             faults.kill_seat(stage, learner)
             time.sleep(0.015 * step)
             with dead(stage, *victims, silently=False):
-                faults.harm_disk(stage, victims[0], disks.empty)
+                faults.harm_disk(stage, victims[0], disks.empty, is_hurried=True)
 
 
 def sick_boxes(stage: Stage) -> None:
