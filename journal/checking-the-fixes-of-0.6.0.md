@@ -69,7 +69,7 @@ These were judged by reading, and were not run.
 At e5e6c5f, two differences from 0.5.1 remain.
 
 - Only `kill_box` is spared the least length of damage to a disk. The two holders of the busiest process stay dead for at least 1.4 to 2 s, even when the outage drawn is 0 to 0.3 s.
-  The immediate returns in `bad_disks`, and just after a seat of etcd is killed, are delayed too. A quick disk could make all these shorter before.
+  The immediate returns in `bad_disks`, and just after a seat of etcd is killed, are delayed too. A quick disk could make all these shorter before. A later commit has spared these three too.
 - `growing` ends as a known failure for a wait of up to 16 s when two boxes are cut off during a split. In 0.5.1 that failed it, though the scenario was not in the gate.
 
 ## What was not covered
