@@ -150,6 +150,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The faults of 0.4.0, and the tests that show them closed](faults-of-0.4.0.md)
 - [Marking what affects a replay](recorded-logs.md)
 - [The gate: one pool, and one schedule](the-gate.md)
+- [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
 
 ## Bugs that 0.5.1 fixes
 

@@ -79,3 +79,8 @@ At e5e6c5f, two differences from 0.5.1 remain.
 - Handlers that are not deterministic, `resume --again`, rollbacks and commands that are given up.
 - The bridges, the dashboard, an operator's own etcd, the client libraries of 0.5.1, and a box that goes back to 0.5.1.
 - A reader that resumes across a restore, long runs, large clusters and full load.
+
+## After the last fixes
+
+Three more storms ran on bf99203, and all held: one with splits and a restore, one with faults beyond the promise, and one that rolled from 0.5.1. Their longest wait was 3.1 s.
+The last had first been ended by a limit of 100 s on the command, which included building its programs, and it then ran in 74 s. A model that wrote some of the fixes ran these.

@@ -76,8 +76,18 @@ Pinning keeps tests from each other, but not from other programs. Under a load o
 nearly all in `tests/containment`. The worst were `Load.Floods...` (a wait of 15 s, in one of two sanitized runs), `Clients.AStateThatOutgrows...` (four of six sanitized runs) and
 `Clients.LargeAnswers...` (four of five runs). They had run alone before, and nothing showed that they can share the machine, so they still do not.
 
-## The floor
+## The first whole run
 
-With an empty cache the pool needs an estimated 430 core-minutes: 65 for the plain build, 120 for the sanitized one, 20 for the previous release, 100 for lint,
-and 30 and 96 for the tests. That is 13 or 14 minutes of 32 cores. The cluster tests use about 250 more, which is an estimate. Giving each twice what it
-uses thus takes another 15 minutes, unless a quiet machine makes them much cheaper. So a cold run of 20 minutes needs less work, and not a better schedule.
+`.ci/run` passed in a fresh clone of bf99203 in 27:35, **which misses the aim of 20 minutes**. The cache had the previous release and parts of both builds, and other work shared the machine for the first five minutes.
+
+| Phase | Began | Took | Core-minutes |
+|---|---|---|---|
+| Lint | 0:00 | 8:30 | 90 |
+| Plain build | 0:02 | 4:25 | 28 |
+| Sanitized build | 0:02 | 8:31 | 90 |
+| Plain tests with no cluster | 4:29 | 4:04 | 25 |
+| Sanitized tests with no cluster | 8:37 | 3:40 | 89 |
+| 747 cluster tests | 12:18 | 15:17 | 168 |
+
+With an empty cache the pool needs an estimated 430 core-minutes, or 13 to 14 minutes of 32 cores. We had guessed 250 for the cluster tests. They use a third of the machine, and the four
+that run alone take 3:23 of their time. Even at twice their use they would need over 10 minutes, so a cold run of 20 minutes needs less work, and not only a better schedule.

@@ -52,6 +52,9 @@ At full size a decision waits one more beat, 9 ms, as the design predicts. The c
 cluster and nothing on five large boxes, so these runs do not prove that it is quicker. It stays for two other reasons. It needs no extra entries: in the simulator a returning box was sent 315 kB of
 log, against 355 kB. And the proof that an event has run is committed together with the event, before its messages can leave.
 
+Later runs on a calm host compared 0.5.1 with bf99203, which has all the other fixes too. At full size the p50 went from 36, 37 and 37 ms to 46, 48 and 47, and the cores from 15.9, 15.6 and 15.6 to 16.6, 16.9 and 16.8.
+So there is a cost in cores, of 7% for everything together. The one calm pair above gives transcripts 4 of those points. A consumer of a million records a second is still carried, with a p50 of 28 to 34 ms against 24 to 26.
+
 ## A failure that comes only on replay
 
 The state after such an event exists nowhere, so the process must park before it. What a resume may then do was the hard part.
@@ -87,4 +90,4 @@ The changed timing also led seed 1177 to [an older bug in splits](bugs/quiet-par
 - The state and the messages of such a process are still in no log.
 - A deploy's check reads states, so copies that differ can reach different verdicts on a replay. Only the primary's verdict decides the deploy.
 - An entry that sends one shard over 8 MiB is still cut by size.
-- Only [long transcripts](long-transcripts.md) are compressed. A load that mostly emits has not been measured.
+- Only [long transcripts](long-transcripts.md) are compressed.
