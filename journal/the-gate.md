@@ -91,3 +91,15 @@ nearly all in `tests/containment`. The worst were `Load.Floods...` (a wait of 15
 
 With an empty cache the pool needs an estimated 430 core-minutes, or 13 to 14 minutes of 32 cores. We had guessed 250 for the cluster tests. They use a third of the machine, and the four
 that run alone take 3:23 of their time. Even at twice their use they would need over 10 minutes, so a cold run of 20 minutes needs less work, and not only a better schedule.
+
+## Two failures in the second run
+
+The cluster tests were then run again on the same builds. Two tests that run alone missed the bound of 5 s, within two and a half minutes of each other.
+
+| Test | First run | Second run | What the logs show |
+|---|---|---|---|
+| `Load.Floods...`, sanitized | 2.1 s | **6.6 s** | All five boxes took 1.2 s, and later 0.8 s, to sync the map at the same moments. Swaps took up to 2.7 s |
+| `Clients.AStateThatOutgrows...`, plain | 0.13 s | **7.8 s** | Swaps took up to 3.7 s while the cluster was still empty, before the test had sent anything |
+
+So the machine's one disk was stalling for every box, which is outside the promise. Why is not known. The disk is shared with other tenants, and much had just been written and deleted.
+Nothing was changed. A test has cores of its own but no disk of its own, so **the gate can still fail by chance** in such a spell.
