@@ -103,3 +103,5 @@ The cluster tests were then run again on the same builds. Two tests that run alo
 
 So the machine's one disk was stalling for every box, which is outside the promise. Why is not known. The disk is shared with other tenants, and much had just been written and deleted.
 Nothing was changed. A test has cores of its own but no disk of its own, so **the gate can still fail by chance** in such a spell.
+
+A third run passed all 747, in 16 minutes. Three clean runs in a row have thus not been seen.
