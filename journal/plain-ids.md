@@ -32,5 +32,5 @@ An id has no room to name its backup. The same mistake was in `find_fork` for re
 
 - Two histories share an id if a process emits more records than there are microseconds between their beginnings.
 - If the second restore of a backup has a clock that is behind the first's, readers are still reset, but devices drop commands. A clock behind that of the backed-up cluster is handled.
-- An output that was erased, or has ended and expired, forgets its jumps. It takes ids with its present offset or none, and resets a reader with any other.
+- [An output that has lost its records](bugs/an-erased-output-forgets-a-restore.md) keeps its jumps, but one that lost them before protocol 9 has no eras.
 - When every disk is put back from a copy, no restore or recovery takes place, so only eras show it.

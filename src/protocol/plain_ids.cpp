@@ -36,13 +36,11 @@ std::span<const EraStart> eras_in(std::span<const EraStart> listed) {
     return {std::ranges::find_if_not(listed, is_jump), listed.end()};
 }
 
-PlainIds::PlainIds(std::span<const EraStart> listed) : jumps_(jumps_in(listed)) {
-    if (const std::span<const EraStart> eras = eras_in(listed); !eras.empty()) first_with_era_ = eras.front().first;
-}
+PlainIds::PlainIds(std::span<const EraStart> listed) : jumps_(jumps_in(listed)) {}
 
 PlainId PlainIds::id_of(RecordNumber number) const {
     const auto later = std::ranges::upper_bound(jumps_, number, {}, &IdJump::first);
-    return number == 0 || later == jumps_.begin() ? number : std::prev(later)->offset + number;
+    return later == jumps_.begin() ? number : std::prev(later)->offset + number;
 }
 
 RecordNumber PlainIds::end_of_run(RecordNumber first, RecordNumber last) const {
@@ -52,11 +50,7 @@ RecordNumber PlainIds::end_of_run(RecordNumber first, RecordNumber last) const {
 
 PlainIds::Place PlainIds::find(PlainId id, RecordNumber latest) const {
     const auto later = std::ranges::lower_bound(jumps_, id, {}, &IdJump::offset);
-    RecordNumber end = latest;
-    if (later != jumps_.end()) {
-        const RecordNumber next = later->first != 0 ? later->first : first_with_era_.value_or(latest + 1);
-        end = std::min(end, next - 1);
-    }
+    const RecordNumber end = later == jumps_.end() ? latest : std::min(latest, later->first - 1);
     const IdJump run = later == jumps_.begin() ? IdJump{} : *std::prev(later);
     const RecordNumber number = id - run.offset;
     // An id with an offset that this output never had is of a history that may have branched off anywhere.

@@ -18,7 +18,6 @@ IdOffset id_offset_after(IdOffset previous, WallTime now);
 // From the record `first` on, an output's ids have this offset.
 struct IdJump {
     IdOffset offset = 0;
-    // Zero if the output had dropped all its records and eras. Those records may have had this offset or none.
     RecordNumber first = 0;
     friend bool operator==(const IdJump&, const IdJump&) = default;
 };
@@ -49,7 +48,6 @@ public:
 
 private:
     std::vector<IdJump> jumps_;
-    std::optional<RecordNumber> first_with_era_;
 };
 
 // No output has so many records, so this can only be an id with an offset.

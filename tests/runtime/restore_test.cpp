@@ -91,6 +91,73 @@ TEST(Restore, PlainIdsRiseThroughEachWhateverTheClock) {
     EXPECT_GT(id_of(behind, 4), second + 1'000'000);
 }
 
+// The backup had two of the process's records. The old cluster went on to four, and the restored one to six.
+struct RestoredOutput : testing::Test {
+    const std::string name = name_on(shard);
+    Rig old;
+    Rig fresh;
+    Era old_era = 0;
+    Era own_era = 0;
+    PlainId third = 0;
+
+    void SetUp() override {
+        old.run(name, {{Verb::emit, 2}});
+        take_cut(old);
+        fresh.fresh_key();  // The old cluster has used it.
+        fresh.jump(1h);
+        restore_cut(old, fresh);
+        release(fresh);
+        old.run(name, {{Verb::emit, 2}});
+        old_era = listed(old).back().era;
+        fresh.run(name, {{Verb::emit, 2}});
+        fresh.fail_over();
+        fresh.run(name, {{Verb::emit, 2}});
+        own_era = listed(fresh).back().era;
+        third = PlainIds(listed(fresh)).id_of(3);
+    }
+    [[nodiscard]] std::vector<EraStart> listed(Rig& rig) const {
+        std::vector<EraStart> eras = std::get<answer::Subscribed>(rig.ask(request::Subscribe{name})).eras;
+        rig.ask(shard, request::Unsubscribe{rig.last_id()});
+        return eras;
+    }
+    void expect_to_know_its_history(Rig& rig, RecordNumber latest) const {
+        const std::vector<EraStart> starts = listed(rig);
+        const PlainIds ids(starts);
+        EXPECT_FALSE(ids.find(4, latest).is_own);
+        EXPECT_EQ(ids.find(4, latest).number, 2);
+        EXPECT_TRUE(ids.find(2, latest).is_own);
+        EXPECT_TRUE(ids.find(third + 3, latest).is_own);
+        EXPECT_EQ(ids.id_of(2), 2);
+        EXPECT_EQ(ids.id_of(3), third);
+        EXPECT_EQ(find_fork(eras_in(starts), latest, 4, old_era), 2);
+        EXPECT_EQ(find_fork(eras_in(starts), latest, 6, own_era), std::nullopt);
+    }
+};
+
+TEST_F(RestoredOutput, TellsAReaderOfTheUndoneHistoryThoughItWasErased) {
+    ASSERT_TRUE(is<answer::Erased>(fresh.ask(shard, request::Erase{name, fresh.fresh_key()})));
+    EXPECT_TRUE(fresh.records(name).empty());
+    expect_to_know_its_history(fresh, 6);
+    fresh.run(name, {{Verb::emit, 1}});
+    expect_to_know_its_history(fresh, 7);
+}
+
+TEST_F(RestoredOutput, TellsThatReaderThoughItEndedLongAgoAndWasRestoredOnceMore) {
+    fresh.run(name, {{Verb::exit}});
+    fresh.serve(10min);
+    ASSERT_NE(fresh.shards[shard].ended_names_bytes, 0);
+    fresh.reload_backup(shard);
+    fresh.fail_over();
+    expect_to_know_its_history(fresh, 6);
+    fresh.serve(10min);
+    take_cut(fresh);
+
+    Rig behind;  // Its clock is.
+    restore_cut(fresh, behind);
+    expect_to_know_its_history(behind, 6);
+    EXPECT_GT(PlainIds(listed(behind)).id_of(7), third + 1'000'000);
+}
+
 TEST(Restore, AKeyAgesNeitherInTheBackupNorWhileTheShardIsHeld) {
     Rig old;
     input_with_key(old, "key");

@@ -62,7 +62,7 @@ public:
         return read_whole(
                    tables.endings,
                    [&](wire::Reader& in) { reconciles() ? shard_.endings.absorb(in) : shard_.endings.load(in); }) &&
-               read_whole(tables.last_records, [&](wire::Reader& in) { shard_.last_records.absorb(in); }) &&
+               read_whole(tables.last_records, [&](wire::Reader& in) { absorb_last_records(in); }) &&
                read_whole(tables.producer_names, [&](wire::Reader& in) { shard_.producer_names.load(in); });
     }
 
@@ -138,13 +138,22 @@ private:
 
     void jump_ids(IdOffset past) { shard_.later.since_9.id_offset = id_offset_after(past, shard_.now); }
 
+    // The old cluster's clock may have been ahead of this one's.
+    void keep_ids_above(PlainId id) {
+        if (id >= shard_.id_offset() && shard_.id_offset() != 0) jump_ids(id);
+    }
+
+    void absorb_last_records(wire::Reader& in) {
+        shard_.last_records.absorb(in);
+        keep_ids_above(shard_.last_records.highest_id());
+    }
+
     void settle_in(Process& process) {
         if (process.instance) ++shard_.tallies[process.tally].processes;
         if (process.output) {
             OutputLog& log = process.output->log;
             log.postpone(hold_.postponement);
-            // The old cluster's clock was ahead of this one's. The shard has moved on to the backup's time by now.
-            if (log.latest_id() >= shard_.id_offset() && shard_.id_offset() != 0) jump_ids(log.latest_id());
+            keep_ids_above(log.latest_id());
         }
         process.producers.postpone(hold_.postponement);
         if (!process.ties) return;

@@ -134,9 +134,9 @@ void expire_ended_output(ShardState& shard, const Process& ended, const Retentio
     Process& process = shard.processes.at(ended.place);
     OutputLog& log = process.output->log;
     if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
-        log = OutputLog(log.latest());
+        log.drop_records(shard.protocol);
     } else {
-        shard.last_records.add(process.name, log.latest());
+        shard.last_records.add(process.name, log.runs(shard.protocol));
         process.output.reset();
         shard.has_expiring = true;  // The next sweep puts what is left to rest.
         shard.processes.tidy(process);
@@ -250,7 +250,7 @@ void execute(Turn& turn, Entry entry) {
         sweep(turn);
         turn.killed |= shard.last_records.size() != before;  // The census has changed.
         turn.workspace.has_freed_much |=
-            shard.last_records.size() - before > std::max(shard.processes.size() / 4, limits::kib);
+            shard.last_records.size() > before + std::max(shard.processes.size() / 4, limits::kib);
         turn.workspace.held_state.drop_if_abandoned(shard.now);
     }
     if (shard.in_format_2) format_2::begin_entry(turn);

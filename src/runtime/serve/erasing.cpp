@@ -33,7 +33,7 @@ bool erase_record(Turn& turn, std::string_view name) {
     if (was_running) kill_process(turn, *process);
     process->producers.forget_replies(turn.shard.protocol);
     if (process->ties) process->ties->log = {};
-    if (process->output) process->output->log = OutputLog(process->latest_record());
+    if (process->output) process->output->log.drop_records(turn.shard.protocol);
     turn.shard.has_expiring = true;
     turn.shard.processes.tidy(*process);
     return was_running;

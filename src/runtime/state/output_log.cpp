@@ -7,6 +7,31 @@
 
 namespace tandem::runtime {
 
+OutputLog::OutputLog(std::span<const RunOfRecords> runs) {
+    for (const RunOfRecords& run : runs) {
+        begin(run.era, run.offset);
+        latest_ = run.last;
+    }
+    if (era_.era == 0) era_ = {};
+}
+
+std::vector<RunOfRecords> OutputLog::runs(Protocol protocol) const {
+    if (protocol < protocol_of_0_6 || latest_ == 0) return {{.last = latest_}};
+    const PlainIds ids(earlier_eras_);
+    const std::span<const EraStart> earlier = eras_in(earlier_eras_);
+    std::vector<EraStart> eras(earlier.begin(), earlier.end());
+    if (era_.era != 0) eras.push_back(era_);
+
+    std::vector<RunOfRecords> runs;
+    for (RecordNumber first = 1; first <= latest_; first = runs.back().last + 1) {
+        const auto later = std::ranges::upper_bound(eras, first, {}, &EraStart::first);
+        runs.push_back({.era = later == eras.begin() ? 0 : std::prev(later)->era,
+                        .offset = ids.id_of(first) - first,
+                        .last = ids.end_of_run(first, later == eras.end() ? latest_ : later->first - 1)});
+    }
+    return runs;
+}
+
 std::uint64_t OutputLog::latest_id() const {
     return PlainIds(earlier_eras_).id_of(latest_);
 }
@@ -26,8 +51,7 @@ bool OutputLog::needs_new_block() const {
 void OutputLog::list_jump(IdOffset id_offset, std::vector<EraStart>& listed) const {
     const std::vector<IdJump> jumps = jumps_in(listed);
     if (id_offset <= (jumps.empty() ? 0 : jumps.back().offset)) return;
-    const bool has_forgotten = latest_ != 0 && era_.era == 0;
-    listed.insert(listed.begin() + std::ssize(jumps), as_listed({id_offset, has_forgotten ? 0 : latest_ + 1}));
+    listed.insert(listed.begin() + std::ssize(jumps), as_listed({id_offset, latest_ + 1}));
 }
 
 void OutputLog::begin(Era era, IdOffset id_offset) {

@@ -15,10 +15,23 @@ struct Retention {
     std::uint64_t records = limits::output_records;
 };
 
+// Records that follow each other, up to `last`, with one era and one offset of their ids.
+struct RunOfRecords {
+    Era era = 0;  // Zero if it has been forgotten.
+    IdOffset offset = 0;
+    RecordNumber last = 0;
+    friend auto operator<=>(const RunOfRecords&, const RunOfRecords&) = default;
+};
+
 class OutputLog {
 public:
-    // It has no records, and its next follows `latest`.
-    explicit OutputLog(RecordNumber latest = 0) : latest_(latest) {}
+    OutputLog() = default;
+    // It has no records, and its next follows these runs.
+    explicit OutputLog(std::span<const RunOfRecords> runs);
+
+    // What outlasts the records, oldest first. Before protocol 9 that was only the last number.
+    [[nodiscard]] std::vector<RunOfRecords> runs(Protocol protocol) const;
+    void drop_records(Protocol protocol) { *this = OutputLog(runs(protocol)); }
 
     [[nodiscard]] RecordNumber latest() const { return latest_; }
     [[nodiscard]] std::uint64_t latest_id() const;

@@ -130,7 +130,7 @@ struct ShardState {
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     Output& output_of(Process& process) const {
         if (!process.output) [[unlikely]]
-            ensure(process.output).log = OutputLog(last_records.find(process.name));
+            ensure(process.output).log = OutputLog(last_records.runs_of(process.name));
         return *process.output;
     }
     // Null if the running module has no such type.
