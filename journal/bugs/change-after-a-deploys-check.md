@@ -20,6 +20,6 @@ A shard keeps a list of coming deploys, so that a second check hides nothing. `-
 as served, so a short blackout after the deploy had begun would have ended the lease. Ticks now count it down, by a second at most each. The gateway renews it after any wave that was slow, and begins nothing if one has lapsed.
 
 **What is left.** A change of the map that lands over 13 s after the renewal. To close that, a shard would have to fence the map before it lets a process go on, and then wait for etcd.
-Messages sent in that moment are checked only by their types, so a stricter `SavedAs::load` can still refuse one. In both cases the process parks with nothing lost.
+The process then parks with nothing lost, as does the receiver of [a message that the new module would misread](message-misread-after-a-check.md).
 
 **Tests.** `AfterTheCheck.*`, `EventsBeforeASwitch.*`, `ChangedState.AStateThatChangesAfterTheCheckDoesNotPark`, `ChangedMessage.ASecondCheckLetsNoTableEscapeTheFirst`.

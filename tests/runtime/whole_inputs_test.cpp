@@ -226,4 +226,132 @@ TEST_F(WholeInput, ADeployMisreadsNoMail) {
     EXPECT_THAT(check(version<plain<Taker, Give<Lax<false>>>>()), HasSubstr("would change"));
 }
 
+enum class Way : std::uint8_t { send, timer, purpose };
+
+// Makes its receiver hand the value on, as a Give.
+template <class Value>
+struct Pass {
+    Way way = Way::send;
+    Value value{};
+};
+template <class Value>
+constexpr auto tandem_fields(detail::Tag<Pass<Value>> /*type*/) {
+    return detail::list_fields("Pass", detail::Field{"way", &Pass<Value>::way},
+                               detail::Field{"value", &Pass<Value>::value});
+}
+
+struct Query {};
+TANDEM_FIELDS(Query)
+
+template <class Value>
+struct Passer {
+    std::int64_t given = 0;
+    static void on(Context& context, const Pass<Value>& pass) {
+        const std::string other = name_on(1, 0, "p");
+        if (pass.way == Way::send) context.send(other, Give<Value>{pass.value});
+        if (pass.way == Way::timer) context.after(1s, Give<Value>{pass.value});
+        if (pass.way == Way::purpose) context.ask(other, Query{}, 1h, Give<Value>{pass.value});
+    }
+    static void on(Context& context, const Query& /*query*/) { context.reply(Report{}); }
+    void on(Context& /*context*/, const Give<Value>& /*given*/) { ++given; }
+    void on(Context& /*context*/, const Report& /*reply*/, const Give<Value>& /*purpose*/) { ++given; }
+    static void on(Context& /*context*/, Timeout /*timeout*/, const Give<Value>& /*purpose*/) {}
+};
+template <class Value>
+constexpr auto tandem_fields(detail::Tag<Passer<Value>> /*type*/) {
+    return detail::list_fields("Passer", detail::Field{"given", &Passer<Value>::given});
+}
+
+class SentAfterTheCheck : public Versions {
+protected:
+    template <class Value>
+    static ModuleHash passing() {
+        return version<plain<Passer<Value>, Pass<Value>, Give<Value>, Query, Report>>();
+    }
+
+    // The message is made under the module for text, and arrives under the one that may misread it.
+    void pass_during_deploy(Way way, const std::string& value, const Drops& drops = {}) {
+        deploy(text);
+        ASSERT_EQ(check(lax, drops), "");
+        rig.stopped = {1};
+        ASSERT_TRUE(is<answer::Saved>(rig.input(p, Pass<std::string>{way, value})));
+        prepare(lax, drops);
+        for (ShardId shard = 0; shard < shard_count; ++shard) rig.ask(shard, request::Switch{lax, deploys});
+        rig.stopped.clear();
+        rig.pass(2s);
+    }
+
+    std::int64_t given_to(const std::string& name) { return rig.state<Passer<std::string>>(name).given; }
+
+    void expect_parked_until_a_rollback(const std::string& name) {
+        EXPECT_EQ(given_to(name), 0);
+        EXPECT_THAT(rig.summary(name).parked.value_or(Parking{}).reason, HasSubstr("would change"));
+        restart_from_snapshots();
+        ASSERT_EQ(deploy(text), "");
+        rig.ask(request::Resume{name, false, rig.fresh_key()});
+        rig.work_off();
+        EXPECT_EQ(given_to(name), 1);
+    }
+
+    const ModuleHash text = passing<std::string>();
+    const ModuleHash lax = passing<Lax<false>>();
+};
+
+TEST_F(SentAfterTheCheck, AMessageIsNeverMisread) {
+    pass_during_deploy(Way::send, "1,250.40");
+    expect_parked_until_a_rollback(q);
+}
+
+TEST_F(SentAfterTheCheck, ATimerIsNeverMisread) {
+    pass_during_deploy(Way::timer, "1,250.40");
+    expect_parked_until_a_rollback(p);
+}
+
+TEST_F(SentAfterTheCheck, ThePurposeOfAnAskIsNeverMisread) {
+    pass_during_deploy(Way::purpose, "1,250.40");
+    expect_parked_until_a_rollback(p);
+}
+
+TEST_F(SentAfterTheCheck, OneThatIsReadWholeArrives) {
+    pass_during_deploy(Way::send, "1250.40");
+    EXPECT_EQ(given_to(q), 1);
+}
+
+TEST_F(SentAfterTheCheck, OneThatMayBeDroppedIsDroppedAndNotMisread) {
+    pass_during_deploy(Way::send, "1,250.40", {"Give"});
+    EXPECT_EQ(given_to(q), 0);
+    EXPECT_FALSE(rig.summary(q).parked);
+}
+
+TEST_F(SentAfterTheCheck, OneFromTheNewModuleWaitsForItsShardToSwitch) {
+    deploy(lax);
+    ASSERT_EQ(check(text), "");
+    prepare(text);
+    rig.ask(0, request::Switch{text, deploys});
+    rig.input(p, Pass<std::string>{Way::send, "1,250.40"});
+    EXPECT_THAT(rig.snapshot_of(1, true), HasSubstr("1,250.40"));
+    rig.ask(1, request::Switch{text, deploys});
+    rig.work_off();
+    EXPECT_EQ(given_to(q), 1);
+}
+
+// Sends more peaks than their `load` keeps, in every version.
+template <int Version>
+struct Overfiller {
+    static void on(Context& context, const Query& /*query*/) { context.after(1s, Give<Peaks>{{{1, 2, Version}}}); }
+    static void on(Context& context, const Give<Peaks>& /*given*/) { context.emit(Report{Version, ""}); }
+};
+template <int Version>
+constexpr auto tandem_fields(detail::Tag<Overfiller<Version>> /*type*/) {
+    return detail::list_fields("Overfiller");
+}
+
+TEST_F(SentAfterTheCheck, ALossThatIsNotTheDeploysDoingStopsNothing) {
+    deploy(version<plain<Overfiller<1>, Query, Give<Peaks>>>());
+    rig.input(p, Query{});
+    ASSERT_EQ(deploy(version<plain<Overfiller<2>, Query, Give<Peaks>>>()), "");
+    rig.pass(2s);
+    EXPECT_THAT(rig.records(p), ElementsAre(Report{2, ""}));
+}
+
 }  // namespace tandem::rig::whole

@@ -107,6 +107,11 @@ BeforeDeploy admit_before_deploy(Turn& turn, const Process& process) {
     return verdict;
 }
 
+bool leaves_to_prepared_module(Turn& turn, const Process& process) {
+    return turn.shard.prepared != nullptr && turn.shard.expects_deploy() && turn.rerun == nullptr &&
+           turn.workspace.transcriber.puts_off(turn, process, {.has_run = false}, /*own=*/true);
+}
+
 bool fits_coming_modules(Turn& turn, const Process& process) {
     return std::ranges::all_of(turn.shard.later.since_9.coming_deploys, [&](const ComingDeploy& deploy) {
         Instance converted;

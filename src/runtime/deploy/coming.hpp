@@ -30,6 +30,8 @@ enum class BeforeDeploy : std::uint8_t {
     waits,          // Converting so large a state after each event would hold up the shard.
 };
 [[nodiscard]] BeforeDeploy admit_before_deploy(Turn& turn, const Process& process);
+// For a message that the running module would misread. It may be from a shard that has switched already.
+[[nodiscard]] bool leaves_to_prepared_module(Turn& turn, const Process& process);
 // Takes a step for each conversion.
 [[nodiscard]] bool fits_coming_modules(Turn& turn, const Process& process);
 

@@ -94,4 +94,21 @@ schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView me
     return type.program->module().check_message(message, rules);
 }
 
+schema::Problem vet_delivery(Turn& turn, const ProcessType& type, ByteView sent, ByteView accepted) {
+    const ShardState& shard = turn.shard;
+    if (!vets_on_delivery(shard, *type.find_accepted(accepted))) return std::nullopt;
+    const schema::Conversion rules = rules_for_deploys(shard, shard.losses.running.drops);
+    const schema::Problem problem = check_decodable(turn, type, accepted, rules);
+    if (!problem) return std::nullopt;
+    // If every module that can have saved it reads it so, no deploy is to blame, and the check lets it pass too.
+    const auto reads_otherwise = [&](ModuleHash hash) {
+        const ProcessType* const other = turn.workspace.programs.get(hash).type_of(type.name + '/');
+        return other != nullptr && other != &type && other->find_accepted(sent) != nullptr &&
+               check_decodable(turn, *other, sent, rules) != problem;
+    };
+    const bool is_misread = std::ranges::any_of(shard.ran, reads_otherwise) ||
+                            (shard.prepared != nullptr && reads_otherwise(shard.prepared->hash()));
+    return is_misread ? "the module would misread the message: " + *problem : schema::Problem();
+}
+
 }  // namespace tandem::runtime

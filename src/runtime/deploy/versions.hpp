@@ -45,4 +45,13 @@ bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss);
 [[nodiscard]] schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
                                               const std::optional<schema::Conversion>& rules);
 
+// A message does not say which module saved it, and its fingerprint does not cover a SavedAs::load or a map's order.
+// So once a shard knows of two modules, each message that has either is vetted as it is delivered.
+inline bool vets_on_delivery(const ShardState& shard, const ProcessType::Accepted& accepted) {
+    return accepted.may_arrive_changed && shard.protocol >= protocol_of_0_6 &&
+           (shard.ran.size() > 1 || shard.prepared != nullptr);
+}
+// Why the handler would not get what was `sent`, which is `accepted` in the version of `type`. It may take steps.
+[[nodiscard]] schema::Problem vet_delivery(Turn& turn, const ProcessType& type, ByteView sent, ByteView accepted);
+
 }  // namespace tandem::runtime

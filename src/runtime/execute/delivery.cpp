@@ -212,9 +212,17 @@ bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType
 // Brings a part of the event to the version that the process accepts. Empty if the event is dropped or parked instead.
 std::optional<std::string> accepted_version(Turn& turn, Process& process, const Event& original, ByteView message) {
     const ProcessType& type = process.instance.type();
-    if (type.find_accepted(message) != nullptr) return std::string(message);
-    schema::Problem problem = convert_to_deliver(turn, type, message);
-    if (!problem) return std::string(turn.workspace.converted.view());
+    const bool is_accepted = type.find_accepted(message) != nullptr;
+    schema::Problem problem = is_accepted ? std::nullopt : convert_to_deliver(turn, type, message);
+    if (!problem) {
+        std::string accepted(is_accepted ? message : turn.workspace.converted.view());
+        problem = vet_delivery(turn, type, message, accepted);
+        if (!problem) return accepted;
+        if (leaves_to_prepared_module(turn, process)) {
+            put_off_until_deploy(turn, process, original);
+            return std::nullopt;
+        }
+    }
     if (!may_lose_message(turn, message, turn.shard.losses.running))
         park_on(turn, process, original, std::move(*problem));
     return std::nullopt;
@@ -275,7 +283,7 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
 bool run(Turn& turn, Process& process, const Event& event) {
     if (!process.instance && !start(turn, process, event)) return true;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(event.message);
-    if (accepted == nullptr) [[unlikely]] {
+    if (accepted == nullptr || vets_on_delivery(turn.shard, *accepted)) [[unlikely]] {
         return is_sealed(event.message) ? run_sealed(turn, process, event)
                                         : run_converted(turn, process, event, event.message);
     }
