@@ -61,6 +61,19 @@ Shutting the majority out made its acknowledgements false. Nothing can stop it, 
 | Which shards fork? | All. The majority may go on with a shard that is whole here, so its readers' ids mean nothing here either |
 | New tokens? | No, for the reason above. A running client of the former cluster gets 410 by its [mark](clients-as-witnesses.md), and needs only a restart |
 | Always held until `tandem release`? | Only if three or more boxes are left. Fewer commit nothing until the operator adds one, which is a deliberate step too. The released procedure for five boxes, `recover` and then `box add`, thus still works |
-| An operator's etcd? | It has one key for the map, so there the majority is still shut out. A key for each origin was not tried |
+| An operator's etcd? | The new cluster founds under keys that name its origin, and leaves the former keys to the majority. See below |
 
 A fresh client that is given the endpoints of both clusters may still reach either.
+
+## Two clusters in one etcd
+
+At first an operator's etcd kept one map, so the majority was still shut out there, and lost what it had acknowledged.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Refuse the recovery while the majority still writes to that etcd | It catches only a majority that can reach etcd. One that cannot goes on serving, and meets the overwritten map later |
+| Let the majority found again when it finds a foreign map | The two would overwrite each other for ever |
+| **Keys for each origin** | Chosen. The key follows from the map that is offered, so no path can store a parted map under the majority's key, not even a coordinator's swap |
+
+The origin used to be a hash of the named boxes. Two sets of boxes that part from the same majority in turn would then have shared their keys, so it now
+covers all boxes and the founding. That also lets a founding demand empty keys: an attempt whose answer was lost leaves two unused keys, and the next takes others.

@@ -6,4 +6,4 @@
 
 **Fix.** Nothing can stop it. From protocol 9 on the rest become a new cluster, and the majority keeps its own ([naming-boxes-as-gone.md](../naming-boxes-as-gone.md)).
 
-**Test.** `NamedAsGone.AMajorityThatRanOnKeepsItsClusterAndTheRestAreANewOneThatIsHeld`.
+**Test.** `NamedAsGone.AMajorityThatRanOnKeepsItsClusterAndTheRestAreANewOneThatIsHeld`, and with an operator's etcd `OperatorsEtcd.HoldsBothMapsWhenAMajorityIsNamedAsGoneAndRunsOn`.

@@ -132,33 +132,49 @@ TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {
     EXPECT_TRUE(eventually([&] { return status().at("boxes").at(0).at("state") == "removed"; }));
 }
 
-TEST_F(OperatorsEtcd, ShutsOutAMajorityThatRanOnAndSaysSinceWhen) {
-    const auto call_at = [&](BoxId box, const std::string& target) {
-        rest::Connection connection(cluster->cluster_file(), cluster->endpoint(box), patience);
-        return connection.call({.target = target}, patience);
+TEST_F(OperatorsEtcd, HoldsBothMapsWhenAMajorityIsNamedAsGoneAndRunsOn) {
+    const ClusterFile former = cluster->cluster_file();
+    const auto call_at = [&](BoxId box, const rest::Request& request) {
+        return rest::Connection(former, cluster->endpoint(box), patience).call(request, patience);
     };
-    const auto comes_to_say = [&](BoxId box, std::string_view words) {
+    const auto comes_to_say = [&](BoxId box, const rest::Request& request, std::string_view words) {
         return eventually([&] {
             try {
-                return call_at(box, "/v1/status").body.find(words) != std::string::npos;
+                return call_at(box, request).body.find(words) != std::string::npos;
             } catch (const rest::Unreachable&) {
                 return false;
             }
         });
     };
+    const rest::Request status{.target = "/v1/status"};
     for (const BoxId box : {3, 4}) {
         cluster->kill(box);
         expect_service();
     }
     for (const BoxId box : {0, 1, 2}) cluster->freeze(box);
     for (const BoxId box : {3, 4}) cluster->start(box);
-    ASSERT_TRUE(comes_to_say(3, R"("waiting_for":["b0","b1","b2"])"));
+    ASSERT_TRUE(comes_to_say(3, status, R"("waiting_for":["b0","b1","b2"])"));
     ASSERT_THAT(run_tandem({"recover", "b0", "b1", "b2", "--yes", "--cluster", cluster->folder().cluster_file()}),
                 prints());
     for (const BoxId box : {0, 1, 2}) cluster->thaw(box);
-    EXPECT_TRUE(comes_to_say(3, "only cut off: b0, b1, b2. They ran as a second cluster from 20"));
-    EXPECT_TRUE(comes_to_say(0, "only cut off: b0"));
-    EXPECT_EQ(call_at(0, "/v1/processes/tally/a").status, 503);
+    ASSERT_TRUE(comes_to_say(3, status, "was named as gone, but has run since"));
+
+    // The majority has all that it acknowledged, and each side can still change its own map.
+    const rest::Request add{
+        "POST", "/v1/processes/tally/a/inputs/Add", R"({"amount":1})", {{"Idempotency-Key", "last"}}};
+    EXPECT_TRUE(comes_to_say(0, add, fmt::format(R"("total":{})", total + 1)));
+    EXPECT_TRUE(call_at(0, {"POST", "/v1/tokens", R"({"name":"of-majority","role":"read"})"}).ok());
+    EXPECT_TRUE(call_at(3, {"POST", "/v1/tokens", R"({"name":"of-the-rest","role":"read"})"}).ok());
+    EXPECT_THAT(call_at(0, {.target = "/v1/tokens"}).body, testing::Not(HasSubstr("of-the-rest")));
+    EXPECT_THAT(call_at(3, {.target = "/v1/tokens"}).body, testing::Not(HasSubstr("of-majority")));
+
+    // The new cluster notices that its own keys are gone. The majority serves on, and founds only once all five answer.
+    etcd.reset();
+    std::filesystem::remove_all(scratch / "etcd");
+    start_etcd();
+    ASSERT_TRUE(eventually([&] { return call_at(3, status).json().at("etcd").at("founding").as_int64() > 2; }));
+    EXPECT_TRUE(call_at(3, {"POST", "/v1/tokens", R"({"name":"made-later","role":"read"})"}).ok());
+    EXPECT_TRUE(comes_to_say(0, {.target = "/v1/processes/tally/a"}, fmt::format(R"("total":{})", total + 1)));
 }
 
 TEST_F(OperatorsEtcd, CountsAsAwayWhileItIsFullAndARecoveryThenChangesNothing) {

@@ -34,6 +34,22 @@ TEST(RecoveryChanges, NamingAMajorityMakesAClusterThatSharesNoMapWithTheFormerOn
     EXPECT_FALSE(map.is_held());
 }
 
+TEST(RecoveryChanges, NamingAMajorityPartsFromItInAnOperatorsEtcdToo) {
+    Map former = map_of_serving_boxes(5);
+    former.site_etcd = true;
+    EXPECT_TRUE(recovered_without(former, {"b0", "b1", "b2"}).is_foreign_to(0, &former));
+}
+
+// The origin names the new cluster's keys in an operator's etcd, where both may be in use.
+TEST(RecoveryChanges, TwoClustersThatPartFromOneMajorityHaveDifferentOrigins) {
+    const Map former = map_of_serving_boxes(5);
+    Map later = former;
+    later.boxes[3].incarnation = 7;
+    const auto origin_after = [](const Map& map) { return recovered_without(map, {"b0", "b1", "b2"}).latest_origin(); };
+    EXPECT_NE(origin_after(former), origin_after(later));
+    EXPECT_NE(origin_after(former), origin_after(refounded(former)));
+}
+
 TEST(RecoveryChanges, NamingHalfMakesNoNewClusterThoughABoxIsNamedTwice) {
     EXPECT_EQ(recovered_without(map_of_serving_boxes(6), {"b3", "b4", "b5", "b5"}).parting(), Parting{});
 }

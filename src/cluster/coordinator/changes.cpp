@@ -83,10 +83,10 @@ bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {
 
 void part_from(Map& map, const std::vector<BoxId>& gone) {
     Parting& parting = map.later.since_9.parting;
-    parting.origin = hash64(wire::encode(gone), map.latest_origin());
+    // Every attempt gets an origin of its own, since that names the new cluster's keys in an operator's etcd.
+    parting.origin = hash64(wire::encode(map.boxes) + wire::encode(map.version), map.latest_origin());
     parting.recovery = map.later.since_9.recoveries;
-    // An operator's etcd holds only one map, so no second cluster can live on beside this one.
-    if (!map.site_etcd) parting.left.insert(parting.left.end(), gone.begin(), gone.end());
+    parting.left.insert(parting.left.end(), gone.begin(), gone.end());
     // Fewer boxes can commit nothing until the operator adds some.
     const auto is_left = [](const Box& box) { return box.state != BoxState::removed; };
     parting.is_held = std::cmp_greater_equal(std::ranges::count_if(map.boxes, is_left), copies_per_shard);

@@ -35,7 +35,7 @@ void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map)
 
 Instant MapStore::tick(Instant now) {
     if (site_etcd_) {
-        site_etcd_->set_own_version(seats_.map_age().version);
+        if (followed_ != seats_.newest()) site_etcd_->follow(followed_ = seats_.newest());
         // The coordinator writes there, and so may a box that is out of touch, if it is told to recover.
         const bool may_write = agent_.coordinator() == self_ || !agent_.in_touch(now);
         site_etcd_->share_trials_among(may_write ? 1 : seats_.boxes().size());

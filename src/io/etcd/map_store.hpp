@@ -57,6 +57,7 @@ private:
     LocalSeat seat_;
     Swapper swapper_;
     std::optional<SiteEtcd> site_etcd_;  // If there is one, the four above stay idle.
+    MapPtr followed_;                    // What that was last given.
     std::string site_trouble_;
 };
 

@@ -294,7 +294,7 @@ bool Seats::knows_leader(Instant now) const {
 
 // Every map has been in etcd, so an earlier one there means that etcd was emptied or restored.
 bool Seats::site_etcd_lacks_map(Instant now) const {
-    const bool is_current = now < reading_stands_until_ && reading_.own == map_age().version;
+    const bool is_current = now < reading_stands_until_ && reading_.own == age_of(newest()).version;
     return is_current && (!newest() || reading_.stored < reading_.own);
 }
 

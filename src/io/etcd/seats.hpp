@@ -38,8 +38,8 @@ public:
     // Call after any of the above, and again no later than the time that it returns.
     Instant tick(Instant now);
 
-    // Of the newest map that this box has seen, even if it may not act on it.
-    [[nodiscard]] MapAge map_age() const { return age_of(newest()); }
+    // The newest map that this box has seen, even if it may not act on it.
+    [[nodiscard]] const MapPtr& newest() const;
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
     [[nodiscard]] bool site_etcd_is_away(Instant now) const {
@@ -75,7 +75,6 @@ private:
     Instant deputize(const std::vector<BoxId>& line, Instant now);
     void found(Founding founding, Instant now);
 
-    [[nodiscard]] const MapPtr& newest() const;
     [[nodiscard]] Founding latest_founding() const;
     [[nodiscard]] Electorate electorate() const { return {boxes(), gone_}; }
     [[nodiscard]] bool knows_leader(Instant now) const;

@@ -37,7 +37,7 @@ asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
 }  // namespace
 
 SiteEtcd::SiteEtcd(const BoxConfig& config, Callbacks callbacks)
-    : key_prefix_(fmt::format("tandem/{:016x}/", config.cluster_id)),
+    : cluster_id_(config.cluster_id),
       user_(config.etcd.user),
       password_(config.etcd.password),
       tls_(tls_for(config.etcd)),
@@ -54,10 +54,21 @@ void SiteEtcd::start() {
     });
 }
 
+void SiteEtcd::follow(MapPtr map) {
+    loop_.post([this, map = std::move(map)] { own_ = map; });
+}
+
+std::string SiteEtcd::key_prefix_of(const MapPtr& map) const {
+    if (!map || map->parting().recovery == 0) return fmt::format("tandem/{:016x}/", cluster_id_);
+    return fmt::format("tandem/{:016x}/{:016x}/", cluster_id_, map->parting().origin);
+}
+
 void SiteEtcd::try_swap(std::uint64_t expected, std::uint64_t version, Blob map) {
     loop_.post([this, expected, version, map = std::move(map)] {
         if (swap_backoff_.time_left() > Duration()) return;  // The agent tries again by itself.
-        call_to_store(swap_request(expected, version, *map, key_prefix_), map->size(), [this, map](const Reply& reply) {
+        // By the map that is offered, so that one which parts from a majority can never reach that majority's keys.
+        const Request request = swap_request(expected, version, *map, key_prefix_of(decode_map(*map)));
+        call_to_store(request, map->size(), [this, map](const Reply& reply) {
             if (const Blob stored = reply ? map_after(read_swap(*reply), map) : nullptr) callbacks_.on_stored(stored);
         });
     });
@@ -65,8 +76,10 @@ void SiteEtcd::try_swap(std::uint64_t expected, std::uint64_t version, Blob map)
 
 void SiteEtcd::found(Blob map) {
     loop_.post([this, map = std::move(map)] {
+        const MapPtr first = decode_map(*map);
+        const std::string prefix = key_prefix_of(first);
         // A swap that lost would bring a map from before the founding, or from a cluster whose disks are all gone.
-        const Request request = swap_request(last_read_, decode_map(*map)->version, *map, key_prefix_);
+        const Request request = swap_request(last_read_[prefix], first->version, *map, prefix);
         call_to_store(request, map->size(), [this, map](const Reply& reply) {
             if (reply && read_swap(*reply).won) callbacks_.on_stored(map);
             callbacks_.on_founding_ended();
@@ -156,7 +169,7 @@ void SiteEtcd::note_success() {
 // An etcd at its quota answers reads, but is of no more use than one that is away. So the readings wait for this.
 void SiteEtcd::try_writing() {
     if (steady_now() - map_refused_at_ > refused_map_is_wanted_for) refused_map_bytes_ = 0;
-    call(trial_write_request(key_prefix_, refused_map_bytes_), [this](const Client::Outcome& outcome) {
+    call(trial_write_request(key_prefix_of(own_), refused_map_bytes_), [this](const Client::Outcome& outcome) {
         reading_backoff_.note(outcome);
         trial_passed_at_ = outcome.reply ? std::optional(steady_now()) : std::nullopt;
         run_after(timer_, outcome.reply ? Duration{} : std::max(gap_after_failure, reading_backoff_.time_left()),
@@ -167,12 +180,13 @@ void SiteEtcd::try_writing() {
 void SiteEtcd::take_reading() {
     const Duration gap = std::max(trial_gap, trial_gap_for_each_box * static_cast<Duration::rep>(sharing_trials_));
     if (!trial_passed_at_ || steady_now() - *trial_passed_at_ >= gap) return try_writing();
-    call(version_request(key_prefix_), [this, own = own_version_.load()](const Client::Outcome& outcome) {
+    const std::string prefix = key_prefix_of(own_);
+    call(version_request(prefix), [this, prefix, own = own_ ? own_->version : 0](const Client::Outcome& outcome) {
         reading_backoff_.note(outcome);
         if (outcome.reply) {
-            last_read_ = read_version(*outcome.reply);
+            last_read_[prefix] = read_version(*outcome.reply);
             note_success();
-            callbacks_.on_reading({.own = own, .stored = last_read_.value_or(0)});
+            callbacks_.on_reading({.own = own, .stored = last_read_[prefix].value_or(0)});
         }
         run_after(timer_, outcome.reply ? reading_gap : std::max(gap_after_failure, reading_backoff_.time_left()),
                   [this] { take_reading(); });

@@ -1,11 +1,13 @@
 // An etcd that the operator runs, in place of Tandem's own seats. It may be shared, so only two keys that name this
 // cluster are touched. It may also be emptied or restored from a backup, which each reading shows.
+// A cluster that has parted from a majority has two keys of its own, and leaves the former ones to that majority.
 #pragma once
 
 #include <atomic>
 #include <boost/asio/ssl/context.hpp>
 #include <map>
 
+#include "cluster/map/map.hpp"
 #include "io/etcd/client.hpp"
 #include "io/etcd/loop.hpp"
 #include "io/net/address_book.hpp"
@@ -32,12 +34,12 @@ public:
     void start();
     void stop() { loop_.stop(); }
 
-    // Of this box's newest map, for later readings to be compared with.
-    void set_own_version(std::uint64_t version) { own_version_ = version; }
+    // This box's newest map. Later readings are of its keys, and are compared with its version.
+    void follow(MapPtr map);
     // Each trial costs etcd a synced write, so each of many boxes makes one less often.
     void share_trials_among(std::size_t boxes) { sharing_trials_ = boxes; }
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
-    // Stores the map in place of whatever was last read.
+    // Stores the map in place of whatever was last read from its keys.
     void found(Blob map);
 
 private:
@@ -52,6 +54,7 @@ private:
         Instant until_;
     };
 
+    [[nodiscard]] std::string key_prefix_of(const MapPtr& map) const;
     Client::Dialled dial(BoxId endpoint);
     void call(Request request, std::function<void(const Client::Outcome&)> done);
     void call_to_store(Request request, std::size_t map_bytes, std::function<void(const Reply&)> done);
@@ -63,7 +66,7 @@ private:
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
     std::vector<EtcdUrl> endpoints_;
-    std::string key_prefix_;
+    std::uint64_t cluster_id_;
     std::string user_;
     std::string password_;
     std::string token_;
@@ -80,9 +83,9 @@ private:
     Instant map_refused_at_;
     Backoff reading_backoff_;
     Backoff swap_backoff_;
-    std::map<BoxId, std::string> failures_;  // By endpoint, since the last reading.
-    std::optional<std::uint64_t> last_read_;
-    std::atomic<std::uint64_t> own_version_ = 0;
+    std::map<BoxId, std::string> failures_;                          // By endpoint, since the last reading.
+    MapPtr own_;                                                     // Null while this box has no map.
+    std::map<std::string, std::optional<std::uint64_t>> last_read_;  // By key prefix.
 };
 
 }  // namespace tandem::etcd
