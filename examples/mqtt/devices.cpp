@@ -48,6 +48,10 @@ struct Passed {
 };
 TANDEM_FIELDS(Passed, number, by_device, bridge)
 
+// From the bridge, before it passes on a reading that might overtake those that another bridge has left.
+struct ExpectEmpty {};
+TANDEM_FIELDS(ExpectEmpty)
+
 // What waits for one device or its process. It sends and emits nothing, so it is not pressed when that process is.
 struct Queue {
     std::vector<Keep> waiting;  // By number.
@@ -67,11 +71,15 @@ struct Queue {
             return each.number <= news.number && (news.by_device || each.bridge.empty() || each.bridge == news.bridge);
         });
     }
+
+    void on(tandem::Context& ctx, const ExpectEmpty& /*check*/) const {
+        if (!waiting.empty()) ctx.refuse("the queue is not empty");
+    }
 };
 TANDEM_FIELDS(Queue, waiting, passed, device_confirms)
 
 TANDEM_MODULE(types) {
     types.process<Device, Reading, Switch>("device");
-    types.process<Queue, Keep, Passed>("inbox");
-    types.process<Queue, Keep, Passed>("outbox");
+    types.process<Queue, Keep, Passed, ExpectEmpty>("inbox");
+    types.process<Queue, Keep, Passed>("outbox", tandem::ignoring<ExpectEmpty>);
 }

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import tandem
 
 LASTING_FAILURES = ("refused", "denied")
+NOT_EMPTY = "the queue is not empty"  # How devices.cpp refuses ExpectEmpty.
 log = logging.getLogger("bridge")
 
 
@@ -46,6 +47,21 @@ class Queues:
                 log.warning("cannot read %s*: %s", self.prefix, error)
                 if error.kind in LASTING_FAILURES:
                     return {}
+                time.sleep(1)
+
+    def load_some(self, keys: list[str]) -> dict[str, Queue]:
+        """Leaves out those that are empty, which one batch finds out."""
+        while True:
+            refusals: dict[int, tandem.TandemError] = {}
+            try:
+                self.cluster.send_many(((self.prefix + key, "ExpectEmpty", {}) for key in keys), refusals.__setitem__)
+                found = {keys[at]: self.cluster.inspect(self.prefix + keys[at])
+                         for at, refusal in refusals.items() if NOT_EMPTY in str(refusal)}
+                return {key: queue_in(process["state"], self.bridge) for key, process in found.items() if process}
+            except tandem.TandemError as error:
+                if error.kind in LASTING_FAILURES:
+                    return {}
+                log.warning("cannot read %s*: %s", self.prefix, error)
                 time.sleep(1)
 
     def keep(self, messages: Iterable[tuple[str, int, str, bool]]) -> bool:

@@ -1,4 +1,5 @@
 """Carries readings from devices to their processes. One is acknowledged to the broker only once the cluster has it."""
+import bisect
 import json
 import logging
 import math
@@ -10,7 +11,7 @@ from typing import Any, NamedTuple
 
 import tandem
 from broker import Broker
-from queues import Queues
+from queues import Queue, Queues
 from receipts import Receipts
 from topics import key_in
 
@@ -21,8 +22,8 @@ RETRIED_AT_ONCE = 1000  # Of one device.
 
 class Reading(NamedTuple):
     key: str
+    serial: int
     body: dict[str, Any]
-    place: int  # Rises in the order of arrival.
 
 
 def object_of(members: list[tuple[str, Any]]) -> dict[str, Any]:
@@ -41,12 +42,13 @@ def number_of(text: str) -> float:
     return int(exact)
 
 
-def body_of(payload: bytes) -> dict[str, Any]:
+def reading_of(key: str, payload: bytes | str) -> Reading:
     body = json.loads(payload, object_pairs_hook=object_of, parse_float=number_of)
+    serial = body.get("serial") if isinstance(body, dict) else None
     # The process would take a missing serial for 0, and so for a repeat.
-    if not isinstance(body, dict) or not body.get("serial"):
-        raise ValueError("expected an object with a serial of 1 or more")
-    return body
+    if not isinstance(serial, int | float) or not 1 <= serial < 2 ** 64 or serial % 1:
+        raise ValueError("expected an object with a whole serial of 1 or more")
+    return Reading(key, int(serial), body)
 
 
 class Readings:
@@ -60,9 +62,10 @@ class Readings:
         self.receipts = receipts
         self.inboxes = Queues(self.cluster, "inbox")
         self.lock = threading.Lock()
-        self.waiting = {key: [Reading(key, json.loads(text), place) for place, text in inbox.waiting.items()]
-                        for key, inbox in self.inboxes.load().items() if inbox.waiting}
-        self.last_place = max([time.time_ns() // 1000, *(each[-1].place for each in self.waiting.values())])
+        self.waiting: dict[str, list[Reading]] = {}  # What this bridge knows to be in each inbox, by serial.
+        # For each device, a serial up to which every saved reading is in its process or in `waiting`.
+        self.known_through: dict[str, int] = {}
+        self._adopt(self.inboxes.load())
 
     def carry(self, broker: Broker) -> None:
         is_subscribed = False
@@ -79,40 +82,60 @@ class Readings:
         while True:
             with self.lock:
                 readings = [each for waiting in self.waiting.values() for each in waiting[:RETRIED_AT_ONCE]]
-            first_unsaved = {each.key: each.place for each in reversed(self._send(self.slow_cluster, readings))}
-            through = {key: place for key, _, place in readings if place < first_unsaved.get(key, math.inf)}
-            if not through or not self.inboxes.drop_through((key, place, False) for key, place in through.items()):
+            first_unsaved = {each.key: each.serial for each in reversed(self._send(self.slow_cluster, readings))}
+            through = {key: serial for key, serial, _ in readings if serial < first_unsaved.get(key, math.inf)}
+            if not through or not self.inboxes.drop_through((key, serial, False) for key, serial in through.items()):
                 time.sleep(1)
                 continue
             with self.lock:
-                for key, place in through.items():
-                    if rest := [each for each in self.waiting.pop(key) if each.place > place]:
+                for key, serial in through.items():
+                    if rest := [each for each in self.waiting.pop(key) if each.serial > serial]:
                         self.waiting[key] = rest
 
     def _parse(self, messages: list[Any]) -> list[Reading]:
         readings = []
         for message in messages:
-            self.last_place += 1
             try:
-                readings.append(Reading(key_in(message.topic), body_of(message.payload), self.last_place))
+                readings.append(reading_of(key_in(message.topic), message.payload))
             except (ValueError, ArithmeticError, RecursionError) as error:
                 log.warning("dropped a reading on %r: %s", message.topic, error)
         return readings
 
     def _save(self, readings: list[Reading]) -> None:
         """Returns once each is refused, or is saved in its process or its inbox."""
+        self._adopt(self.inboxes.load_some(self._find_jumps(readings)))
         while readings:
             with self.lock:  # A process would drop the waiting readings if a later one overtook them.
                 direct = [each for each in readings if each.key not in self.waiting]
                 readings = [each for each in readings if each.key in self.waiting]
             readings += self._send(self.cluster, direct)
-            if self.inboxes.keep((each.key, each.place, json.dumps(each.body), True) for each in readings):
+            if self.inboxes.keep((each.key, each.serial, json.dumps(each.body), True) for each in readings):
                 break
             time.sleep(0.1)
+        self._add_waiting(readings)
+        for reading in readings:
+            self._give_receipt(reading)
+
+    def _find_jumps(self, readings: list[Reading]) -> list[str]:
+        """The devices that may have been at another broker, whose bridge may have left readings in their inboxes."""
+        jumped = set()
+        for key, serial, _ in readings:
+            if serial != self.known_through.get(key, 0) + 1:
+                jumped.add(key)
+            self.known_through[key] = serial
+        return list(jumped)
+
+    def _adopt(self, inboxes: dict[str, Queue]) -> None:
+        """Two bridges may empty one inbox at once. Each begins at its front, and the process drops the repeats."""
+        self._add_waiting([reading_of(key, text) for key, inbox in inboxes.items() for text in inbox.waiting.values()])
+
+    def _add_waiting(self, readings: list[Reading]) -> None:
         with self.lock:
             for reading in readings:
-                self.waiting.setdefault(reading.key, []).append(reading)
-                self._give_receipt(reading)
+                waiting = self.waiting.setdefault(reading.key, [])
+                at = bisect.bisect_left(waiting, reading.serial, key=lambda each: each.serial)
+                if at == len(waiting) or waiting[at].serial != reading.serial:
+                    waiting.insert(at, reading)
 
     def _send(self, cluster: tandem.Client, readings: list[Reading]) -> list[Reading]:
         """Returns those that must be sent again."""
@@ -127,6 +150,7 @@ class Readings:
         for at, reading in enumerate(readings):
             if at in refusals:
                 log.warning("dropped a reading of %r: %s", reading.key, refusals[at])
+                self.known_through.pop(reading.key, None)  # The device may send this serial again, to another broker.
                 self._give_receipt(reading, refused=str(refusals[at]))
             elif at not in unsaved:
                 self._give_receipt(reading)

@@ -10,9 +10,9 @@ BROKER = ["-h", "127.0.0.1", "-p", str(SERVER_PORT), "-q", "1"]
 KEYS = ["a", "b", "c"]
 
 
-def publish(key: str, payloads: list[str]) -> None:
-    subprocess.run(["mosquitto_pub", *BROKER, "-t", f"devices/{key}/readings", "-l"], input="\n".join(payloads) + "\n",
-                   text=True, check=True, timeout=PATIENCE)
+def publish(key: str, payloads: list[str], port: int = SERVER_PORT) -> None:
+    subprocess.run(["mosquitto_pub", *BROKER, "-p", str(port), "-t", f"devices/{key}/readings", "-l"],
+                   input="\n".join(payloads) + "\n", text=True, check=True, timeout=PATIENCE)
 
 
 def readings(first: int, count: int) -> list[str]:
@@ -59,8 +59,9 @@ class BridgeTest(ClusterTest):
         config = new_folder() / "other.conf"
         config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nuser root\nlog_type all\nsys_interval 1\n")
         other = self.start(["/usr/sbin/mosquitto", "-c", config])
-        self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port,
-                    "--outbox-after", 0.2]).wait_for("subscribed")
+        self.other_bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port,
+                                        "--outbox-after", 0.2])
+        self.other_bridge.wait_for("subscribed")
         return other
 
     def listen(self, key: str, *more: str) -> Program:

@@ -159,6 +159,38 @@ class Losses(BridgeTest):
         self.has_readings("a", 2510)
         eventually(lambda: self.state("inbox/a")["waiting"] == [])
 
+    def press(self, key: str) -> None:
+        """With its first reading. Deleting the consumer `unread` ends it."""
+        self.request("PUT", "/v1/consumers/unread", {"prefix": f"device/{key}", "quota_bytes": 1})
+        publish(key, readings(1, 1))
+        eventually(lambda: (self.client.inspect(f"device/{key}") or {}).get("pressed"))
+
+    def leave_in_inbox(self, key: str, first: int, last: int, port: int) -> None:
+        publish(key, readings(first, last - first + 1), port)
+        eventually(lambda: any(json.loads(each["json"])["serial"] == last
+                               for each in self.state(f"inbox/{key}").get("waiting", [])))
+
+    def test_a_device_that_changes_its_broker_does_not_overtake_its_inbox(self) -> None:
+        self.start_other_broker(other_port := SERVER_PORT - 1)
+        self.press("a")
+        self.leave_in_inbox("a", 2, 5, SERVER_PORT)
+        self.bridge.stop()
+        self.request("DELETE", "/v1/consumers/unread")
+        publish("a", readings(6, 5), other_port)
+        self.has_readings("a", 10)
+        eventually(lambda: self.state("inbox/a")["waiting"] == [])
+
+    def test_a_device_that_returns_to_its_broker_does_not_overtake_what_the_other_left(self) -> None:
+        self.start_other_broker(other_port := SERVER_PORT - 1)
+        self.press("a")
+        self.leave_in_inbox("a", 2, 5, SERVER_PORT)
+        self.leave_in_inbox("a", 6, 10, other_port)
+        self.other_bridge.stop()
+        self.leave_in_inbox("a", 11, 15, SERVER_PORT)
+        self.request("DELETE", "/v1/consumers/unread")
+        self.has_readings("a", 15)
+        eventually(lambda: self.state("inbox/a")["waiting"] == [])
+
     def test_a_device_takes_the_commands_of_each_restored_cluster(self) -> None:
         self.cluster.command("backup", "--to", backup := new_folder())
         device = self.listen("a")
