@@ -29,7 +29,7 @@ int slack_of(const Map& map, const ShardPlan& plan) {
     return slack;
 }
 
-void count_shard(const Map& map, ShardId shard, Health& health, std::set<BoxId>& awaited) {
+void count_shard(const Map& map, ShardId shard, std::size_t members_wanted, Health& health, std::set<BoxId>& awaited) {
     const ShardPlan& plan = map.shards[shard];
     std::size_t serving = 0;
     std::size_t complete = 0;
@@ -57,7 +57,7 @@ void count_shard(const Map& map, ShardId shard, Health& health, std::set<BoxId>&
     } else {
         ++(std::cmp_equal(slack, faulty_at_once) ? health.safe : health.degraded);
     }
-    health.without_spare += complete < most_members && map.spares > 0 ? 1 : 0;
+    health.without_spare += complete < members_wanted && members_wanted > copies_per_shard ? 1 : 0;
 }
 
 // A zone may hold two of a shard's members, and less than half of the boxes.
@@ -161,11 +161,12 @@ Health health_of(const Map& map) {
     health.boxes.resize(map.boxes.size());
     health.spare_boxes = static_cast<std::uint32_t>(spare_by_numbers(serving, counted));
     std::set<BoxId> awaited;
-    for (ShardId shard = 0; shard < map.shard_count(); ++shard) count_shard(map, shard, health, awaited);
+    const std::size_t members_wanted = std::min(map.members_per_shard(), counted);
+    for (ShardId shard = 0; shard < map.shard_count(); ++shard)
+        count_shard(map, shard, members_wanted, health, awaited);
     health.awaited.assign(awaited.begin(), awaited.end());
     health.healthy = health.safe == map.shard_count();
     health.can_lose_zone = health.healthy && can_lose_a_zone(map);
-    if (counted < most_members) health.without_spare = 0;
     advise(map, serving, health);
     return health;
 }

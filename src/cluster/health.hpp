@@ -20,7 +20,7 @@ struct Health {
     std::uint32_t stopped = 0;   // Shards that cannot commit: starting, or short of live members.
     std::uint32_t lost = 0;      // Shards that only `tandem recover` can start again.
     std::uint32_t moving = 0;
-    std::uint32_t without_spare = 0;  // Shards whose fourth member is missing or being filled.
+    std::uint32_t without_spare = 0;  // Shards of which a spare is missing or being filled.
     bool can_lose_zone = false;       // The boxes name zones, and the cluster would go on without any one of them.
     std::uint32_t spare_boxes = 0;    // How many more can fail at once while every shard keeps its data and resumes.
     std::vector<ShardId> halted;      // Those stopped or lost, in order.

@@ -181,6 +181,9 @@ struct Snapshot {
     Position position;
     Shelved state;
     Position extends;  // As in the order if it is an increment, and {0, 0} if it is whole.
+    // Of its tables and records, in any order. Copies that agree, and take the same part at the same entry, have the
+    // same.
+    wire::Fixed64 digest{};
 };
 
 // Replaying the entries since the last saved snapshot would take long. Repeated until one is taken.

@@ -169,10 +169,11 @@ Duration Membership::wait_before_claiming() const {
         return rank(member.box) < rank(self) && member.box != voter_.leader() &&
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
     });
-    if (successor) turns += most_members;
+    const auto last_turns = static_cast<std::ptrdiff_t>(lane_.map->member_limit());
+    if (successor) turns += last_turns;
     if (replica.readiness() != peer::Readiness::ready || replica.difference() ||
         lane_.map->boxes[self].state != BoxState::up)
-        turns += most_members;
+        turns += last_turns;
     const bool is_behind = !could_lead() || replica.log().last_position().term < plan().led;
     // Nobody waits for a shard that is not born yet, and any other first primary would have to hand it home.
     const bool awaits_home = plan().led == Term{} && replica.log().last() == LogIndex{} && self != plan().home;

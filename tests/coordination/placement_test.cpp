@@ -69,7 +69,7 @@ TEST(Placement, SpreadsEachShardOverTheZones) {
         for (const ShardPlan& plan : map.shards) {
             std::map<std::string, std::size_t> counts;
             for (const Member& member : plan.members()) ++counts[map.boxes[member.box].zone];
-            EXPECT_EQ(counts.size(), std::min<std::size_t>(zones, most_members));
+            EXPECT_EQ(counts.size(), std::min<std::size_t>(zones, map.members_per_shard()));
             EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, testing::Le(2))));
         }
         EXPECT_EQ(health_of(map).can_lose_zone, zones > 2) << zones;

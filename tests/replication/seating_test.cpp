@@ -22,7 +22,7 @@ TEST(Seating, EveryNodeGetsItsShareAndPrimariesKeepTogether) {
         std::vector<BoxId> members;
         placement.walk(shard, [&](BoxId box) {
             members.push_back(box);
-            return members.size() < most_members;
+            return members.size() < map.members_per_shard();
         });
         if (std::ranges::count(members, 0) == 0) continue;
         map.shards[shard].home = members.front();

@@ -103,6 +103,9 @@ struct MapOfProtocol9 {
     Parting parting;
     Revocations revocations;
     std::vector<std::uint64_t> command_versions;  // For `version_for` in coordinator/changes.hpp.
+    // Only the primary and one backup execute. That saves about a tenth of the cores, but two deaths can then leave a
+    // shard to wait while a spare replays. Turn it on where cores matter more than that wait (journal/spares.md).
+    bool has_one_backup = false;
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 
@@ -128,7 +131,7 @@ struct Map {
     std::vector<std::uint64_t> changes_made;  // The ids of the latest operator's changes, so that none is made twice.
     // Drawn at the very first founding. Founders that all lost their disks, and began again, have another.
     std::uint64_t origin = 0;
-    std::uint8_t spares = 1;  // Members that a shard has beyond the three that a commit needs: 0 or 1.
+    std::uint8_t spares = 1;  // Members that a shard has beyond the three that a commit needs. Two need protocol 9.
     // The version in which boxes were last named as gone. If they run on, they have a lower one, and clients leave
     // them.
     std::uint64_t history = 0;
@@ -150,6 +153,19 @@ struct Map {
     }
     [[nodiscard]] Layout layout() const { return Layout(first_shard_count(), splits); }
     [[nodiscard]] std::size_t members_per_shard() const { return copies_per_shard + spares; }
+    // A shard with no spare has a fourth member for as long as a move or a slow repair takes.
+    [[nodiscard]] std::size_t member_limit() const { return std::max(members_per_shard(), copies_per_shard + 1); }
+    [[nodiscard]] std::size_t executing_per_shard() const {
+        if (protocol < protocol_of_0_6) return member_limit();
+        return copies_per_shard - (later.since_9.has_one_backup ? 1 : 0);
+    }
+    // Whether that box is one of the members that are to run the shard's handlers. The others are spares, which only
+    // log. A box takes a while to follow a change of this.
+    [[nodiscard]] bool executes(ShardId shard, BoxId box) const {
+        const Members& members = shards[shard].members();
+        const auto first = std::span(members).first(std::min(members.size(), executing_per_shard()));
+        return std::ranges::count(first, box, &Member::box) != 0;
+    }
     [[nodiscard]] bool is_set_back(ShardId shard) const {
         return std::ranges::count(later.set_back, shard, &SetBack::shard) != 0;
     }

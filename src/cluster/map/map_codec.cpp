@@ -40,7 +40,7 @@ bool well_formed(const Map& map) {
     const bool has_layout = (map.standbys == 0 && map.splits.empty()) ||
                             (std::uint64_t{map.standbys} + map.splits.size() < map.shards.size() &&
                              map.standbys <= map.shard_count() && map.layout().size() == map.shard_count());
-    return has_layout && map.lanes > 0 && map.spares <= 1 && std::ranges::all_of(map.boxes, known) &&
+    return has_layout && map.lanes > 0 && map.spares <= most_spares && std::ranges::all_of(map.boxes, known) &&
            std::ranges::all_of(map.shards,
                                [&](const ShardPlan& plan) { return well_formed(plan, map.boxes.size()); }) &&
            std::ranges::all_of(map.lost, [&](ShardId shard) { return shard < map.shards.size(); });

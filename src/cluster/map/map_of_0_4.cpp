@@ -69,9 +69,10 @@ ShardPlan convert(const OldPlan& old) {
     for (const BoxId keeper : old.keepers) {
         if (all.find(keeper) == nullptr) all.members.push_back({.box = keeper, .has_held = true});
     }
-    if (all.members.size() <= most_members) return plan;
+    constexpr std::size_t kept_members = copies_per_shard + 1;
+    if (all.members.size() <= kept_members) return plan;
     plan.epoch = next(plan.epoch);
-    const LineUp current{plan.epoch, {all.members.begin(), all.members.begin() + most_members}};
+    const LineUp current{plan.epoch, {all.members.begin(), all.members.begin() + kept_members}};
     plan.line_ups.push_back(current);
     return plan;
 }

@@ -9,8 +9,9 @@
 
 namespace tandem {
 
-constexpr std::size_t copies_per_shard = 3;                 // The disks that a commit waits for.
-constexpr std::size_t most_members = copies_per_shard + 1;  // With the spare.
+constexpr std::size_t copies_per_shard = 3;  // The disks that a commit waits for.
+constexpr std::size_t most_spares = 2;
+constexpr std::size_t most_members = copies_per_shard + most_spares;
 
 // The flags are what the primary last reported. They guide placement and the status; no commit or claim relies on them.
 struct Member {
@@ -21,7 +22,8 @@ struct Member {
 };
 using Members = std::vector<Member>;
 
-// A shard's members, from the epoch `since` until the next line-up begins.
+// A shard's members, from the epoch `since` until the next line-up begins. Their order says which of them execute
+// (Map::executes). No commit or claim relies on that, so it may change within an epoch.
 struct LineUp {
     Epoch since{};
     Members members;

@@ -13,7 +13,7 @@ constexpr std::size_t pairs_per_call = 250'000;  // Of a shard and a box.
 }  // namespace
 
 Placement::Placement(std::size_t scatter_width)
-    : ring_count_(std::max<std::size_t>(1, scatter_width / (2 * (most_members - 1)))) {}
+    : ring_count_(std::max<std::size_t>(1, scatter_width / (2 * copies_per_shard))) {}
 
 std::vector<Placement::Slot> Placement::slots_in(const Map& map) {
     constexpr unsigned most_slots = 8;
@@ -34,6 +34,7 @@ std::vector<Placement::Slot> Placement::slots_in(const Map& map) {
 }
 
 bool Placement::follow(const Map& map) {
+    members_ = map.member_limit();
     const std::vector<Slot> slots = slots_in(map);
     if (slots.empty() || (slots == homes_.slots && homes_.starts.size() == map.shards.size())) return true;
     if (!next_ || next_->homes.slots != slots) next_ = begin(slots, map);

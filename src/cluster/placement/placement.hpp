@@ -1,5 +1,5 @@
-// Where each shard would like to be: on its home box and the next three, on one of a few rings of boxes. For one that
-// is not up, half the shards take the next box ahead and half the next behind. So a box has at most `scatter_width`
+// Where each shard would like to be: on its home box and the next few, on one of a few rings of boxes. For one that
+// is not up, half the shards take the next box ahead and half the next behind. So a box has about `scatter_width`
 // partners, few sets of three boxes share a shard, and a dead box's copies all come home when it returns.
 // A box with several times the nodes of the smallest has as many *slots* in each ring, and so that many times its
 // share.
@@ -28,8 +28,8 @@ public:
         const Start start = homes_.starts[shard];
         const std::vector<Slot>& ring = homes_.rings[start.ring];
         for (std::size_t step = 0; step < ring.size(); ++step) {
-            const bool behind = start.turns_back && step >= most_members;
-            const std::size_t ahead = behind ? ring.size() - (step - most_members + 1) : step;
+            const bool behind = start.turns_back && step >= members_;
+            const std::size_t ahead = behind ? ring.size() - (step - members_ + 1) : step;
             if (!take(box_in(ring[(start.place + ahead) % ring.size()]))) return;
         }
     }
@@ -63,6 +63,7 @@ private:
     static void assign_next_home(Unfinished& next, const Map& map);
 
     std::size_t ring_count_;
+    std::size_t members_ = 0;
     Homes homes_;
     std::optional<Unfinished> next_;
 };

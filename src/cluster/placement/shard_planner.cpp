@@ -115,8 +115,8 @@ Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
     for (const BoxId id : plan.former) {
         if (!fit_[id] || (holders_among(members) >= copies_per_shard && !has(target_of(shard), id))) continue;
         const auto joiner = std::ranges::find(members, false, &Member::has_held);
-        if (members.size() == most_members && joiner != members.end()) members.erase(joiner);
-        if (members.size() < most_members) members.push_back({.box = id, .has_held = true});
+        if (members.size() >= member_limit() && joiner != members.end()) members.erase(joiner);
+        if (members.size() < member_limit()) members.push_back({.box = id, .has_held = true});
     }
     const auto is_removed = [&](Member old) { return box(old.box).state == BoxState::removed; };
     if (holders_among(members) == 0 && plan.led != Term{} && std::ranges::none_of(plan.members(), is_removed)) {
@@ -125,7 +125,7 @@ Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
     }
     // The link to one joiner may be narrow, and acknowledgements wait for the quicker of two.
     const bool is_slow = has_bottleneck_ && members == plan.members() && is_slow_to_repair(plan);
-    add_joiners(shard, members, is_slow ? most_members : copies_per_shard);
+    add_joiners(shard, members, is_slow ? copies_per_shard + 1 : copies_per_shard);
     for (const Member& old : plan.members()) {
         if (members.size() < copies_per_shard && !has(members, old.box)) members.push_back(old);
     }
@@ -209,7 +209,7 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
                (!awaits_a_return(plan) || box(leaving->box).state == BoxState::draining)) {
         ++copying[source];
         ++copying[missing->box];
-        if (members.size() == most_members) members.erase(leaving);
+        if (members.size() >= member_limit()) members.erase(leaving);
         members.push_back(*missing);
     }
     if (members != plan.members()) open_epoch(plan, members, time_);

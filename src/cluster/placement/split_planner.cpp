@@ -99,8 +99,9 @@ void split_onto_standbys(Draft& draft) {
 
 std::uint32_t usual_shard_count(std::size_t nodes_of_each_box, std::size_t boxes) {
     constexpr std::size_t fewest = 40;
+    constexpr std::size_t nodes_per_shard = 4;
     const std::size_t for_each_box =
-        std::max((nodes_of_each_box + most_members - 1) / most_members, (fewest + boxes - 1) / boxes);
+        std::max((nodes_of_each_box + nodes_per_shard - 1) / nodes_per_shard, (fewest + boxes - 1) / boxes);
     return static_cast<std::uint32_t>(std::min<std::size_t>(for_each_box * boxes, most_shards));
 }
 

@@ -10,8 +10,6 @@
 namespace tandem {
 namespace {
 
-constexpr unsigned most_retries = 16;
-constexpr std::chrono::milliseconds longest_retrying{1500};  // The whole shard waits meanwhile.
 constexpr std::chrono::milliseconds longest_run{25};
 
 }  // namespace
@@ -61,7 +59,7 @@ std::optional<Position> Replica::reach() const {
 
 peer::Readiness Replica::readiness() const {
     if (state_ == State::opening) return peer::Readiness::opening;
-    if (state_ != State::live || installing_) return peer::Readiness::unready;
+    if (state_ != State::live || saved_.is_installing()) return peer::Readiness::unready;
     const bool lags = lag() > lane_.tuning.lag_that_slows || supplied() < log_.base().index;
     return lags ? peer::Readiness::behind : peer::Readiness::ready;
 }
@@ -69,7 +67,7 @@ peer::Readiness Replica::readiness() const {
 void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
     if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
-    note_stored(entry.position);
+    saved_.note_stored(entry.position);
     lane_.figures.journal_bytes += bytes.size();
     logged_since_piece_ += bytes.size();
     lane_.peers.on_work(lane_.now);
@@ -81,15 +79,14 @@ void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     log_.append(entry, bytes, write);
     advance_clock_to(entry.time);
     if (has_state()) transcripts_.read(entry);
-    if (auto park = park_in(entry)) uncommitted_parks_.push_back({entry.position.index, std::move(*park)});
+    parks_.read(entry);
 }
 
 void Replica::skip_to(Position base) {
     TANDEM_RARE("log skips a gap");
     reach_on_disk_ = std::max(reach_on_disk_, log_.last_position());
     log_.start_after(base);
-    uncommitted_parks_.clear();
-    verdicts_.clear();
+    parks_.forget_log();
     drop_state();
 }
 
@@ -103,7 +100,7 @@ void Replica::cut_after(LogIndex index) {
     TANDEM_RARE("log cut");
     log_.cut_after(index);
     transcripts_.cut_after(index);
-    std::erase_if(uncommitted_parks_, [&](const PendingPark& pending) { return pending.logged_at > index; });
+    parks_.cut_after(index);
     if (fed_ > index) {
         TANDEM_RARE("former primary discards its state");
         reload();
@@ -115,13 +112,7 @@ void Replica::commit_through(LogIndex index) {
     transcripts_.commit_through(index);
     settle_transcripts();
     bool must_reload = false;
-    while (!uncommitted_parks_.empty() && uncommitted_parks_.front().logged_at <= index) {
-        PendingPark& pending = uncommitted_parks_.front();
-        must_reload |= !give_to_node(pending);
-        latest_verdict_ = pending.logged_at;
-        verdicts_.push_back(std::move(pending.park));
-        uncommitted_parks_.erase(uncommitted_parks_.begin());
-    }
+    parks_.commit_through(index, [&](Parks::Pending& pending) { must_reload |= !give_to_node(pending); });
     if (must_reload) reload();
     catch_up();
 }
@@ -133,7 +124,7 @@ void Replica::settle_transcripts() {
     reload();
 }
 
-bool Replica::give_to_node(PendingPark& pending) {
+bool Replica::give_to_node(Parks::Pending& pending) {
     const LogIndex index = pending.park.step.index;
     if (state_ != State::live) return state_ != State::faulted;  // The next Load will have it.
     if (pending.given_to == load_generation_ || index <= loaded_at_) return true;
@@ -174,7 +165,7 @@ void Replica::trim(LogIndex unwanted_through) {
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
     // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.
-    if (ahead) std::ranges::for_each(uncommitted_parks_, [&](PendingPark& pending) { give_to_node(pending); });
+    if (ahead) std::ranges::for_each(parks_.uncommitted(), [&](Parks::Pending& pending) { give_to_node(pending); });
     feed();
     catch_up();
 }
@@ -196,7 +187,7 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
     transcripts_.commit_through(log_.committed());
 
     state_ = State::live;
-    trusts_own_snapshot_ = true;
+    saved_.set_trusted(true);
     load_generation_ = ++lane_.last_generation;
     loaded_at_ = due_ = fed_ = executed_ = position.index;
     is_replaying_ = true;
@@ -207,7 +198,7 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
         shelved = snapshot->contents();
         lane_.lend(node_, snapshot);
     }
-    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, verdicts_});
+    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, parks_.verdicts()});
 }
 
 void Replica::feed() {
@@ -264,8 +255,7 @@ void Replica::forget_node() {
     awaited_.clear();
     fault_.reset();
     difference_.reset();
-    taken_.reset();
-    snapshot_requested_ = false;
+    orders_.forget_node();
 }
 
 void Replica::reload() {
@@ -280,15 +270,14 @@ void Replica::drop_state() {
     state_ = State::empty;
     transcripts_ = Transcripts();
     forget_node();
-    installing_.reset();
+    saved_.forget_install();
     snapshot_needed_from_ = log_.base().index;
     lane_.order(node_, to_node::Drop{shard_});
 }
 
 bool Replica::retry_what_ran_before() {
     if (!fault_ || fault_->step.index > std::max(ran_before_, transcripts_.logged_through())) return false;
-    auto& [count, since] = retries_.try_emplace(fault_->step, Retries{0, lane_.now}).first->second;
-    if (++count > most_retries || lane_.now - since > longest_retrying) return false;
+    if (!parks_.take_retry(fault_->step, lane_.now)) return false;
     lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
     reload();
     return true;
@@ -315,7 +304,7 @@ void Replica::mark_damaged(std::string_view why) {
     if (!has_state()) return;
     TANDEM_RARE("copy damaged");
     drop_state();
-    trusts_own_snapshot_ = false;
+    saved_.set_trusted(false);
     snapshot_needed_from_ = log_.committed();
     lane_.has_election = true;
     lane_.alert(fmt::format("the copy of shard {} is fetched again: {}", shard_, why));
@@ -340,19 +329,12 @@ void Replica::on(const from_node::Faulted& faulted) {
     state_ = State::faulted;
     fault_ = event::Park{faulted.step, std::string(faulted.reason)};
     difference_ = Difference{faulted.step.index, {}, std::string(faulted.process)};
-    if (faulted.in_saving) retries_[faulted.step].count = most_retries;  // That it ran before shows nothing.
-}
-
-peer::SnapshotFrom Replica::snapshot_needed_from() const {
-    const Position own = lane_.store.snapshot_to_extend(shard_);
-    // One of 0.4.0 has epoch zero, and takes no increment. One from before a fork is of another history.
-    const bool is_usable = epoch_of(own.term) >= std::max(lane_.plan_of(shard_).forked, Epoch{1});
-    return {snapshot_needed_from_, trusts_own_snapshot_ && is_usable ? own : Position{}};
+    if (faulted.in_saving) parks_.forbid_retries(faulted.step);  // That it ran before shows nothing.
 }
 
 void Replica::on(const from_node::Differs& differs) {
     difference_ = differs.difference;
-    trusts_own_snapshot_ = !difference_;
+    saved_.set_trusted(!difference_);
     if (!difference_) agreed_at_ = differs.index;
     if (differs.detail.empty()) return;
     TANDEM_RARE("a copy differs");
@@ -366,11 +348,8 @@ void Replica::install(const ShardSnapshot& snapshot) {
     if (index > log_.committed() && !log_.contains(snapshot.position)) skip_to(snapshot.position);
     if (index > log_.committed()) commit_through(index);
     if (TANDEM_PLANTED("snapshot-clears-the-log")) log_.start_after(snapshot.position);
-    installing_ = snapshot.position;
-    own_base_ = {};
-    note_stored(snapshot.position);
-    save(snapshot);
-    if (snapshot.position.index < log_.base().index || snapshot.extends != Position{}) {
+    saved_.install(snapshot);
+    if (snapshot.position.index < log_.base().index || !snapshot.is_whole()) {
         TANDEM_RARE("joiner catches up from its journal");
         state_ = State::reading;
         return reload();
@@ -380,87 +359,57 @@ void Replica::install(const ShardSnapshot& snapshot) {
     trim();
 }
 
-void Replica::save(const ShardSnapshot& snapshot) {
-    last_saved_ = snapshot.position;
-    if (snapshot.extends == Position{}) return lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
-    TANDEM_RARE("a snapshot is extended");
-    lane_.store.extend_snapshot(shard_, snapshot.position, snapshot.state);
-}
-
 void Replica::on_snapshot_saved(Position position) {
-    if (installing_ == position) installing_.reset();
+    saved_.on_saved(position);
     if (position.index > log_.committed()) return;  // Saved for an earlier copy of the shard on this box.
-    std::erase_if(verdicts_, [&](const event::Park& park) { return park.step.index <= position.index; });
-    std::erase_if(retries_, [&](const auto& tried) { return tried.first.index <= position.index; });
+    parks_.on_snapshot_saved(position.index);
 }
 
 // After a fork the log is shorter than `through`, but has a higher term.
 bool Replica::leave_behind(Position through) {
     if (state_ != State::live) return false;
-    if (own_base_ >= through) {
-        const LogIndex unwanted = std::min(through.index, own_base_.index);
+    if (saved_.base() >= through) {
+        const LogIndex unwanted = std::min(through.index, saved_.base().index);
         trim(unwanted);
         return log_.base().index >= unwanted;
     }
     const LogIndex committed = log_.committed();
     if (log_.position_at(committed) >= through && executed_ >= std::min(through.index, committed) &&
-        !snapshot_requested_) {
-        wants_base_ = true;
-        request_snapshot(true);
+        !orders_.is_under_way()) {
+        orders_.want_base();
+        order_snapshot();
     }
     return false;
 }
 
 void Replica::request_snapshot(bool to_save, Position extends) {
     if (state_ != State::live) return;
-    snapshot_to_save_ |= to_save;
-    if (!to_save) copy_wanted_ = extends;
+    to_save ? orders_.want_saved() : orders_.want_copy(extends);
     order_snapshot();
 }
 
-// A copy goes first. If it is whole, it serves for the disk as well.
 void Replica::order_snapshot() {
-    if (!snapshot_to_save_ && !copy_wanted_) return;
+    if (!orders_.is_wanted()) return;
     feed();
-    if (state_ != State::live || std::exchange(snapshot_requested_, true)) return;
-    is_copy_ordered_ = copy_wanted_.has_value();
-    if (is_copy_ordered_ && supplied() >= log_.base().index) give_due();  // An earlier state is of no use to a joiner.
-    const bool to_save = snapshot_to_save_ && copy_wanted_.value_or(Position{}) == Position{};
-    const Position extends = copy_wanted_.value_or(wants_base_ ? Position{} : lane_.store.snapshot_to_extend(shard_));
-    lane_.order(node_,
-                to_node::TakeSnapshot{shard_, lane_.lend(node_, lane_.ports.shelf().take_bin()), to_save, extends});
+    if (state_ != State::live || orders_.is_under_way()) return;
+    // An earlier state is of no use to a joiner.
+    if (orders_.is_copy_wanted() && supplied() >= log_.base().index) give_due();
+    orders_.order(node_);
 }
 
 void Replica::on(const from_node::Snapshot& snapshot) {
-    const auto lent = lane_.lent_bins.find(snapshot.state.bin);
-    if (lent == lane_.lent_bins.end()) return;
-    lent->second.bin->open(snapshot.state.size);
-    taken_ = ShardSnapshot{snapshot.position, lent->second.bin, snapshot.extends};
+    orders_.on(snapshot);
     save_committed_increment();
 }
 
 void Replica::save_committed_increment() {
-    if (!is_taken_committed() || !is_taken_own_increment()) return;
-    const ShardSnapshot increment = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
-    snapshot_requested_ = false;
-    // Otherwise the store has found the file damaged meanwhile.
-    if (lane_.store.snapshot_to_extend(shard_) == increment.extends) {
-        snapshot_to_save_ = false;
-        save(increment);
-    }
+    if (!is_taken_committed() || !orders_.is_taken_own_increment()) return;
+    orders_.save_own_increment();
     order_snapshot();
 }
 
 ShardSnapshot Replica::take_snapshot() {
-    TANDEM_CHECK(taken_.has_value());
-    ShardSnapshot snapshot = std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
-    snapshot_requested_ = false;
-    copy_wanted_.reset();  // Whoever cannot use this one asks again.
-    if (snapshot.extends == Position{} && std::exchange(snapshot_to_save_, false)) {
-        save(snapshot);
-        own_base_ = snapshot.position;
-        wants_base_ = false;
-    }
+    ShardSnapshot snapshot = orders_.hand_over();
     order_snapshot();
     return snapshot;
 }

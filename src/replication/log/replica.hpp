@@ -3,7 +3,6 @@
 #pragma once
 
 #include <limits>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,17 +10,13 @@
 
 #include "replication/context.hpp"
 #include "replication/log/log.hpp"
+#include "replication/log/parks.hpp"
 #include "replication/log/shard_clock.hpp"
+#include "replication/log/snapshot_orders.hpp"
 #include "replication/log/transcripts.hpp"
 #include "replication/repair/chain.hpp"
 
 namespace tandem {
-
-struct ShardSnapshot {
-    Position position;
-    BinPtr state;
-    Position extends;  // {0, 0} unless it is an increment.
-};
 
 class Replica {
 public:
@@ -41,16 +36,18 @@ public:
     [[nodiscard]] State state() const { return state_; }
     [[nodiscard]] bool has_state() const { return state_ > State::empty; }
     // Its own disk has a snapshot, and every entry from there up to the log's durable point.
-    [[nodiscard]] bool is_unbroken() const { return has_state() && !installing_; }
+    [[nodiscard]] bool is_unbroken() const { return has_state() && !saved_.is_installing(); }
     [[nodiscard]] peer::Readiness readiness() const;
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
     [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
     void note_lost_entries() { has_lost_entries_ = true; }
     // Of the latest snapshot that this run has given to the disk.
-    [[nodiscard]] Position last_saved() const { return last_saved_; }
+    [[nodiscard]] Position last_saved() const { return saved_.last_saved(); }
     // What would give it state again.
-    [[nodiscard]] peer::SnapshotFrom snapshot_needed_from() const;
+    [[nodiscard]] peer::SnapshotFrom snapshot_needed_from() const {
+        return {snapshot_needed_from_, saved_.for_others_to_extend()};
+    }
     [[nodiscard]] const Log& log() const { return log_; }
     [[nodiscard]] const Transcripts& transcripts() const { return transcripts_; }
     [[nodiscard]] Transcripts& transcripts() { return transcripts_; }
@@ -62,7 +59,7 @@ public:
     [[nodiscard]] const std::optional<Difference>& difference() const { return difference_; }
     [[nodiscard]] LogIndex agreed_at() const { return agreed_at_; }
     // The last committed entry that parks a process, as far as this copy has seen.
-    [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }
+    [[nodiscard]] LogIndex latest_verdict() const { return parks_.latest_verdict(); }
     // About how long ago the oldest entry that the node has not run fell due.
     [[nodiscard]] Duration lag() const { return awaited_.empty() ? Duration{} : lane_.now - awaited_.front().since; }
     [[nodiscard]] bool is_replaying() const { return is_replaying_; }
@@ -117,19 +114,20 @@ public:
     // For the disk, or else as a copy for another box, for which `extends` is as in peer::SnapshotFrom.
     void request_snapshot(bool to_save, Position extends = {});
     // Hands over a requested snapshot, once its entries and their transcripts are committed.
-    [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !is_taken_own_increment(); }
+    [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !orders_.is_taken_own_increment(); }
     [[nodiscard]] bool is_snapshot_unlogged() const {
-        return taken_ && taken_->position.index > transcripts_.logged_through() && transcripts_.has_unlogged();
+        const auto& taken = orders_.taken();
+        return taken && taken->position.index > transcripts_.logged_through() && transcripts_.has_unlogged();
     }
     ShardSnapshot take_snapshot();
 
     // Erasing. Call the first until it is true: then neither the latest snapshot nor the log in memory has anything
     // from before the end of that entry.
     bool leave_behind(Position through);
-    void on_purge() { oldest_stored_.reset(); }
+    void on_purge() { saved_.on_purge(); }
     // In this run, and since the last purge.
     [[nodiscard]] bool has_stored_anything_through(Position position) const {
-        return oldest_stored_ && *oldest_stored_ <= position;
+        return saved_.has_stored_anything_through(position);
     }
 
     // A handler that is not deterministic can fail on being replayed. Parking it then would take back a state whose
@@ -143,17 +141,6 @@ private:
         Instant since;
     };
 
-    struct Retries {
-        unsigned count = 0;
-        Instant since;
-    };
-
-    struct PendingPark {
-        LogIndex logged_at{};
-        event::Park park;
-        Generation given_to = 0;  // The load that has it already.
-    };
-
     // Entries that were read from the disk. The chain points into the holdings.
     struct Stored {
         Holdings holdings;
@@ -162,13 +149,12 @@ private:
     };
 
     // False if it is too late, and the node must be loaded again.
-    bool give_to_node(PendingPark& pending);
+    bool give_to_node(Parks::Pending& pending);
     void open(Holdings holdings);
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
     void forget_node();
     void trim(LogIndex unwanted_through = {});
-    void note_stored(Position position) { oldest_stored_ = std::min(oldest_stored_.value_or(position), position); }
     // `stored` is the entries that lie between the snapshot and the log.
     void load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored = {});
     void settle_transcripts();
@@ -176,12 +162,9 @@ private:
     void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
     // The node needs nothing from the log up to here.
     [[nodiscard]] LogIndex supplied() const { return stored_ ? stored_->chain.end.index : fed_; }
-    void save(const ShardSnapshot& snapshot);
     [[nodiscard]] bool is_taken_committed() const {
-        return taken_ && taken_->position.index <= std::min(log_.committed(), transcripts_.settled_through());
-    }
-    [[nodiscard]] bool is_taken_own_increment() const {
-        return taken_ && taken_->extends != Position{} && !is_copy_ordered_;
+        const auto& taken = orders_.taken();
+        return taken && taken->position.index <= std::min(log_.committed(), transcripts_.settled_through());
     }
     void save_committed_increment();
     void order_snapshot();
@@ -190,46 +173,40 @@ private:
     ShardId shard_;
     NodeId node_;
     State state_ = State::opening;
-    bool ahead_ = false;
-    bool snapshot_requested_ = false;
-    bool snapshot_to_save_ = false;
-    bool is_copy_ordered_ = false;
-    bool trusts_own_snapshot_ = false;  // It has been loaded, and no doubt has fallen on it since.
-    Generation load_generation_ = 0;
+
+    // The log and the disk.
     Log log_;
     Transcripts transcripts_;
+    Parks parks_;
     ShardClock clock_;
+    SavedSnapshot saved_{lane_, shard_};
     WriteNumber last_write_ = 0;
+    LogIndex kept_after_{};
+    LogIndex snapshot_needed_from_{};
+    Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
+    bool has_lost_entries_ = false;
+
+    // Loading.
+    std::uint64_t read_ticket_ = 0;
+    std::uint64_t opening_ticket_ = 0;
+    std::unique_ptr<Stored> stored_;  // What has yet to go into the log when opening, or else to the node.
+    bool is_replaying_ = false;       // From a load until the node is near the log's end.
+    std::size_t logged_since_piece_ = 0;
+    Instant last_piece_at_;
+
+    // The node.
+    SnapshotOrders orders_{lane_, shard_, saved_};
+    bool ahead_ = false;
+    Generation load_generation_ = 0;
     LogIndex loaded_at_{};
     LogIndex replayable_{};
     LogIndex due_{};  // The node may run this far. Only in a replay has it been given less.
     LogIndex fed_{};
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
-    std::map<Step, Retries> retries_;
-    std::unique_ptr<Stored> stored_;  // What has yet to go into the log when opening, or else to the node.
-    bool is_replaying_ = false;       // From a load until the node is near the log's end.
-    std::size_t logged_since_piece_ = 0;
-    Instant last_piece_at_;
     Fifo<Awaited> awaited_;
     Instant replay_at_;
     Duration replay_interval_ = lane_.tuning.replay_interval;
-    std::vector<PendingPark> uncommitted_parks_;
-    std::optional<ShardSnapshot> taken_;
-    std::optional<Position> copy_wanted_;  // What it may extend.
-    std::optional<Position> installing_;
-    std::uint64_t read_ticket_ = 0;
-    std::uint64_t opening_ticket_ = 0;
-    Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
-    bool has_lost_entries_ = false;
-    Position last_saved_;
-    Position own_base_;  // Of the disk's snapshot, if this run's node took that.
-    bool wants_base_ = false;
-    std::optional<Position> oldest_stored_;
-    LogIndex snapshot_needed_from_{};
-    LogIndex kept_after_{};
-    std::vector<event::Park> verdicts_;  // Committed parks of steps after the saved snapshot.
-    LogIndex latest_verdict_{};
     std::optional<event::Park> fault_;
     std::optional<Difference> difference_;
     LogIndex agreed_at_{};

@@ -1,11 +1,21 @@
 #include "runtime/snapshot/layer_writer.hpp"
 
+#include "base/hash.hpp"
 #include "runtime/consume/saving.hpp"
 #include "runtime/snapshot/layers.hpp"
 #include "runtime/snapshot/loadability.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
+
+template <class Write>
+void LayerWriter::add(Write&& write) {
+    if (pieces_.empty() || pieces_.back().size() >= piece_bytes_) pieces_.emplace_back().reserve(2 * piece_bytes_);
+    Buffer& piece = pieces_.back();
+    const std::size_t start = piece.size();
+    write(piece);
+    digest_ += hash64(piece.view().substr(start));
+}
 
 LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes contents, std::vector<BlockPtr> blocks,
                          BinNumber bin, std::size_t piece_bytes)
@@ -22,7 +32,7 @@ LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes conte
     for (auto gone = unsaved_.first_from(shard.processes.size()); gone; gone = unsaved_.first_from(*gone)) {
         unsaved_.erase(*gone);
     }
-    wire::put(open_piece(), snapshot_format, LayerHead{modules_, tables});
+    add([&](Buffer& out) { wire::put(out, snapshot_format, LayerHead{modules_, tables}); });
 }
 
 void LayerWriter::save_process(std::size_t place) {
@@ -30,12 +40,13 @@ void LayerWriter::save_process(std::size_t place) {
     unsaved_.erase(place);
     shard_.processes.peek(place, [&](const Process& process) {
         const bool is_in_doubt = is_loadable_ && may_prove_unloadable(shard_, process) && tries_loading_;
-        save_record(process, modules_, open_piece(), is_in_doubt ? &is_loadable_ : nullptr);
+        add([&](Buffer& out) { save_record(process, modules_, out, is_in_doubt ? &is_loadable_ : nullptr); });
     });
 }
 
 void LayerWriter::save_keys_through(KeyNumber last) {
-    for (; next_key_ <= last && next_key_ < end_key_; ++next_key_) save_record(shard_.keys, next_key_, open_piece());
+    for (; next_key_ <= last && next_key_ < end_key_; ++next_key_)
+        add([&](Buffer& out) { save_record(shard_.keys, next_key_, out); });
 }
 
 bool LayerWriter::write_piece(NodeShelf& shelf) {
@@ -48,11 +59,6 @@ bool LayerWriter::write_piece(NodeShelf& shelf) {
     return true;
 }
 
-Buffer& LayerWriter::open_piece() {
-    if (pieces_.empty() || pieces_.back().size() >= piece_bytes_) pieces_.emplace_back().reserve(2 * piece_bytes_);
-    return pieces_.back();
-}
-
 void LayerWriter::save_piece() {
     while (pieces_.empty() || pieces_.back().size() < piece_bytes_) {
         if (next_key_ < end_key_) {
@@ -60,7 +66,7 @@ void LayerWriter::save_piece() {
         } else if (const std::optional<std::size_t> place = unsaved_.first_from(next_place_)) {
             save_process(next_place_ = *place);
         } else if (!blocks_.empty()) {
-            save_record(*blocks_.back(), open_piece());
+            add([&](Buffer& out) { save_record(*blocks_.back(), out); });
             blocks_.pop_back();
         } else {
             return;

@@ -24,11 +24,14 @@ public:
     // True once the whole layer is in the bin.
     bool write_piece(NodeShelf& shelf);
     [[nodiscard]] Shelved written() const { return written_; }
+    [[nodiscard]] wire::Fixed64 digest() const { return wire::Fixed64{digest_}; }
     // False once it has saved a state that might not load. The layer must then not be used.
     [[nodiscard]] bool is_loadable() const { return is_loadable_; }
 
 private:
-    Buffer& open_piece();
+    // `write` appends the head, or one record.
+    template <class Write>
+    void add(Write&& write);
     [[nodiscard]] bool has_saved_all() const {
         return blocks_.empty() && next_key_ == end_key_ && !unsaved_.first_from(next_place_);
     }
@@ -48,6 +51,7 @@ private:
     // Saved, but not yet in the bin. A process is saved in one call, so a piece may be far above `piece_bytes_`.
     std::deque<Buffer> pieces_;
     RunningHash checksum_;
+    std::uint64_t digest_ = 0;  // A sum, since the order of the records depends on timing.
     Shelved written_;
 };
 

@@ -92,6 +92,7 @@ std::optional<from_node::Snapshot> Snapshotter::write_piece(NodeShelf& shelf) {
     if (is_waiting_) writer_.reset();
     if (is_waiting_ || !is_written) return std::nullopt;
     taking_.state = writer_->written();
+    taking_.digest = writer_->digest();
     writer_.reset();
     if (is_to_save_) {
         const std::uint64_t bytes = taking_.state.size;

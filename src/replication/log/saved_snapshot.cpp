@@ -1,0 +1,33 @@
+#include "replication/log/saved_snapshot.hpp"
+
+#include "base/rare.hpp"
+
+namespace tandem {
+
+void SavedSnapshot::save(const ShardSnapshot& snapshot) {
+    if (snapshot.is_whole()) base_ = snapshot.position;
+    write(snapshot);
+}
+
+void SavedSnapshot::install(const ShardSnapshot& snapshot) {
+    installing_ = snapshot.position;
+    base_ = {};
+    note_stored(snapshot.position);
+    write(snapshot);
+}
+
+void SavedSnapshot::write(const ShardSnapshot& snapshot) {
+    last_saved_ = snapshot.position;
+    if (snapshot.is_whole()) return lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
+    TANDEM_RARE("a snapshot is extended");
+    lane_.store.extend_snapshot(shard_, snapshot.position, snapshot.state);
+}
+
+Position SavedSnapshot::for_others_to_extend() const {
+    const Position own = lane_.store.snapshot_to_extend(shard_);
+    // One of 0.4.0 has epoch zero, and takes no increment. One from before a fork is of another history.
+    const bool is_usable = epoch_of(own.term) >= std::max(lane_.plan_of(shard_).forked, Epoch{1});
+    return is_trusted_ && is_usable ? own : Position{};
+}
+
+}  // namespace tandem

@@ -1,0 +1,51 @@
+#include "replication/log/snapshot_orders.hpp"
+
+namespace tandem {
+
+// A copy goes first. If it is whole, it serves for the disk as well.
+void SnapshotOrders::order(NodeId node) {
+    is_under_way_ = true;
+    is_copy_ordered_ = copy_wanted_.has_value();
+    const bool to_save = is_wanted_saved_ && copy_wanted_.value_or(Position{}) == Position{};
+    const Position extends = copy_wanted_.value_or(wants_base_ ? Position{} : lane_.store.snapshot_to_extend(shard_));
+    lane_.order(node,
+                to_node::TakeSnapshot{shard_, lane_.lend(node, lane_.ports.shelf().take_bin()), to_save, extends});
+}
+
+void SnapshotOrders::on(const from_node::Snapshot& snapshot) {
+    const auto lent = lane_.lent_bins.find(snapshot.state.bin);
+    if (lent == lane_.lent_bins.end()) return;
+    lent->second.bin->open(snapshot.state.size);
+    taken_ = ShardSnapshot{snapshot.position, lent->second.bin, snapshot.extends, snapshot.digest};
+}
+
+void SnapshotOrders::forget_node() {
+    taken_.reset();
+    is_under_way_ = false;
+}
+
+ShardSnapshot SnapshotOrders::end_order() {
+    TANDEM_CHECK(taken_.has_value());
+    is_under_way_ = false;
+    return std::exchange(taken_, std::nullopt).value_or(ShardSnapshot{});
+}
+
+void SnapshotOrders::save_own_increment() {
+    const ShardSnapshot increment = end_order();
+    // The store may have found the file damaged meanwhile.
+    if (lane_.store.snapshot_to_extend(shard_) != increment.extends) return;
+    is_wanted_saved_ = false;
+    saved_.save(increment);
+}
+
+ShardSnapshot SnapshotOrders::hand_over() {
+    ShardSnapshot snapshot = end_order();
+    copy_wanted_.reset();  // Whoever cannot use this one asks again.
+    if (snapshot.is_whole() && std::exchange(is_wanted_saved_, false)) {
+        saved_.save(snapshot);
+        wants_base_ = false;
+    }
+    return snapshot;
+}
+
+}  // namespace tandem
