@@ -91,7 +91,7 @@ void LaneThread::run(const std::stop_token& stop) {
 }
 
 void LaneThread::cycle_freely() {
-    turn(await_input(), Lane::Entries::run_first);
+    turn(await_input(), Lane::Entries::close);
     store_.flush();
     flush_links();
     flush_nodes();
@@ -105,12 +105,14 @@ void LaneThread::cycle_on_the_beat() {
 
     std::this_thread::sleep_until(beat.start);
     turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);  // Messages become entries.
+    run_drafts(beat.journal_step);
     log_links_.flush(lane_.partners());
     flush_gateway();
 
     std::this_thread::sleep_until(beat.journal_step);
     take_entries();
-    flush_nodes();  // Only now, so that they run while the disk writes and keep no lane from its core before.
+    log_links_.flush(lane_.partners());  // A draft that came back late.
+    flush_nodes();                       // The backups replay while the disk writes.
     while (store_.is_writing() && steady_now() < beat.release_step) {
         await_readable(store_.fd(), beat.release_step);
         turn(1U << from_store, Lane::Entries::leave_open);
@@ -120,9 +122,19 @@ void LaneThread::cycle_on_the_beat() {
     copy_state_until(beat.release_step - 1ms);
 
     std::this_thread::sleep_until(beat.release_step);
-    turn(ready_sources(Duration{}) & ~bulk_source,
+    turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source,
          Lane::Entries::leave_open);  // They are committed, and their outputs leave.
     flush_links();
+}
+
+void LaneThread::run_drafts(Instant deadline) {
+    flush_nodes();
+    while (lane_.has_drafts() && steady_now() < deadline) {
+        doorbell_.silence();
+        if (nodes_.set_host_asleep(true)) await_readable(doorbell_.fd(), deadline);
+        nodes_.set_host_asleep(false);
+        turn(0, Lane::Entries::leave_open);
+    }
 }
 
 void LaneThread::take_entries() {

@@ -44,6 +44,7 @@ private:
     void run(const std::stop_token& stop);
     void cycle_freely();
     void cycle_on_the_beat();
+    void run_drafts(Instant deadline);
     void take_entries();
     void copy_state_until(Instant deadline);
     unsigned ready_sources(Duration longest_wait);

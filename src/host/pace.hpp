@@ -44,7 +44,7 @@ public:
         // The cluster's clock wobbles, which must not bring the same beat twice.
         const bool is_over = into >= release || now - into < last_start_ + beat / 2;
         const Instant start = last_start_ = now - into + (is_over ? period_ : Duration{});
-        return {start, start + period_ / 5, start + release};
+        return {start, start + period_ / 3, start + release};
     }
 
 private:

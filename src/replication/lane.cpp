@@ -98,7 +98,7 @@ void Lane::end_turn(Entries entries) {
         if (membership != nullptr && membership->primary) membership->primary->on_alarm();
     }
     finish_touched();
-    if (entries != Entries::leave_open) close_entries(entries);
+    entries == Entries::close ? close_entries() : ship_drafts();
     for (const Endpoint to : lane_.peers.owed_a_packet(lane_.now))
         lane_.add_heartbeat(to, lane_.ports.peer_outbox(to, Traffic::log));
     expected_at_ = std::max(lane_.now, next_turn());
@@ -130,7 +130,17 @@ void Lane::finish_touched() {
     touched_.clear();
 }
 
-void Lane::close_entries(Entries entries) {
+void Lane::ship_drafts() {
+    std::erase_if(drafting_, [&](ShardId shard) {
+        const Membership* membership = find(shard);
+        if (membership == nullptr || !membership->primary) return true;
+        membership->primary->ship_draft();
+        return !membership->primary->draft_due();
+    });
+    if (drafting_.empty()) drafts_due_ = Instant::max();
+}
+
+void Lane::close_entries() {
     for (const ShardId shard : drafting_) {
         Membership* membership = find(shard);
         if (membership != nullptr && !std::exchange(membership->open, true)) open_.push_back(shard);
@@ -142,7 +152,7 @@ void Lane::close_entries(Entries entries) {
         if (membership == nullptr) continue;
         membership->open = false;
         if (!membership->primary) continue;
-        entries == Entries::run_first ? membership->primary->draft_entry() : membership->primary->close_entry();
+        membership->primary->close_entry();
         if (const std::optional<Instant> due = membership->primary->draft_due()) {
             drafting_.push_back(shard);
             drafts_due_ = std::min(drafts_due_, *due);
@@ -387,7 +397,7 @@ void Lane::on_node_restarted(NodeId node) {
         Replica& replica = membership->replica;
         if (replica.node() != node || replica.state() != Replica::State::live) continue;
         replica.reload();
-        if (membership->primary) membership->primary->log_transcripts();  // The sends of those entries may have left.
+        if (membership->primary) touch(replica.shard());
     }
     lane_.has_election = true;
 }

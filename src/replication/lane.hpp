@@ -23,11 +23,13 @@ public:
 
     void begin_turn(Instant now, WallTime wall);
     // Entries that stay open take the next turn's events too, and reach no disk, backup or node until they are closed.
-    // With `run_first` they go to the node alone at first, so that each can be logged together with its transcript.
-    enum class Entries : std::uint8_t { close, run_first, leave_open };
+    // A closed one goes to its node first, and to the disks in the turn in which that answers.
+    enum class Entries : std::uint8_t { close, leave_open };
     void end_turn(Entries entries = Entries::close);
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
+    // Whether some closed entry waits for its node.
+    [[nodiscard]] bool has_drafts() const { return !drafting_.empty(); }
 
     // Only maps that carry this host's incarnation, in order. Some may be skipped.
     void on_map(MapPtr map);
@@ -80,7 +82,8 @@ private:
     void tend_roles();
     void follow_routes();
     void finish_touched();
-    void close_entries(Entries entries);
+    void close_entries();
+    void ship_drafts();
     void start_fetches();
 
     LaneContext lane_;

@@ -14,7 +14,7 @@ struct Tuning {
     Duration claim_stagger{15'000};    // Between one member's turn to claim and the next one's.
     Duration settle{1'000'000};        // For how long a home box must keep up before it is handed the lead.
 
-    Duration wait_for_node{1'000};          // A primary holds an entry this long, to log it with its transcript.
+    Duration wait_for_node{4'000};          // A primary holds an entry this long, to log it with its transcript.
     Duration sweep_interval{25'000};        // How often every shard looks at its timeouts.
     Duration probe_after{50'000};           // A backup that owes an answer for this long is asked what it has.
     Duration idle_probe_after{250'000};     // Any other is asked this often, which shows it that the term goes on.

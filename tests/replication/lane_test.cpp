@@ -90,6 +90,25 @@ TEST(Commit, AnOpenEntryGathersEventsAndReachesNobody) {
     EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a", "record ab", "saved ab"));
 }
 
+// Otherwise the next primary could not know that the event had run, and a resume would send its messages again.
+TEST(Commit, NothingLeavesBeforeTheLogShowsThatItsEventHasRun) {
+    Shard shard;
+    Box& primary = shard.boxes[0];
+    primary.transcribes = primary.node_stuck = true;
+    answers_to(shard, "a", 50);  // It is committed without its transcript.
+    for (const BoxId box : {1, 2, 3}) shard.boxes[box].disk_stuck = true;
+    primary.node_stuck = false;
+    shard.run(50);
+    ASSERT_EQ(primary.state, "a");
+    EXPECT_EQ(primary.lane->take_figures().messages_taken, 0);
+    EXPECT_THAT(shard.boxes[outsider].heard, IsEmpty());
+
+    for (const BoxId box : {1, 2, 3}) shard.boxes[box].disk_stuck = false;
+    shard.run(30);
+    EXPECT_EQ(primary.lane->take_figures().messages_taken, 1);
+    EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
+}
+
 TEST(Commit, EntriesWaitForACongestedLinkAndThenGoUnasked) {
     Shard shard;
     shard.boxes[0].congested = true;

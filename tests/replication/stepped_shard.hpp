@@ -75,6 +75,7 @@ public:
     bool disk_stuck = false;
     bool saves_stuck = false;
     bool node_stuck = false;
+    bool transcribes = false;  // The node reports an empty transcript of each request, and also sends its shard a parcel.
     bool congested = false;
     Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
@@ -117,8 +118,12 @@ private:
                                  report(from_node::Leading{0, generation_});
                              },
                              [&](const to_node::Execute& execute) {
+                                 Buffer made;
                                  const Buffer outputs = run(wire::Reader(execute.entry).get<Entry>());
-                                 report(from_node::Executed{0, generation_, position_.index, outputs.view()});
+                                 if (transcribes && !outputs.empty() && !execute.transcript)
+                                     wire::put(made, Transcript{position_.index, {}});
+                                 report(
+                                     from_node::Executed{0, generation_, position_.index, outputs.view(), made.view()});
                              },
                              [&](const to_node::TakeSnapshot& take) {
                                  const Shelved saved =
@@ -136,8 +141,11 @@ private:
             state += request.payload;
             wire::put_frame<output::Any>(outputs, output::Answer{request.origin, request.id, false, "record " + state});
             wire::put_frame<output::Any>(outputs, output::Answer{request.origin, request.id, true, "saved " + state});
+            if (transcribes) wire::put_frame<output::Any>(outputs, output::Send{0, state.size(), "letter"});
         };
-        wire::for_each_frame<event::Any>(entry.events, wire::Overloaded{answer, [](const auto&) {}});
+        ByteView events = entry.events;
+        take_preface(events);
+        wire::for_each_frame<event::Any>(events, wire::Overloaded{answer, [](const auto&) {}});
         return outputs;
     }
 

@@ -26,18 +26,16 @@ struct Transcribing {
     std::vector<Entry> entries;
 };
 
-TEST(LoggedTranscripts, AnswersWaitOnlyForThoseThatAreNotEmptyAndSnapshotsForAll) {
+TEST(LoggedTranscripts, AreSettledOnlyOnceTheyAreCommittedEvenIfEmpty) {
     Transcribing primary;
     primary.run(1, "");
     primary.run(2, "record");
     primary.log(100);
     EXPECT_TRUE(primary.own.settle());
-    EXPECT_EQ(primary.own.tellable_through(), LogIndex{1});
     EXPECT_EQ(primary.own.settled_through(), LogIndex{0});
 
     primary.own.commit_through(primary.last);
     EXPECT_TRUE(primary.own.settle());
-    EXPECT_GT(primary.own.tellable_through(), primary.last);
     EXPECT_GT(primary.own.settled_through(), primary.last);
 }
 

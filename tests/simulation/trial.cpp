@@ -108,6 +108,7 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     load.is_heavy = options.lane_tuning.window_bytes == tight_window && (load.gap < 100ms || is_contest);
     // Relays lengthen each round trip, and tight windows would then carry less than a heavy load offers.
     if (shape == Shape::small && seed % 5 < 2 && !load.is_heavy) options.lane_tuning.most_direct_boxes = 0;
+    if (seed % 4 == 2) options.lane_tuning.wait_for_node = {};  // Slower nodes then miss their drafts.
     Cluster cluster(options);
     World& world = cluster.world();
     world.trace("seed {}: {} boxes of {} lanes, {} shards", seed, options.boxes, options.lanes, options.shards);

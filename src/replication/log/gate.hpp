@@ -1,6 +1,7 @@
-// The one way out of a shard. Whatever reveals its state waits here until the entry behind it is committed.
-// An answer also waits until the records and replies so far are committed (protocol/transcript.hpp), and an
-// acknowledgement until its entry is saved, in three unbroken logs. Neither holds up the rest.
+// The one way out of a shard. Whatever reveals its state waits here until the entry behind it is committed, together
+// with that entry's transcript (protocol/transcript.hpp). So the log proves that an event has run before anything
+// that it did can be seen. An acknowledgement also waits until its entry is saved, in three unbroken logs, which holds
+// up nothing else.
 #pragma once
 
 #include "base/check.hpp"
@@ -21,7 +22,7 @@ public:
     // How far each kind of output may leave.
     struct Limits {
         LogIndex committed{};
-        LogIndex tellable{};
+        LogIndex transcribed{};  // Never beyond `committed`.
         LogIndex saved{};
     };
 
@@ -40,12 +41,8 @@ public:
         const auto when_saved = [&](LogIndex cause, const output::Answer& answer) {
             cause <= limits.saved || !answer.acknowledges ? let_out(answer) : unsaved_.add(cause, answer);
         };
-        const auto when_tellable = [&](LogIndex cause, const output::Answer& answer) {
-            cause <= limits.tellable ? when_saved(cause, answer) : untellable_.add(cause, answer);
-        };
         unsaved_.release_through(limits.saved, when_saved, let_out);
-        untellable_.release_through(limits.tellable, when_saved, let_out);
-        uncommitted_.release_through(limits.committed, when_tellable, let_out);
+        uncommitted_.release_through(limits.transcribed, when_saved, let_out);
         for (; !confirmations_.empty() && confirmations_.front().cause <= limits.committed;
              confirmations_.pop_front()) {
             let_out(confirmations_.front().confirmation);
@@ -53,7 +50,8 @@ public:
     }
 
     // The primary stops taking inputs when this is large, which is what bounds the gate.
-    [[nodiscard]] std::size_t bytes() const { return uncommitted_.bytes() + untellable_.bytes() + unsaved_.bytes(); }
+    [[nodiscard]] std::size_t bytes() const { return uncommitted_.bytes() + unsaved_.bytes(); }
+    [[nodiscard]] bool holds_outputs_after(LogIndex index) const { return uncommitted_.latest_cause() > index; }
 
 private:
     // Outputs that wait for one of the limits.
@@ -83,6 +81,7 @@ private:
         }
 
         [[nodiscard]] std::size_t bytes() const { return frames_.size(); }
+        [[nodiscard]] LogIndex latest_cause() const { return runs_.empty() ? LogIndex{} : runs_.back().cause; }
 
     private:
         struct Run {
@@ -108,7 +107,6 @@ private:
     };
 
     Queue uncommitted_;
-    Queue untellable_;
     Queue unsaved_;
     Fifo<HeldConfirmation> confirmations_;
 };

@@ -30,8 +30,7 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
 
 }  // namespace
 
-Primary::Primary(LaneContext& lane, Replica& replica)
-    : lane_(lane), replica_(replica), inherited_(replica.log().last()) {
+Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica) {
     replica_.transcripts().begin_logging();
     replica_.execute_ahead(true);
 }
@@ -44,7 +43,8 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     follow_protocol();
     const Epoch forked = lane_.plan_of(replica_.shard()).forked;
     if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
-    close_entry();
+    seal();
+    ship();
 }
 
 void Primary::resign(const peer::Resign& resign) {
@@ -133,11 +133,6 @@ void Primary::append(Buffer& events, WallTime time) {
 }
 
 void Primary::close_entry() {
-    seal();
-    ship();
-}
-
-void Primary::draft_entry() {
     if (lane_.now >= draft_due_) log_draft();
     if (draft_.empty() && !events_.empty()) {
         draft_time_ = replica_.time();
@@ -148,10 +143,20 @@ void Primary::draft_entry() {
     ship();
 }
 
+void Primary::ship_draft() {
+    if (lane_.now >= draft_due_) log_draft();
+    replicator_->ship();
+}
+
+// Any other goes with the next entry.
+bool Primary::is_transcript_awaited() const {
+    const Transcripts& transcripts = replica_.transcripts();
+    return transcripts.has_unlogged_lines() || replica_.is_snapshot_unlogged() ||
+           (service_ && transcripts.has_unlogged() && service_->gate.holds_outputs_after(transcripts.logged_through()));
+}
+
 void Primary::ship() {
-    // Nobody else waits for an empty transcript, so that goes with the next entry.
-    const bool is_awaited = replica_.transcripts().has_unlogged_lines() || replica_.is_snapshot_unlogged();
-    if (is_awaited && draft_.empty() && has_room_for_transcripts()) log_transcripts();
+    if (draft_.empty() && is_transcript_awaited() && has_room_for_transcripts()) log_transcripts();
     if (service() == nullptr) log_draft();
     replicator_->ship();
     if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live) {
@@ -256,7 +261,8 @@ void Primary::reseed_child() {
     seal();
     log(event::Reseed{child});
     lead_generation_ = 0;
-    close_entry();
+    seal();
+    ship();
 }
 
 void Primary::add_to(Petition& petition) const {
@@ -409,9 +415,10 @@ void Primary::release() {
     if (serving == nullptr) return;
     // Confirming only what has also run is how a slow receiver comes to slow its senders.
     const LogIndex committed = replica_.log().committed() + (TANDEM_PLANTED("output-one-entry-early") ? 1 : 0);
-    const LogIndex safe = std::min(committed, replica_.executed());
+    const LogIndex run = std::min(committed, replica_.executed());
+    const LogIndex safe = std::min(run, replica_.transcripts().settled_through());
     serving->gate.release_through(
-        {safe, replica_.transcripts().tellable_through(), replicator_->saved()},
+        {run, safe, replicator_->saved()},
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
                          [&](const output::Recall& recall) { serving->channels.recall(recall.to); },
                          [&](const output::Answer& answer) { lane_.answer(answer); },
@@ -507,12 +514,7 @@ void Primary::judge_own_fault() {
     if (verdict != Verdict::park || park_logged_ == fault->step || replica_.retry_what_ran_before()) return;
     TANDEM_RARE("process parked");
     park_logged_ = fault->step;
-    event::Park park = *fault;
-    if (park.step.index <= inherited_ && park.step.index > replica_.transcripts().logged_through()) {
-        park.reason +=
-            "\nThe shard's primary changed just then. If the handler is not deterministic, the event may have run "
-            "there, and a resume would send its messages again.";
-    }
+    const event::Park park = *fault;
     seal();
     log(park);
     seal();

@@ -46,19 +46,18 @@ public:
     void on(const from_node::Faulted& /*faulted*/) { replicator_->probe_all(); }
     void on_synced() { replicator_->advance_commit(); }
 
-    // After any of the above: lets out what is committed, then closes this turn's entry and ships it.
+    // After any of the above: lets out what is committed, then closes this turn's entry.
     void release();
+    // The entry goes to the node alone, as a *draft*, and is logged once the node has run it or it is due. It then has
+    // its own transcript, so its outputs need no further commit. If the node is behind, it is logged at once.
     void close_entry();
-    // In place of `close_entry`. The entry goes to the node alone, as a *draft*, and is logged and shipped once the
-    // node has run it or it is due. Its answers then need no further commit.
-    void draft_entry();
+    // Ships the draft if its time has come, and leaves the next entry open.
+    void ship_draft();
     [[nodiscard]] std::optional<Instant> draft_due() const {
         return draft_.empty() ? std::nullopt : std::optional(draft_due_);
     }
     // Before this primary ends, since its node has run what the log lacks.
     void log_draft();
-    // Logs what the node has run, without waiting for an event that it could go with.
-    void log_transcripts();
     void sweep();
     // For the map: what is committed of this shard's birth, and its wish to split.
     void add_to(Petition& petition) const;
@@ -94,7 +93,10 @@ private:
     void take(Service& service, const peer::Message& message);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
+    // Logs what the node has run, without waiting for an event that it could go with.
+    void log_transcripts();
     void append(Buffer& events, WallTime time);
+    [[nodiscard]] bool is_transcript_awaited() const;
     void ship();
     [[nodiscard]] Entry next_entry(WallTime time, ByteView events) const;
     [[nodiscard]] LogIndex open_index() const { return replica_.log().last() + (draft_.empty() ? 1 : 2); }
@@ -121,7 +123,6 @@ private:
     Buffer draft_;   // The events of the entry before it, if that is a draft.
     WallTime draft_time_;
     Instant draft_due_;
-    LogIndex inherited_;  // An earlier primary may have run the log up to here.
     std::uint64_t event_count_ = 0;
     Generation lead_generation_ = 0;
     LogIndex led_from_{};

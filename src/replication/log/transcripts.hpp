@@ -1,6 +1,6 @@
 // One copy's transcripts (protocol/transcript.hpp): those that its log has, for the node to follow, and those that the
 // node has made itself, of entries that it ran with none to follow. What a node has made is only a proposal until the
-// committed log has the same. Until then no answer may reveal it, and no snapshot may hold it.
+// committed log has the same. Until then no output may reveal it, and no snapshot may hold it.
 #pragma once
 
 #include <boost/range/iterator_range_core.hpp>
@@ -36,8 +36,6 @@ public:
     [[nodiscard]] bool settle();
     // Up to here, the node's records and replies are those of the committed log.
     [[nodiscard]] LogIndex settled_through() const { return unsettled_.empty() ? all : unsettled_.front() - 1; }
-    // Up to here, the committed log has every record and reply that the node has.
-    [[nodiscard]] LogIndex tellable_through() const { return made_.empty() ? all : made_.front().of - 1; }
 
     // For a primary, which logs what its node has made.
     [[nodiscard]] bool has_unlogged() const { return !unsettled_.empty() && unsettled_.back() > logged_through(); }

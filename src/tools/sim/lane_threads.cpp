@@ -171,9 +171,7 @@ void LaneThread::begin_turn() {
 
 Instant LaneThread::end_turn() {
     // As on the beat, some turns leave their entries open.
-    // A real lane runs entries first unless it keeps the beat.
-    const Lane::Entries closing = site_.options.seed % 4 == 2 ? Lane::Entries::close : Lane::Entries::run_first;
-    lane_.end_turn(world().random().chance(0.2) ? Lane::Entries::leave_open : closing);
+    lane_.end_turn(world().random().chance(0.2) ? Lane::Entries::leave_open : Lane::Entries::close);
     flush();
     if (std::optional<LaneReport> report = lane_.take_report()) {
         report->disk_stall = store_.stall();
