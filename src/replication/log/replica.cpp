@@ -171,7 +171,7 @@ void Replica::execute_ahead(bool ahead) {
 }
 
 bool Replica::run_draft(const Entry& entry) {
-    if (state_ != State::live || executed_ != log_.last()) return false;
+    if (state_ != State::live || fed_ != log_.last() || lag() > lane_.tuning.wait_for_node) return false;
     lane_.scratch.clear();
     wire::put(lane_.scratch, entry);
     lane_.order(node_, to_node::Execute{lane_.scratch.view()});

@@ -88,7 +88,7 @@ public:
     // The node. A primary executes ahead of the commit point; a backup never does.
     void execute_ahead(bool ahead);
     // Gives the node the entry that is to be appended next, which may gain a preface meanwhile. False if the node is
-    // busy, and so would not answer soon.
+    // behind, and so would not answer soon.
     bool run_draft(const Entry& entry);
     void reload();
     // Gives up the state, and goes on logging.
