@@ -29,7 +29,7 @@ public:
           http_(cluster, options.patience),
           first_status_(fetch_status(http_)),
           watch_(cluster),
-          drills_(options, cluster),
+          drills_(options, cluster, testbed == nullptr ? "" : testbed->cluster().folder().path()),
           stage_(options, cluster, testbed == nullptr ? nullptr : &testbed->cluster(), fetch_placement(http_)) {}
 
     Results run() {

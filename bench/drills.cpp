@@ -4,10 +4,14 @@
 #include <sstream>
 #include <thread>
 
+#include "base/os/file.hpp"
 #include "bench/figure_format.hpp"
 #include "bench/stage.hpp"
+#include "bench/tools.hpp"
 #include "bench/wrong_answer.hpp"
 #include "examples/grid/layout.hpp"
+#include "io/config/founding.hpp"
+#include "tools/launch/installation.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -30,15 +34,56 @@ void add_kind(std::string_view name, Drill::Kind kind, const std::vector<Drill>&
     figures[fmt::format("{}_ms", name)] = quantile(lengths, 0.5);
     figures[fmt::format("longest_{}_ms", name)] = milliseconds(lengths.longest());
     figures[fmt::format("{}_p99_ms", name)] = quantile(during.waits, 0.99);
+    figures[fmt::format("{}_longest_wait_ms", name)] = milliseconds(during.longest_wait().value_or(Duration{}));
 }
 
 }  // namespace
 
+Drills::Drills(const Options& options, const ClusterFile& cluster, std::filesystem::path folder)
+    : options_(options), folder_(std::move(folder)), http_(cluster, options.patience) {
+    plan_.insert(plan_.end(), options.broadcasts, Drill::Kind::broadcast);
+    plan_.insert(plan_.end(), options.scans, Drill::Kind::scan);
+    plan_.insert(plan_.end(), options.backups, Drill::Kind::backup);
+    plan_.insert(plan_.end(), options.deploys, Drill::Kind::deploy);
+}
+
 Drill Drills::run(std::uint32_t turn) {
-    Drill drill{turn < options_.broadcasts ? Drill::Kind::broadcast : Drill::Kind::scan, steady_now()};
-    drill.kind == Drill::Kind::broadcast ? broadcast() : void(scan("total"));
+    Drill drill{plan_.at(turn), steady_now()};
+    switch (drill.kind) {
+        case Drill::Kind::broadcast:
+            broadcast();
+            break;
+        case Drill::Kind::scan:
+            scan("total");
+            break;
+        case Drill::Kind::backup:
+            back_up();
+            break;
+        case Drill::Kind::deploy:
+            deploy(turn);
+            break;
+    }
     drill.ended = steady_now();
     return drill;
+}
+
+void Drills::run_tandem(std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(), {main_program(), "--cluster", ClusterFolder(folder_).cluster_file()});
+    run_tool(arguments);
+}
+
+// Into an empty folder, so that each writes the whole state.
+void Drills::back_up() const {
+    const std::filesystem::path to = folder_ / "backup";
+    run_tandem({"backup", "--to", to});
+    std::filesystem::remove_all(to);
+}
+
+// A module is known by its file's hash, so a line at the end of the file makes the same code a new one.
+void Drills::deploy(std::uint32_t turn) const {
+    const std::filesystem::path module = folder_ / "next.so";
+    os::replace_file(module, fmt::format("{}\nversion {}\n", os::read_file(grid_module()), turn));
+    run_tandem({"deploy", module});
 }
 
 void Drills::broadcast() {
@@ -78,6 +123,8 @@ void Drills::audit() {
 void add_drills(const std::vector<Drill>& drills, const Timeline& timeline, boost::json::object& figures) {
     add_kind("broadcast", Drill::Kind::broadcast, drills, timeline, figures);
     add_kind("scan", Drill::Kind::scan, drills, timeline, figures);
+    add_kind("backup", Drill::Kind::backup, drills, timeline, figures);
+    add_kind("deploy", Drill::Kind::deploy, drills, timeline, figures);
 }
 
 }  // namespace tandem::bench

@@ -1,4 +1,4 @@
-// Broadcasts to the whole grid and scans of it, made and timed while the load runs.
+// Work on the whole grid, such as a scan or a backup, done and timed while the load runs.
 #pragma once
 
 #include <boost/json/object.hpp>
@@ -10,7 +10,7 @@
 namespace tandem::bench {
 
 struct Drill {
-    enum class Kind : std::uint8_t { broadcast, scan };
+    enum class Kind : std::uint8_t { broadcast, scan, backup, deploy };
 
     Kind kind = Kind::broadcast;
     Instant began;
@@ -23,10 +23,11 @@ struct Drill {
 // Its calls block, and throw WrongAnswer if a process is missed or met twice.
 class Drills {
 public:
-    Drills(const Options& options, const ClusterFile& cluster) : options_(options), http_(cluster, options.patience) {}
+    // `folder` is that of the benchmark's own cluster, if it has one.
+    Drills(const Options& options, const ClusterFile& cluster, std::filesystem::path folder);
 
-    [[nodiscard]] std::uint32_t count() const { return options_.broadcasts + options_.scans; }
-    // The broadcasts come first.
+    [[nodiscard]] std::uint32_t count() const { return static_cast<std::uint32_t>(plan_.size()); }
+    // They come in the order of their kinds.
     Drill run(std::uint32_t turn);
     // Checks that every process has had each broadcast once.
     void audit();
@@ -35,8 +36,13 @@ private:
     void broadcast();
     // Returns the lines.
     std::string scan(std::string_view fields);
+    void back_up() const;
+    void deploy(std::uint32_t turn) const;
+    void run_tandem(std::vector<std::string> arguments) const;
 
     const Options& options_;
+    const std::filesystem::path folder_;
+    std::vector<Drill::Kind> plan_;
     rest::Client http_;
     std::uint32_t broadcasts_ = 0;
 };

@@ -64,6 +64,8 @@ struct Options {
     Duration fault_length{15'000'000};
     std::uint32_t broadcasts = 0;
     std::uint32_t scans = 0;
+    std::uint32_t backups = 0;
+    std::uint32_t deploys = 0;
     bool after_trim = false;
     Duration patience{30'000'000};
     Duration max_wait{5'000'000};
