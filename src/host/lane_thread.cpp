@@ -24,10 +24,11 @@ NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
     return static_cast<NodeId>((config.nodes + config.lanes - 1 - lane) / config.lanes);
 }
 
-// A quarter of its cores, so that the rest are free for the nodes that have caught up, and for its neighbours.
-std::size_t replays_of_lane(const BoxConfig& config) {
-    const std::size_t cores = config.cpus.empty() ? std::thread::hardware_concurrency() : config.cpus.size();
-    return std::max<std::size_t>(1, cores / config.lanes / 4);
+Tuning tuning_for(const BoxConfig& config) {
+    const std::size_t cores_of_box = config.cpus.empty() ? std::thread::hardware_concurrency() : config.cpus.size();
+    const std::size_t cores = std::max<std::size_t>(1, cores_of_box / config.lanes);
+    // A quarter of them replay, so that the rest are free for the nodes that have caught up, and for its neighbours.
+    return {.cores = cores, .replays_at_once = std::max<std::size_t>(1, cores / 4)};
 }
 
 }  // namespace
@@ -49,7 +50,7 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
       nodes_(nodes_of_lane(config, id)),
-      lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, {.replays_at_once = replays_of_lane(config)}),
+      lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, tuning_for(config)),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {
     poller_.watch(log_links_.fd(), from_log_links);
     poller_.watch(bulk_links_.fd(), from_bulk_links);
@@ -69,7 +70,9 @@ void LaneThread::run(const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "lane");
     try {
         while (!stop.stop_requested()) {
+            const Instant began = steady_now();
             const std::uint64_t wakeups_before = wakeups();
+            const std::uint64_t letters_before = lane_.letters_taken();
             cores_.keep_to_own(pace_.keeps_the_beat());
             if (pace_.keeps_the_beat() && !lane_.is_in_a_hurry()) {
                 cycle_on_the_beat();
@@ -77,8 +80,10 @@ void LaneThread::run(const std::stop_token& stop) {
                 cycle_freely();
             }
             const auto cpu_time = os::cpu_time();
-            pace_.note_cycle(wakeups() - wakeups_before,
-                             std::chrono::floor<Duration>(cpu_time - std::exchange(cpu_time_, cpu_time)));
+            pace_.note({.length = steady_now() - began,
+                        .cpu_time = std::chrono::floor<Duration>(cpu_time - std::exchange(cpu_time_, cpu_time)),
+                        .wakeups = wakeups() - wakeups_before,
+                        .letters = lane_.letters_taken() - letters_before});
             report();
             tend_memory();
             if (nodes_.launching()) nodes_.launch_next();
@@ -101,17 +106,37 @@ void LaneThread::cycle_freely() {
 // All busy lanes of the cluster take these steps together, so that a commit needs one cycle, and each node, journal
 // and link is touched once in it, and a link to a partner in replication three times. Lateness costs only a cycle.
 void LaneThread::cycle_on_the_beat() {
-    const Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
+    Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
+    close_entries(beat);
+    for (write_entries(beat); !beat.ends_cycle && !lane_.is_in_a_hurry(); write_entries(beat))
+        beat = pace_.next_beat(steady_now(), control_.now());
+    answer_own_clients(beat);
+    copy_state_until(beat.release_step - 1ms);
 
+    std::this_thread::sleep_until(beat.release_step);
+    turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source, Lane::Entries::leave_open);
+    flush_links();
+}
+
+// The messages and requests that have come become entries, which the nodes run and the partners are then sent.
+void LaneThread::close_entries(const Pace::Beat& beat) {
     std::this_thread::sleep_until(beat.start);
-    turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);  // Messages become entries.
-    run_drafts(beat.journal_step);
+    turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);
+    flush_nodes();
+    while (lane_.has_drafts() && steady_now() < beat.journal_step) {
+        doorbell_.silence();  // The gateway rings it too, but its requests are taken at the release in any case.
+        if (nodes_.set_host_asleep(true)) await_readable(doorbell_.fd(), beat.journal_step);
+        nodes_.set_host_asleep(false);
+        turn(0, Lane::Entries::leave_open);
+    }
     log_links_.flush(lane_.partners());
     flush_gateway();
+}
 
+void LaneThread::write_entries(const Pace::Beat& beat) {
     std::this_thread::sleep_until(beat.journal_step);
     take_entries();
-    log_links_.flush(lane_.partners());  // A draft that came back late.
+    log_links_.flush(lane_.partners());  // A draft may have come back late.
     flush_nodes();                       // The backups replay while the disk writes.
     while (store_.is_writing() && steady_now() < beat.release_step) {
         await_readable(store_.fd(), beat.release_step);
@@ -119,22 +144,15 @@ void LaneThread::cycle_on_the_beat() {
         log_links_.flush(lane_.partners());  // They are on disk.
         take_entries();                      // A partner that was late still makes this beat.
     }
-    copy_state_until(beat.release_step - 1ms);
-
-    std::this_thread::sleep_until(beat.release_step);
-    turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source,
-         Lane::Entries::leave_open);  // They are committed, and their outputs leave.
-    flush_links();
 }
 
-void LaneThread::run_drafts(Instant deadline) {
-    flush_nodes();
-    while (lane_.has_drafts() && steady_now() < deadline) {
-        doorbell_.silence();
-        if (nodes_.set_host_asleep(true)) await_readable(doorbell_.fd(), deadline);
-        nodes_.set_host_asleep(false);
-        turn(0, Lane::Entries::leave_open);
-    }
+// Most entries are committed by now. What goes to other boxes waits, so that each gets one packet, with the requests.
+void LaneThread::answer_own_clients(const Pace::Beat& beat) {
+    constexpr Duration worth_a_wakeup = 1ms;
+    if (beat.release_step - std::max(beat.answer_step, steady_now()) < worth_a_wakeup || lane_.is_copying()) return;
+    std::this_thread::sleep_until(beat.answer_step);
+    turn(1U << from_log_links, Lane::Entries::leave_open);
+    flush_gateway();
 }
 
 void LaneThread::take_entries() {
@@ -232,6 +250,8 @@ void LaneThread::adopt_maps() {
               "--spill", folder_, "--first-module", map->modules.first.empty() ? "0" : map->modules.first},
              {{doorbell_.fd(), lane_doorbell_fd}, {shelf_.memory_fd(), shelf_memory_fd}}});
     }
+    const auto boxes = std::ranges::count_if(map->boxes, [](const Box& box) { return box.state != BoxState::removed; });
+    pace_.set_cluster_size(static_cast<std::size_t>(boxes) * map->lanes);
     lane_.on_map(map);
     gateway_.set_map(map);
 }

@@ -44,7 +44,9 @@ private:
     void run(const std::stop_token& stop);
     void cycle_freely();
     void cycle_on_the_beat();
-    void run_drafts(Instant deadline);
+    void close_entries(const Pace::Beat& beat);
+    void write_entries(const Pace::Beat& beat);
+    void answer_own_clients(const Pace::Beat& beat);
     void take_entries();
     void copy_state_until(Instant deadline);
     unsigned ready_sources(Duration longest_wait);

@@ -254,7 +254,7 @@ void Lane::on_age_seen(BoxId by, const peer::AgeSeen& seen) {
 NodeId Lane::node_for(ShardId shard) {
     std::vector<std::size_t> loads(lane_.figures.nodes.size());
     for (const Membership* membership : memberships_) ++loads[membership->replica.node()];
-    return choose_node(*lane_.map, lane_.self.box, shard, loads);
+    return choose_node(*lane_.map, lane_.self.box, shard, loads, lane_.tuning.cores);
 }
 
 void Lane::follow_routes() {

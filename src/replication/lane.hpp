@@ -48,6 +48,7 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
+    [[nodiscard]] std::uint64_t letters_taken() const { return lane_.figures.messages_taken; }
     std::vector<LedShard> look_at_led_shards();
     // Of any copy here. It is after the cluster's time if that has gone back.
     [[nodiscard]] WallTime latest_time() const;

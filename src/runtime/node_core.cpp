@@ -62,6 +62,9 @@ public:
     }
 
     [[nodiscard]] bool has_backlog() const { return !waiting_.empty() || !snapshotting_.empty(); }
+    [[nodiscard]] bool leads_any() const {
+        return std::ranges::any_of(slots_, [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
+    }
     bool take_dropped() { return std::exchange(workspace_.has_freed_much, false); }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
 
@@ -238,6 +241,10 @@ bool NodeCore::has_backlog() const {
 
 void NodeCore::work(Buffer& out) {
     shards_->work(out);
+}
+
+bool NodeCore::leads_any() const {
+    return shards_->leads_any();
 }
 
 bool NodeCore::take_dropped() {

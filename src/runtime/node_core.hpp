@@ -64,6 +64,8 @@ public:
     // Gives each shard with queued orders one more share, and writes a piece of each snapshot.
     void work(Buffer& out);
 
+    [[nodiscard]] bool leads_any() const;
+
     // Whether a shard, or much of one, has been dropped and its memory freed since the last call.
     bool take_dropped();
 

@@ -7,18 +7,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void run_cycles(Pace& pace, std::uint64_t wakeups, Duration work) {
-    for (int cycle = 0; cycle < 100; ++cycle) pace.note_cycle(wakeups, work);
-}
-
-Duration time_to_release(Pace pace) {
-    const Pace::Beat beat = pace.next_beat({}, {});
-    return beat.release_step - beat.start;
+void run_cycles(Pace& pace, std::uint64_t wakeups, Duration work, std::uint64_t letters = 0) {
+    for (int cycle = 0; cycle < 100; ++cycle) pace.note({2ms, work, wakeups, letters});
 }
 
 TEST(Pace, AnIdleLaneNeverWaitsEvenAfterABurst) {
     Pace pace;
-    pace.note_cycle(500, 20ms);
+    pace.note({.length = 2ms, .cpu_time = 20ms, .wakeups = 500, .letters = 100'000});
     EXPECT_FALSE(pace.keeps_the_beat());
     run_cycles(pace, 2, 50us);
     EXPECT_EQ(pace.rest(), 0us);
@@ -32,15 +27,46 @@ TEST(Pace, ALaneThatWritesToManyPeersKeepsTheBeat) {
     EXPECT_TRUE(pace.keeps_the_beat());
 }
 
-TEST(Pace, AStrainedLaneHalvesItsBeatUntilTheStrainEnds) {
+TEST(Pace, ALaneWithFewPeersKeepsTheBeatWhileItPassesOnManyLetters) {
     Pace pace;
+    run_cycles(pace, 6, 200us, 30);
+    EXPECT_FALSE(pace.keeps_the_beat());
+    run_cycles(pace, 6, 200us, 60);
+    EXPECT_TRUE(pace.keeps_the_beat());
+    run_cycles(pace, 6, 200us, 30);
+    EXPECT_TRUE(pace.keeps_the_beat());
+    run_cycles(pace, 6, 200us, 10);
+    EXPECT_FALSE(pace.keeps_the_beat());
+}
+
+TEST(Pace, ASmallClusterHasAShorterBeat) {
+    Pace pace;
+    for (const auto& [lanes, beat] : {std::pair(3, 4500us), {10, 4500us}, {20, 7500us}, {25, 9000us}, {400, 9000us}}) {
+        pace.set_cluster_size(lanes);
+        EXPECT_EQ(pace.cycle_length(), beat);
+    }
+}
+
+TEST(Pace, AStrainedLaneTakesTwoBeatsForACycleUntilTheStrainEnds) {
+    Pace pace;
+    Instant now{5s};
+    const auto cycles_in_ten_beats = [&] {
+        int cycles = 0;
+        for (int count = 0; count < 10; ++count) {
+            const Pace::Beat beat = pace.next_beat(now, WallTime{now.time_since_epoch()});
+            EXPECT_EQ(beat.release_step - beat.start, 7500us);
+            cycles += beat.ends_cycle ? 1 : 0;
+            now = beat.release_step;
+        }
+        return cycles;
+    };
     run_cycles(pace, 80, 3ms);
     ASSERT_TRUE(pace.keeps_the_beat());
-    const Duration usual = time_to_release(pace);
+    EXPECT_EQ(cycles_in_ten_beats(), 10);
     run_cycles(pace, 80, 8ms);
-    EXPECT_EQ(time_to_release(pace), 2 * usual);
+    EXPECT_EQ(cycles_in_ten_beats(), 5);
     run_cycles(pace, 80, 5ms);
-    EXPECT_EQ(time_to_release(pace), usual);
+    EXPECT_EQ(cycles_in_ten_beats(), 10);
 }
 
 TEST(Pace, LanesAgreeOnTheBeatWhateverTheirOwnClocksSay) {

@@ -26,7 +26,7 @@ TEST(Seating, EveryNodeGetsItsShareAndPrimariesKeepTogether) {
         });
         if (std::ranges::count(members, 0) == 0) continue;
         map.shards[shard].home = members.front();
-        const NodeId node = choose_node(map, 0, shard, loads);
+        const NodeId node = choose_node(map, 0, shard, loads, loads.size());
         ++loads[node];
         if (members.front() == 0) leading.insert(node);
     }
@@ -34,11 +34,23 @@ TEST(Seating, EveryNodeGetsItsShareAndPrimariesKeepTogether) {
     EXPECT_THAT(leading, testing::ElementsAre(0, 1, 2));
 }
 
+TEST(Seating, PrimariesTakeNoMoreNodesThanTheirShareOfTheCores) {
+    Map map{.boxes = std::vector<Box>(5, {.incarnation = 1, .state = BoxState::up}),
+            .shards = std::vector<ShardPlan>(30)};
+    std::vector<std::size_t> loads(22);
+    for (ShardId shard = 0; shard < 30; ++shard) {
+        map.shards[shard].home = shard % 3;
+        ++loads[choose_node(map, 0, shard, loads, 8)];
+    }
+    EXPECT_THAT(std::vector(loads.begin(), loads.begin() + 2), testing::Each(5));
+    EXPECT_THAT(std::vector(loads.begin() + 2, loads.end()), testing::Each(1));
+}
+
 TEST(Seating, CopiesBeyondTheFairShareGoToTheEmptiestNodes) {
     const Map map{.boxes = std::vector<Box>(5, {.incarnation = 1, .state = BoxState::up}),
                   .shards = std::vector<ShardPlan>(5)};
     const std::vector<std::size_t> loads{2, 1, 2};
-    for (ShardId shard = 0; shard < 5; ++shard) EXPECT_EQ(choose_node(map, 0, shard, loads), 1);
+    for (ShardId shard = 0; shard < 5; ++shard) EXPECT_EQ(choose_node(map, 0, shard, loads, loads.size()), 1);
 }
 
 }  // namespace

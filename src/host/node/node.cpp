@@ -10,6 +10,7 @@
 #include "base/os/coarse_clock.hpp"
 #include "base/os/cpu_clock.hpp"
 #include "base/os/spill_file.hpp"
+#include "base/os/turns.hpp"
 #include "host/node/guard.hpp"
 #include "host/node/module_heap.hpp"
 #include "host/node/seal.hpp"
@@ -24,7 +25,8 @@ namespace {
 constexpr Duration longest_burst{500};
 
 [[noreturn]] void serve_host(NodeCore& core, NodePipe& pipe) {
-    for (;;) {
+    for (bool leads = false;;) {
+        if (leads != core.leads_any()) os::set_turns(0, (leads = !leads) ? os::Turns::prompt : os::Turns::patient);
         pipe.receive(/*wait=*/!core.has_backlog());
         pipe.consume(core.receive(pipe.inbox(), pipe.outbox()));
         if (core.has_backlog()) {

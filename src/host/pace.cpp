@@ -1,0 +1,76 @@
+#include "host/pace.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tandem {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration rest_per_wakeup = 80us;
+// Further ones count three times. A lane with many peers would otherwise settle at a packet for each message.
+constexpr std::uint64_t few_wakeups = 8;
+constexpr Duration shortest_rest = 250us;
+constexpr Duration longest_rest = 2ms;
+
+constexpr Duration beat_per_lane = 375us;  // Packets then take about a tenth of a lane's time.
+constexpr Duration longest_cycle = 18ms;
+
+// Off the beat, each hop of a message waits for three lanes' turns. From this rate on, the beat is no slower than that.
+constexpr double many_letters_per_second = 20'000;
+constexpr Duration memory_of_letters = 50ms;
+
+}  // namespace
+
+void Pace::set_cluster_size(std::size_t lanes) {
+    beat_ = std::clamp(beat_per_lane * static_cast<std::int64_t>(lanes), shortest_beat, longest_beat);
+}
+
+void Pace::note(const Cycle& cycle) {
+    const std::uint64_t beyond_few = cycle.wakeups - std::min(cycle.wakeups, few_wakeups);
+    const Duration earned = rest_per_wakeup * (cycle.wakeups + 2 * beyond_few);
+    // All are bounded, so that one burst, such as a new map, does not slow the cycles after it.
+    rest_ += (std::min(earned, 2 * longest_rest) - rest_) / 8;
+    fit_cycle_to_work(std::min(cycle.cpu_time, cycle_length()));
+
+    using Seconds = std::chrono::duration<double>;
+    const Seconds length = std::max<Duration>(cycle.length, 1us);
+    const double rate = std::min(static_cast<double>(cycle.letters) / length.count(), 4 * many_letters_per_second);
+    letters_per_second_ += (rate - letters_per_second_) * std::min(1.0, length / memory_of_letters);
+    passes_on_many_letters_ = letters_per_second_ > many_letters_per_second / (passes_on_many_letters_ ? 2 : 1);
+}
+
+// A cycle of twice the length takes about 1.6 times the work, so the two bounds leave a margin between them.
+void Pace::fit_cycle_to_work(Duration cpu_time) {
+    work_ += (cpu_time - work_) / 16;
+    if (work_ > cycle_length() * 6 / 10 && 2 * cycle_length() <= longest_cycle) {
+        beats_in_cycle_ *= 2;
+        work_ = cycle_length() / 2;
+    } else if (beats_in_cycle_ > 1 && work_ < cycle_length() * 4 / 10) {
+        beats_in_cycle_ /= 2;
+        work_ = cycle_length() / 2;
+    }
+}
+
+Duration Pace::rest() const {
+    return rest_ < shortest_rest ? Duration{} : rest_;
+}
+
+bool Pace::keeps_the_beat() const {
+    return rest_ > longest_rest || passes_on_many_letters_;
+}
+
+Pace::Beat Pace::next_beat(Instant now, WallTime wall) {
+    const Duration into = wall.time_since_epoch() % beat_;
+    const Duration release = beat_ * 5 / 6;
+    // The cluster's clock wobbles, which must not bring the same beat twice.
+    const bool is_over = into >= release || now - into < last_start_ + beat_ / 2;
+    const Instant start = last_start_ = now - into + (is_over ? beat_ : Duration{});
+    const std::int64_t number = wall.time_since_epoch() / beat_ + (is_over ? 1 : 0);
+    const bool ends_cycle = number % beats_in_cycle_ == 0 || start > cycle_ended_ + cycle_length();
+    if (ends_cycle) cycle_ended_ = start;
+    return {start, start + beat_ / 3, start + beat_ * 2 / 3, start + release, ends_cycle};
+}
+
+}  // namespace tandem
