@@ -63,7 +63,8 @@ public:
 
     [[nodiscard]] bool has_backlog() const { return !waiting_.empty() || !snapshotting_.empty(); }
     [[nodiscard]] bool leads_any() const {
-        return std::ranges::any_of(slots_, [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
+        return std::ranges::any_of(slots_,
+                                   [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
     }
     bool take_dropped() { return std::exchange(workspace_.has_freed_much, false); }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
