@@ -37,7 +37,7 @@ public:
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
         prefetch_bytes(this, sizeof *this);
-        workspace_.prefetcher.on_waking();
+        workspace_.worklist.on_waking();
         if (slots_.size() > 1) prefetch_short_entries(frames);
         const ByteView rest =
             wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) { this->obey_or_queue(order, out); });
@@ -81,7 +81,6 @@ private:
         runtime::SplitAdvisor split_advisor;
     };
 
-    // An entry of a few events is over before anything asked for within it could arrive, so these go together.
     void prefetch_short_entries(ByteView frames) {
         constexpr std::size_t most_bytes = 2048;
         const auto aim = [&](const to_node::Execute& execute) {
@@ -90,10 +89,10 @@ private:
             const auto slot = slots_.find(entry.shard);
             if (slot == slots_.end() || !slot->second.copy) return;
             slot->second.copy->prefetch_head();
-            workspace_.prefetcher.aim(slot->second.copy->state(), entry.events);
+            workspace_.worklist.fetch_slots(slot->second.copy->state(), entry.events);
         };
         wire::for_each_frame<to_node::Any>(frames.substr(0, most_bytes), wire::Overloaded{aim, [](const auto&) {}});
-        workspace_.prefetcher.fetch_all();
+        workspace_.worklist.fetch_states();
     }
 
     void obey_or_queue(const auto& order, Buffer& out) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/execute/delivery.hpp"
+#include "runtime/execute/letters.hpp"
 #include "runtime/execute/run.hpp"
 
 namespace tandem::runtime {

@@ -10,7 +10,6 @@
 #include "base/planted.hpp"
 #include "runtime/all/broadcasts.hpp"
 #include "runtime/deploy/versions.hpp"
-#include "runtime/execute/handler.hpp"
 #include "runtime/execute/records.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/watches.hpp"
@@ -27,6 +26,17 @@ inline std::uint64_t next_random(std::uint64_t& state) {
     bits = (bits ^ (bits >> 27U)) * 0x94D049BB133111EBU;
     return bits ^ (bits >> 31U);
 }
+
+struct Handled {
+    bool malformed = false;   // The message could not be decoded, so nothing ran.
+    bool exits = false;       // The handler called exit(). Its instance is already gone.
+    bool undone = false;      // It failed, and nothing is left of the event. Workspace::refusal says why.
+    bool is_put_off = false;  // Nothing is left of the event either, since a coming module could not read its state.
+    bool fed_congestion = false;
+    bool filled_backlog = false;  // A consumer now holds the process.
+    std::uint64_t digest = 0;     // Of everything that the handler did outside its own state.
+    std::size_t effect_bytes = 0;
+};
 
 class Call {
 public:

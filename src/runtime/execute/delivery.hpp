@@ -1,5 +1,5 @@
-// Brings events to processes, in order: starts a process on its first event, converts messages of other versions,
-// keeps the mail of one that is parked, and ends one that exits.
+// Brings events to processes, in order: keeps the mail of one that is parked or behind, fires timers, and ends a
+// process that exits.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
@@ -12,20 +12,13 @@ bool deliver(Turn& turn, Process& process, const Event& event);
 // Whether `deliver` will keep the next event as mail. It begins the trial, if that event would.
 bool will_keep(Turn& turn, Process& process, Cause cause);
 
-// For one of its receivers.
-void receive_broadcast(Turn& turn, const letter::Message& message);
-// Each letter is a run.
-void receive_parcel(Turn& turn, ByteView parcel);
-// Acts on the first of the shard's local letters.
-void receive_local_letter(Turn& turn);
-// On them all, and on those that they cause.
-void deliver_local_letters(Turn& turn);
-
 // The process must have one, and must not be parked. The caller tidies it afterwards.
 void fire_earliest_timer(Turn& turn, Process& process);
 void handle_first_mail(Turn& turn, Process& process);
 
 // As exit() does. Mail is kept, and an input or a message in it starts a new life.
 void end_process(Turn& turn, Process& process);
+// The rest of an exit, once the instance has gone.
+void forget_instance(Turn& turn, Process& process);
 
 }  // namespace tandem::runtime

@@ -6,14 +6,13 @@
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/agenda.hpp"
-#include "runtime/execute/delivery.hpp"
+#include "runtime/execute/flat_loop.hpp"
 #include "runtime/execute/format_2.hpp"
 #include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
-#include "runtime/serve/serving.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
 #include "runtime/state/idleness.hpp"
@@ -42,17 +41,9 @@ public:
         if (shard_.in_format_2) format_2::leave(turn_);
     }
 
-    void operator()(const event::Message& message) {
-        shard_.taken.note(message.from, message.number);
-        receive_parcel(turn_, message.payload);
-    }
-
-    void operator()(const event::Request& request) {
-        const ByteView addressee = addressee_of(request.payload);
-        begin_logged_run(turn_, addressee, request.payload.size());
-        serve(turn_, request);
-        finish_run(turn_, addressee);
-    }
+    // The flat loop has taken these, unless their tags are spelt as no primary writes them.
+    void operator()(const event::Message& /*message*/) { (*this)(event::Unused{}); }
+    void operator()(const event::Request& /*request*/) { (*this)(event::Unused{}); }
 
     void operator()(const event::Tick& tick) {
         turn_.ticked = true;
@@ -256,8 +247,10 @@ void execute(Turn& turn, Entry entry) {
     if (shard.in_format_2) format_2::begin_entry(turn);
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     const std::size_t known = shard.processes.size();
-    turn.workspace.prefetcher.begin(shard, entry.events);
-    if (!wire::for_each_frame<event::Any>(entry.events, EventRunner(turn)).empty()) throw malformed();
+    for (wire::Reader events(entry.events); !events.done();) {
+        if (!run_letters_and_requests(turn, events)) wire::read_frame<event::Any>(events, EventRunner(turn));
+        if (!events.ok()) throw malformed();
+    }
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (shard.in_format_2) format_2::end_entry(turn);
     if (turn.tries_loading) try_loading_all(turn);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/letters.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 

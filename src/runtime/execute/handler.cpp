@@ -2,8 +2,6 @@
 
 #include "base/rare.hpp"
 #include "runtime/deploy/coming.hpp"
-#include "runtime/execute/call.hpp"
-#include "runtime/execute/step.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -12,7 +10,37 @@ Call& call_of(abi::Context* context) {
     return *static_cast<Call*>(context->node);
 }
 
-constexpr abi::Calls calls{
+// Empty after a clean crash.
+[[gnu::noinline]] std::optional<abi::Status> call_recoverably(Workspace& workspace, Process& process,
+                                                              abi::Context& context, ByteView message) {
+    constexpr std::size_t most_leaked = 256 * limits::mib;  // Then a crash restarts the node, which frees it all.
+    sigjmp_buf recovery;
+    if (sigsetjmp(recovery, 0) != 0) {
+        workspace.activity.recovery = nullptr;
+        workspace.leaked_bytes += limits::kib + workspace.state.size();
+        return std::nullopt;
+    }
+    if (workspace.leaked_bytes < most_leaked) workspace.activity.recovery = &recovery;
+    const abi::Status status = call_handler(workspace, process, context, message);
+    workspace.activity.recovery = nullptr;
+    return status;
+}
+
+void undo_event(Workspace& workspace, Process& process, bool crashed) {
+    const ProcessType& type = process.instance.type();
+    crashed ? process.instance.abandon() : process.instance.reset();
+    process.instance.keep({&type, workspace.state.view()});
+    workspace.reply.clear();
+}
+
+std::string take_what_was_thrown(Workspace& workspace) {
+    const Buffer error = std::move(workspace.error);
+    return std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
+}
+
+}  // namespace
+
+constinit const abi::Calls node_calls{
     .send = [](abi::Context* context, abi::Bytes to,
                abi::Bytes message) { return call_of(context).send(from_abi(to), from_abi(message)); },
     .emit = [](abi::Context* context, abi::Bytes message) { return call_of(context).emit(from_abi(message)); },
@@ -50,7 +78,35 @@ constexpr abi::Calls calls{
                 const void** value) { return call_of(context).table(fingerprint, *value); },
 };
 
-// Finds the event that leaves a state which cannot be saved, by failing in its step.
+std::optional<abi::Status> call_undoably(Turn& turn, Process& process, const RunningStep& step, abi::Context& context,
+                                         ByteView message, Handled& handled) {
+    Workspace& workspace = turn.workspace;
+    const std::optional<abi::Status> status = call_recoverably(workspace, process, context, message);
+    if (!status || status == abi::Status::threw) {
+        TANDEM_RARE("a failed event is undone on the spot");
+        const std::string how = take_what_was_thrown(workspace);
+        undo_event(workspace, process, /*crashed=*/!status);
+        workspace.refusal = status ? step.explain(how) : std::string(workspace.activity.crash_reason);
+        handled = {.undone = true};
+        return std::nullopt;
+    }
+    if (status == abi::Status::ok && !handled.exits &&
+        workspace.transcriber.puts_off(turn, process, {.has_run = true}, !fits_coming_modules(turn, process))) {
+        undo_event(workspace, process, /*crashed=*/false);
+        handled = {.is_put_off = true};
+        return std::nullopt;
+    }
+    return status;
+}
+
+void load_for_step(Process& process, const RunningStep& step) {
+    if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
+}
+
+void fail_for_throwing(Workspace& workspace, const RunningStep& step) {
+    step.fail(take_what_was_thrown(workspace));
+}
+
 void try_saving_if_distrusted(const Process& process) {
     if (!process.instance) return;
     const ProcessType& type = process.instance.type();
@@ -59,92 +115,6 @@ void try_saving_if_distrusted(const Process& process) {
     type.chores->activity.is_trying_to_save = true;
     process.save_state(state);
     type.chores->activity.is_trying_to_save = false;
-}
-
-[[gnu::always_inline]] inline abi::Status call_handler(Workspace& workspace, Process& process, abi::Context& context,
-                                                       ByteView message) {
-    BufferOutput error(workspace.error);
-    return process.instance.type().code.handle(process.instance.object(), &context, to_abi(message), &error);
-}
-
-// Empty after a clean crash.
-[[gnu::cold, gnu::noinline]] std::optional<abi::Status> call_recoverably(Workspace& workspace, Process& process,
-                                                                         abi::Context& context, ByteView message) {
-    constexpr std::size_t most_leaked = 256 * limits::mib;  // Then a crash restarts the node, which frees it all.
-    sigjmp_buf recovery;
-    if (sigsetjmp(recovery, 0) != 0) {
-        workspace.activity.recovery = nullptr;
-        workspace.leaked_bytes += limits::kib + workspace.state.size();
-        return std::nullopt;
-    }
-    if (workspace.leaked_bytes < most_leaked) workspace.activity.recovery = &recovery;
-    const abi::Status status = call_handler(workspace, process, context, message);
-    workspace.activity.recovery = nullptr;
-    return status;
-}
-
-[[gnu::cold]] void undo_event(Workspace& workspace, Process& process, bool crashed) {
-    const ProcessType& type = process.instance.type();
-    crashed ? process.instance.abandon() : process.instance.reset();
-    process.instance.keep({&type, workspace.state.view()});
-    workspace.reply.clear();
-}
-
-[[gnu::cold]] void undo_or_fail(Workspace& workspace, Process& process, const RunningStep& step, bool is_saved,
-                                bool crashed) {
-    const Buffer error = std::move(workspace.error);
-    const std::string how = std::string("threw: ").append(error.view().substr(0, 4 * limits::kib));
-    if (!is_saved) step.fail(how);
-    TANDEM_RARE("a failed event is undone on the spot");
-    undo_event(workspace, process, crashed);
-    workspace.refusal = crashed ? std::string(workspace.activity.crash_reason) : step.explain(how);
-}
-
-}  // namespace
-
-Handled run_handler(Turn& turn, Process& process, const Event& event, std::string_view message_type, bool is_saved) {
-    Workspace& workspace = turn.workspace;
-    if (workspace.observer != nullptr) workspace.observer->before_event(process, event);
-    Handled handled;
-    Call call(turn, process, event, handled, is_saved);
-    abi::Context context{&calls, &call, to_abi(process.name), to_abi(event.sender),
-                         turn.shard.now.time_since_epoch().count()};
-    if (const Occasion* const occasion = workspace.occasion) [[unlikely]] {
-        if (occasion->ending) context.ending = &*occasion->ending;
-    }
-
-    const RunningStep step(turn, process.name, message_type);
-    if (process.instance.object() == nullptr) [[unlikely]] {
-        if (const schema::Problem problem = process.instance.load_kept()) step.fail("cannot be loaded: " + *problem);
-    }
-    abi::Status status = abi::Status::ok;
-    bool crashed = false;
-    if (is_saved) [[unlikely]] {
-        const std::optional<abi::Status> recovered = call_recoverably(workspace, process, context, event.message);
-        crashed = !recovered;
-        status = recovered.value_or(abi::Status::threw);
-    } else {
-        status = call_handler(workspace, process, context, event.message);
-    }
-    if (status == abi::Status::threw) [[unlikely]] {
-        undo_or_fail(workspace, process, step, is_saved, crashed);
-        handled = {.undone = true};
-        return handled;  // Always this one, so that it is not copied: the copy would wait for each field's store.
-    }
-    if (is_saved && status == abi::Status::ok && !handled.exits &&
-        workspace.transcriber.puts_off(turn, process, {.has_run = true}, !fits_coming_modules(turn, process)))
-        [[unlikely]] {
-        undo_event(workspace, process, /*crashed=*/false);
-        handled = {.is_put_off = true};
-        return handled;
-    }
-    call.finish();
-    if (workspace.observer != nullptr) workspace.observer->after_event(process, handled.exits);
-    handled.malformed = status != abi::Status::ok;
-    if (handled.exits) process.instance.reset();  // Within the step, since a destructor is user code too.
-    if (!workspace.chores.distrusted.empty()) [[unlikely]]
-        try_saving_if_distrusted(process);
-    return handled;
 }
 
 }  // namespace tandem::runtime

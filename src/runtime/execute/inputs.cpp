@@ -61,7 +61,7 @@ public:
           input_(input),
           notes_(notes),
           line_(shard_, client.gateway, input.process, notes.in_batch),
-          process_(shard_.processes.find(input.process)),
+          process_(shard_.processes.find(input.process, turn.addressee_slot)),
           key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key) {
         // 0.4.0 logged no digest of what the client sent, so nothing can be held against a repeat of its inputs.
         if (!shard_.in_format_2) digest_ = notes.digest != 0 ? notes.digest : digest_from(hash64(input.message));

@@ -3,6 +3,7 @@
 #include "base/rare.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/format_2.hpp"
+#include "runtime/execute/letters.hpp"
 #include "runtime/flow/pressure.hpp"
 
 namespace tandem::runtime {

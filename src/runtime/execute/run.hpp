@@ -8,7 +8,7 @@
 namespace tandem::runtime {
 
 // Format 2 had no runs: its steps were counted through the entry, and drew on the shard's budget.
-inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::size_t bytes) {
+[[gnu::always_inline]] inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::size_t bytes) {
     if (turn.shard.in_format_2) [[unlikely]]
         return;
     turn.ordinal = static_cast<std::uint32_t>(id) * 0x9E3779B1U;  // Far apart, since a deploy is one long run.
@@ -18,8 +18,7 @@ inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::siz
 }
 
 // For a letter or request that takes up this many of the entry's bytes.
-inline void begin_logged_run(Turn& turn, ByteView addressee, std::size_t bytes) {
-    turn.workspace.prefetcher.advance(turn.shard.processes);
+[[gnu::always_inline]] inline void begin_logged_run(Turn& turn, ByteView addressee, std::size_t bytes) {
     begin_run(turn, turn.logged_runs++, limits::steps_per_event, bytes * turn.allowance_per_byte);
     turn.workspace.transcriber.address_run(turn, addressee);
 }
@@ -45,7 +44,7 @@ template <class Letter>
     if (is_local(turn.shard, letter)) {
         if (turn.budget <= 0) return false;
         --turn.budget;
-        wire::put_frame<letter::Any>(turn.shard.local.letters, letter);
+        put_letter(turn.shard.local.letters, letter);
     } else {
         if (weight_of(letter) > turn.allowance) return false;
         turn.allowance -= weight_of(letter);

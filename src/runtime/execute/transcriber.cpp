@@ -38,11 +38,13 @@ void Transcriber::begin_entry(const Turn& turn) {
     script_.clear();
     lines_ = {};
     next_ = 0;
+    may_have_lines_ = false;
     if (turn.shard.protocol < protocol_of_0_6) {
         mode_ = Mode::off;
     } else if (turn.transcript) {
         mode_ = Mode::following;
         read_script(*turn.transcript);
+        may_have_lines_ = !script_.empty();
     } else {
         mode_ = Mode::writing;
     }

@@ -77,18 +77,20 @@ public:
     void begin_run(std::uint64_t id) {
         place_ = {id, 0};
         addressee_ = {};
+        may_have_lines_ = next_ < script_.size();
     }
     // After `begin_run`, if the run is that of a letter or request. Those come about on every copy.
     void address_run(Turn& turn, ByteView addressee) {
         addressee_ = addressee;
-        if (next_ < script_.size()) name_addressee(turn);
+        may_have_lines_ = may_have_lines_ && script_[next_].heading.logged_runs <= place_.run + 1;
+        if (may_have_lines_) name_addressee(turn);
     }
 
     // These two enclose all that comes of giving an event to a process.
     [[gnu::always_inline]] void begin_event(Turn& turn, const Process& process) {
         ++place_.nth;
         has_heading_ = false;
-        if (next_ < script_.size()) find_lines(turn, process);
+        if (may_have_lines_) find_lines(turn, process);
     }
     [[gnu::always_inline]] void end_event(Turn& turn, Process& process, Cause cause) {
         if (cause == Cause::input || !lines_.empty()) finish_lines(turn, process, cause);
@@ -118,8 +120,11 @@ public:
         ByteView lines = lines_;
         return take<line::Failure>(lines);
     }
+    [[nodiscard]] bool logs_a_failure() const {
+        return lines_.starts_with(char{wire::tag_of<line::Any, line::Failure>});
+    }
     // Whether the log shows that a primary has been through the present event with no failure.
-    [[nodiscard]] bool has_run_well() const { return mode_ == Mode::following && !logged_failure(); }
+    [[nodiscard]] bool has_run_well() const { return mode_ == Mode::following && !logs_a_failure(); }
 
 private:
     enum class Mode : std::uint8_t { off, writing, following };
@@ -148,6 +153,7 @@ private:
 
     Mode mode_ = Mode::off;
     bool has_heading_ = false;
+    bool may_have_lines_ = false;  // For the present run, when following.
     line::Place place_;
     ByteView addressee_;
     ByteView lines_;  // What is left of the present event's, when following.

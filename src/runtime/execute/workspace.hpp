@@ -3,8 +3,8 @@
 
 #include "runtime/all/table_values.hpp"
 #include "runtime/execute/observer.hpp"
-#include "runtime/execute/prefetcher.hpp"
 #include "runtime/execute/transcriber.hpp"
+#include "runtime/execute/worklist.hpp"
 #include "runtime/flow/pacing.hpp"
 #include "runtime/serve/held_state.hpp"
 
@@ -33,7 +33,7 @@ struct Workspace {
     const Occasion* occasion = nullptr;  // Null for a plain message.
     Activity activity;
     Chores chores;
-    Prefetcher prefetcher;
+    Worklist worklist;
     Transcriber transcriber;
     Buffer events;                 // Of the running entry, if they came compressed.
     Buffer encoded;                // An answer on its way out.

@@ -24,8 +24,8 @@ using DebtChanges = std::map<std::string, Debt, std::less<>>;
 class Outbox {
 public:
     template <class Letter>
-    void add(const Letter& letter) {
-        wire::put_frame<letter::Any>(loose_, letter);
+    [[gnu::always_inline]] void add(const Letter& letter) {
+        put_letter(loose_, letter);
     }
     // One of these two ends every entry. The first is for a packing with no stamp, and appends the entry's
     // output::Send frames to `sends` unless that is null. The second returns them, valid until the next change.

@@ -185,6 +185,41 @@ inline ByteView addressee_of(ByteView frame) {
     return reader.get<ByteView>();
 }
 
+// These two spell out the frame of a message, which then stays in registers. The first must be at one.
+[[gnu::always_inline]] inline letter::Message read_message(wire::Reader& letters) {
+    letters.bytes(1);
+    const ByteView to = letters.bytes(letters.varint());
+    const ByteView from = letters.bytes(letters.varint());
+    return {to, from, letters.bytes(letters.varint())};
+}
+
+template <class Letter>
+[[gnu::always_inline]] inline void put_letter(Buffer& out, const Letter& letter) {
+    if constexpr (std::is_same_v<Letter, letter::Message>) {
+        char* const start =
+            out.reserve(4 * detail::longest_varint + letter.to.size() + letter.from.size() + letter.message.size());
+        wire::Writer writer{start};
+        writer.varint(wire::tag_of<letter::Any, Letter>);
+        const auto put_text = [&](ByteView text) __attribute__((always_inline)) {
+            writer.varint(text.size());
+            writer.bytes(text);
+        };
+        put_text(letter.to);
+        put_text(letter.from);
+        put_text(letter.message);
+        out.grow(static_cast<std::size_t>(writer.at - start));
+    } else {
+        wire::put_frame<letter::Any>(out, letter);
+    }
+}
+
+// Zero if it is malformed.
+[[gnu::noinline]] inline std::size_t size_of_first_letter(ByteView letters) {
+    wire::Reader reader(letters);
+    return wire::read_frame<letter::Any>(reader, [](const auto& /*letter*/) {}) ? letters.size() - reader.rest().size()
+                                                                                : 0;
+}
+
 // As wire::read_frame, but a message, which nearly every letter is, stays in registers.
 template <class Handler>
 [[gnu::always_inline]] inline void read_letter(wire::Reader& letters, Handler&& handle) {
@@ -194,11 +229,8 @@ template <class Handler>
         letters = other;
         return;
     }
-    letters.bytes(1);
-    const ByteView to = letters.bytes(letters.varint());
-    const ByteView from = letters.bytes(letters.varint());
-    const ByteView message = letters.bytes(letters.varint());
-    if (letters.ok()) handle(letter::Message{to, from, message});
+    const letter::Message message = read_message(letters);
+    if (letters.ok()) handle(message);
 }
 
 // Reads one letter, and returns the process that is answerable for its bytes. Empty for the runtime's own letters.

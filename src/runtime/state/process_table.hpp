@@ -34,6 +34,17 @@ public:
         if (process != nullptr) note_change(process->place);
         return process;
     }
+    // With a guess at its slot, which usually spares the search. The first is null if the guess is wrong.
+    [[nodiscard, gnu::always_inline]] Process* find_in(std::size_t slot, std::string_view name) {
+        if (awake_in(slot, name) == nullptr) return nullptr;
+        Process* const process = slots_[slot & mask()].record().process();
+        note_change(process->place);
+        return process;
+    }
+    [[nodiscard]] Process* find(std::string_view name, std::size_t likely_slot) {
+        Process* const process = find_in(likely_slot, name);
+        return process != nullptr ? process : find(name);
+    }
     Process& find_or_add(std::string_view name) {
         Process* const process = find(name);
         return process != nullptr ? *process : add(name);
@@ -69,6 +80,11 @@ public:
     [[nodiscard]] const Process* awake_in(std::size_t slot) const {
         const Record record = slots_[slot & mask()].record();
         return record.rests() ? nullptr : record.process();
+    }
+
+    [[nodiscard, gnu::always_inline]] const Process* awake_in(std::size_t slot, std::string_view name) const {
+        const Process* const process = awake_in(slot);
+        return process != nullptr && same_bytes(process->name, name) ? process : nullptr;
     }
 
     // Frees the parts of the record that hold nothing, and the record itself if that is all of them.

@@ -1,0 +1,57 @@
+#include "runtime/execute/flat_loop.hpp"
+
+#include "runtime/execute/letters.hpp"
+#include "runtime/execute/routine.hpp"
+#include "runtime/serve/serving.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using Item = Worklist::Item;
+
+[[gnu::always_inline]] inline void begin_letters_run(Turn& turn, const auto& letter) {
+    if (turn.shard.broadcasts) [[unlikely]]
+        catch_up_on_broadcasts(turn, letter.from, letter.to);
+    begin_logged_run(turn, letter.to, weight_of(letter));
+}
+
+[[gnu::noinline]] void run_other_letter(Turn& turn, ByteView frame) {
+    wire::for_each_frame<letter::Any>(frame, [&](const auto& letter) { begin_letters_run(turn, letter); });
+    receive_letter(turn, frame);
+}
+
+// Only a process with ties can have work waiting. Asking `awaiting_tick` would cost far more.
+[[gnu::always_inline]] inline bool leaves_work(const ShardState& shard, const Item& item) {
+    if (!shard.local.letters.empty() || shard.in_format_2) return true;
+    if (shard.awaiting_tick.empty()) return false;
+    const Process* const process = shard.processes.awake_in(item.slot, item.to);
+    return process == nullptr || process->ties;
+}
+
+}  // namespace
+
+bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
+    ShardState& shard = turn.shard;
+    Worklist& worklist = turn.workspace.worklist;
+    const std::size_t unread = events.rest().size();
+    const std::span<Item> items = worklist.read_stretch(events, shard.taken);
+    if (!items.empty()) worklist.begin_fetching(shard, unread);
+    for (Item& item : items) {
+        worklist.fetch_ahead_of(&item, shard.processes);
+        turn.addressee_slot = item.slot;
+        if (item.kind == Item::Kind::message) [[likely]] {
+            const letter::Message letter{item.to, item.from, item.body};
+            begin_letters_run(turn, letter);
+            receive_message(turn, letter);
+        } else if (item.kind == Item::Kind::request) {
+            begin_logged_run(turn, item.to, item.body.size());
+            serve(turn, {item.origin, item.request, item.body});
+        } else {
+            run_other_letter(turn, item.body);
+        }
+        if (leaves_work(shard, item)) finish_long_run(turn, item.to);
+    }
+    return events.rest().size() != unread;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,111 @@
+#include "runtime/execute/letters.hpp"
+
+#include "runtime/all/broadcasts.hpp"
+#include "runtime/execute/routine.hpp"
+#include "runtime/execute/watches.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+void receive(Turn& turn, const letter::Message& letter) {
+    receive_message(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Broadcast& letter) {
+    on_broadcast(turn, letter);
+}
+
+void receive(Turn& turn, const letter::RollCall& letter) {
+    on_roll_call(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Present& letter) {
+    on_present(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Table& letter) {
+    on_table(turn, letter);
+}
+
+void receive(Turn& turn, const letter::TableSwitch& letter) {
+    on_table_switch(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Watch& letter) {
+    on_watch(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Exited& letter) {
+    on_exited(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Pressure& letter) {
+    on_pressure(turn, letter);
+}
+
+void receive(Turn& turn, const letter::HoldQuery& letter) {
+    on_hold_query(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Seed& letter) {
+    on_seed(turn, letter);
+}
+
+void receive(Turn& turn, const letter::Handover& letter) {
+    on_handover(turn, letter);
+}
+
+void receive(Turn& turn, const letter::WatchFormat2& letter) {
+    on_watch(turn,
+             {letter.to, letter.from, 0, letter.begins ? letter::Watch::Life::coming : letter::Watch::Life::none});
+}
+
+void receive(Turn& turn, const letter::ExitedFormat2& letter) {
+    on_exited(turn, {letter.to, letter.from, 0});
+}
+
+// The usual case, in which the letter need not be copied out of the way of its handler's sends, nor read twice.
+bool receive_lone_message(Turn& turn) {
+    LocalLetters& local = turn.shard.local;
+    wire::Reader reader(local.letters.view());
+    if (reader.varint() != wire::tag_of<letter::Any, letter::Message>) return false;
+    const auto message = reader.get<letter::Message>();
+    if (!reader.ok() || !reader.done()) return false;
+    turn.workspace.letter.swap(local.letters);
+    local.letters.clear();
+    receive(turn, message);
+    return true;
+}
+
+}  // namespace
+
+void receive_letter(Turn& turn, ByteView frame) {
+    wire::for_each_frame<letter::Any>(frame, [&](const auto& letter) { receive(turn, letter); });
+}
+
+void receive_broadcast(Turn& turn, const letter::Message& message) {
+    Process& process = receiver_of(turn, message);
+    const bool is_marked =
+        turn.shard.protocol >= protocol_of_true_answers && will_keep(turn, process, Cause::broadcast);
+    deliver(turn, process, {is_marked ? Cause::broadcast : Cause::message, message.from, message.message});
+    turn.shard.processes.tidy(process);
+}
+
+void receive_local_letter(Turn& turn) {
+    Buffer& letters = turn.shard.local.letters;
+    wire::Reader reader(letters.view());
+    read_author(reader);
+    Buffer& first = turn.workspace.letter;
+    first.clear();
+    first.append(letters.view().substr(0, letters.size() - reader.rest().size()));
+    letters.consume(first.size());
+    receive_letter(turn, first.view());
+}
+
+void deliver_local_letters(Turn& turn) {
+    while (!turn.shard.local.letters.empty()) {
+        if (!receive_lone_message(turn)) receive_local_letter(turn);
+    }
+}
+
+}  // namespace tandem::runtime
