@@ -115,7 +115,7 @@ TEST_F(Site, ClientsThatKnowOnlyALoadBalancerGoOnThroughASilentBoxAndAKilledOne)
     timeout connect 1s
     timeout client 1h
     timeout server 1h
-    option httpchk GET /v1/ping
+    option httpchk GET /v1/ready
     default-server check check-ssl ca-file {} inter 200ms fall 2 on-marked-down shutdown-sessions
 )",
                                      front, (folder / "ca.pem").string());

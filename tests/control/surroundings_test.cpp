@@ -173,7 +173,9 @@ TEST_F(EightBoxes, HalfCanBeDrainedAndStoppedAndOnceRemovedAreNotAwaitedAfterABl
 
 TEST_F(EightBoxes, TwoThatAreDrainedAndStoppedAreNotAwaitedAfterABlackout) {
     for (BoxId box = 0; box < 2; ++box) {
+        EXPECT_EQ(cluster.call(box, {.target = "/v1/ready"}).status, 200);
         ASSERT_THAT(cluster.tandem({"box", "drain", cluster.name(box)}), prints("may be stopped"));
+        EXPECT_TRUE(eventually([&] { return cluster.call(box, {.target = "/v1/ready"}).status == 503; }));
         cluster.kill(box);
     }
     cluster.wait_healthy();

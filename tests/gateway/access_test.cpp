@@ -158,9 +158,11 @@ TEST_F(Access, ASessionsCookieAndItsKeyAreEachUselessAlone) {
 TEST_F(Access, ABoxThatIsCutOffShowsOnlyItsStatusAndOnlyToTokensThatItKnows) {
     const std::string known = make_token("known", "read", "");
     ASSERT_TRUE(support::eventually([&] { return get("/v1/status", bearer(known)).ok(); }));
+    EXPECT_EQ(get("/v1/ready", bearer("unknown")).status, 200);
     cluster.freeze(1);
     cluster.freeze(2);
     ASSERT_TRUE(support::eventually([&] { return get("/v1/ping").status == 503; }));
+    EXPECT_EQ(get("/v1/ready").status, 503);
 
     // For all that this box knows, the first has been revoked since, and the second has been made.
     for (const std::string& token : {known, std::string("unknown")}) {

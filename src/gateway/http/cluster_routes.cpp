@@ -24,6 +24,14 @@ void get_ping(Exchange& exchange) {
     exchange.reply.send({.status = Status::no_content});
 }
 
+// A box that does not serve never gets here. One that is being drained still serves, but is about to be stopped.
+void get_ready(Exchange& exchange) {
+    const Services& services = exchange.services;
+    if (services.map().boxes.at(services.config.self).state != BoxState::up)
+        throw Refusal("this box is not ready for new clients: try another", Status::service_unavailable);
+    exchange.reply.json(R"({"ready":true})");
+}
+
 void get_map(Exchange& exchange) {
     exchange.reply.json(map_summary_json(exchange.services.map()));
 }

@@ -56,6 +56,7 @@ constexpr auto routes = std::to_array<Route>({
     even_in_an_outage({verb::get, "/v1/history", get_history, read, whole_cluster, "since_ms"}),
     even_in_an_outage({verb::get, "/metrics", get_metrics, read, whole_cluster}),
     {verb::get, "/v1/ping", get_ping, anyone},
+    {verb::get, "/v1/ready", get_ready, anyone},
     of_the_map({verb::get, "/v1/map", get_map, read, whole_cluster}),
     of_the_map({verb::get, "/v1/shards", get_shards, read, whole_cluster}),
 

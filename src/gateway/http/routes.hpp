@@ -64,6 +64,7 @@ void forget_producer(Exchange& exchange);
 void get_status(Exchange& exchange);
 void get_history(Exchange& exchange);
 void get_ping(Exchange& exchange);
+void get_ready(Exchange& exchange);
 void get_map(Exchange& exchange);
 void get_shards(Exchange& exchange);
 void get_schema(Exchange& exchange);
