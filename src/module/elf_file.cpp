@@ -130,9 +130,22 @@ Elf* open_in_memory(std::string& content) {
     return elf_memory(content.data(), content.size());
 }
 
+Elf* open_in_file(const os::File& file) {
+    elf_version(EV_CURRENT);
+    return elf_begin(file.fd(), ELF_C_READ, nullptr);
+}
+
 }  // namespace
 
 ElfFile::ElfFile(std::string_view content) : content_(content), elf_(open_in_memory(content_), &elf_end) {
+    require_shared_library();
+}
+
+ElfFile::ElfFile(const os::File& file) : elf_(open_in_file(file), &elf_end) {
+    require_shared_library();
+}
+
+void ElfFile::require_shared_library() const {
     GElf_Ehdr header{};
     if (gelf_getehdr(elf_.get(), &header) == nullptr || header.e_type != ET_DYN || header.e_machine != EM_X86_64) {
         throw std::runtime_error("it is not an x86-64 shared library. Build one with tandem_add_module");

@@ -1,4 +1,4 @@
-// Reads an x86-64 shared library from memory, without running any of it.
+// Reads an x86-64 shared library from memory or a file, without running any of it.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,8 @@
 #include <set>
 #include <string>
 #include <vector>
+
+#include "base/os/file.hpp"
 
 struct Elf;
 
@@ -43,6 +45,8 @@ class ElfFile {
 public:
     // Throws std::runtime_error if the bytes are anything else.
     explicit ElfFile(std::string_view content);
+    // Reads only the sections that are asked for. The file must stay open.
+    explicit ElfFile(const os::File& file);
     ElfFile(const ElfFile&) = delete;
     ElfFile& operator=(const ElfFile&) = delete;
     ~ElfFile() = default;
@@ -55,6 +59,7 @@ public:
     [[nodiscard]] std::vector<ElfEnum> enums() const;                // Likewise.
 
 private:
+    void require_shared_library() const;
     [[nodiscard]] std::vector<ElfSymbol> symbols_in(std::uint32_t section_type) const;
 
     std::string content_;  // A copy, because libelf may write to it.

@@ -3,9 +3,12 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
 
 #include "base/os/error.hpp"
 #include "base/os/file.hpp"
+#include "base/os/shared_mapping.hpp"
 #include "module/module_file.hpp"
 
 namespace tandem {
@@ -32,6 +35,30 @@ void drop_debug_information(ByteView content, int copy) {
     }
 }
 
+os::Fd create_in_memory(const std::string& name) {
+    return os::Fd(os::checked(::memfd_create((name + ".so").c_str(), MFD_CLOEXEC), "cannot create a file in memory"));
+}
+
+// With the process's number in place of "self", so that a debugger finds the symbols.
+std::filesystem::path path_of(int descriptor) {
+    return std::filesystem::canonical("/proc/self") / "fd" / std::to_string(descriptor);
+}
+
+// The loader knows a library by its path, and would take a later one with this descriptor's number for this one.
+std::filesystem::path keep_for_good(os::Fd copy) {
+    return path_of(copy.release());
+}
+
+// Returns how much could be copied.
+std::size_t copy_file(const std::filesystem::path& file, int to) {
+    constexpr std::size_t step = std::size_t{1} << 30U;
+    const os::Fd from(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+    std::size_t size = 0;
+    for (ssize_t count = 0; (count = TEMP_FAILURE_RETRY(::sendfile(to, from.get(), nullptr, step))) > 0;)
+        size += static_cast<std::size_t>(count);
+    return size;
+}
+
 }  // namespace
 
 std::optional<std::string> read_stored_module(const std::filesystem::path& folder, const std::string& name) {
@@ -44,15 +71,22 @@ std::optional<std::string> read_stored_module(const std::filesystem::path& folde
     }
 }
 
-std::filesystem::path copy_to_memory(ByteView content, DebugInformation debug) {
-    const std::string name = module_hash(content) + ".so";
-    // Never closed: the loader knows a library by its path, and would take a later one with this number for this one.
-    const int copy = os::checked(::memfd_create(name.c_str(), MFD_CLOEXEC), "cannot create a file in memory");
-    // With the process's number in place of "self", so that a debugger finds the symbols.
-    std::filesystem::path path = std::filesystem::canonical("/proc/self") / "fd" / std::to_string(copy);
-    os::File(path, O_WRONLY).write_at(0, content);
-    if (debug == DebugInformation::dropped) drop_debug_information(content, copy);
-    return path;
+std::filesystem::path copy_to_memory(ByteView content) {
+    os::Fd copy = create_in_memory(module_hash(content));
+    os::File(path_of(copy.get()), O_WRONLY).write_at(0, content);
+    return keep_for_good(std::move(copy));
+}
+
+std::optional<std::filesystem::path> copy_stored_module_to_memory(const std::filesystem::path& folder,
+                                                                  const std::string& name, DebugInformation debug) {
+    os::Fd copy = create_in_memory(name);
+    const std::size_t size = copy_file(stored_module_file(folder, name), copy.get());
+    if (size == 0) return std::nullopt;
+    const auto mapped = os::map_shared<char>(copy.get(), 0, size, "a module");
+    const ByteView content(mapped.get(), size);
+    if (module_hash(content) != name) return std::nullopt;
+    if (debug == DebugInformation::dropped) drop_debug_information(content, copy.get());
+    return keep_for_good(std::move(copy));
 }
 
 }  // namespace tandem

@@ -27,11 +27,15 @@ inline std::filesystem::path wanted_modules_folder(const std::filesystem::path& 
 // Empty if the file is missing, unreadable or damaged.
 std::optional<std::string> read_stored_module(const std::filesystem::path& folder, const std::string& name);
 
-enum class DebugInformation : bool { dropped, kept };  // It is most of a file, and a box has many nodes.
-
 // The path of a copy in memory, which lasts as long as this program. Code that is loaded from it runs even if the
 // file's own mount forbids that, and stays the same whatever becomes of the file. The path is a link to
 // "/memfd:NAME.so".
-std::filesystem::path copy_to_memory(ByteView content, DebugInformation debug = DebugInformation::kept);
+std::filesystem::path copy_to_memory(ByteView content);
+
+enum class DebugInformation : bool { dropped, kept };  // It is most of a file, and a box has many nodes.
+
+// The same for a stored file, which does not pass through the heap. Empty if it is missing, unreadable or damaged.
+std::optional<std::filesystem::path> copy_stored_module_to_memory(const std::filesystem::path& folder,
+                                                                  const std::string& name, DebugInformation debug);
 
 }  // namespace tandem

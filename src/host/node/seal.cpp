@@ -1,6 +1,7 @@
 #include "host/node/seal.hpp"
 
 #include <cxxabi.h>
+#include <fcntl.h>
 #include <link.h>
 #include <sys/mman.h>
 
@@ -15,7 +16,6 @@
 #include "host/node/module_heap.hpp"
 #include "host/node/next_definition.hpp"
 #include "module/elf_file.hpp"
-#include "module/module_file.hpp"
 
 namespace tandem {
 namespace {
@@ -190,7 +190,7 @@ Library open_sealed(const std::filesystem::path& file) {
     ModuleHeap::stop_filling();
     module->base = base_of(handle);
     module->variables = variables_of(handle);
-    const std::vector<ElfSymbol> symbols = ElfFile(read_module_file(file)).all_symbols();
+    const std::vector<ElfSymbol> symbols = ElfFile(os::File(file, O_RDONLY)).all_symbols();
     module->gamma_sign = gamma_sign_of(handle, symbols);
     module->statics = statics_of(handle, symbols);
     module->next = std::exchange(first_module, module);

@@ -17,10 +17,11 @@ using namespace std::chrono_literals;
 constexpr Duration fetch_patience = 10s;
 constexpr Duration look_gap = 20ms;
 
-std::string read_or_await(const std::filesystem::path& folder, ModuleHash hash, Duration patience) {
+std::filesystem::path copy_or_await(const std::filesystem::path& folder, ModuleHash hash, DebugInformation debug,
+                                    Duration patience) {
     const std::string name = fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
     for (const Instant deadline = steady_now() + patience;; std::this_thread::sleep_for(look_gap)) {
-        if (std::optional<std::string> content = read_stored_module(folder, name)) return std::move(*content);
+        if (auto copy = copy_stored_module_to_memory(folder, name, debug)) return std::move(*copy);
         if (steady_now() >= deadline) break;
         const std::ofstream note(wanted_modules_folder(folder) / name);
     }
@@ -31,13 +32,12 @@ std::string read_or_await(const std::filesystem::path& folder, ModuleHash hash, 
 
 ModuleSource modules_in(const std::filesystem::path& folder, const LibraryOpener& open) {
     return [folder, open](ModuleHash hash) {
-        return Module::load(copy_to_memory(read_or_await(folder, hash, fetch_patience), DebugInformation::dropped),
-                            open);
+        return Module::load(copy_or_await(folder, hash, DebugInformation::dropped, fetch_patience), open);
     };
 }
 
 ModuleSource modules_for_debugging_in(const std::filesystem::path& folder) {
-    return [folder](ModuleHash hash) { return Module::load(copy_to_memory(read_or_await(folder, hash, {}))); };
+    return [folder](ModuleHash hash) { return Module::load(copy_or_await(folder, hash, DebugInformation::kept, {})); };
 }
 
 ModuleHash parse_module_hash(std::string_view digits) {
