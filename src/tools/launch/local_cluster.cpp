@@ -154,13 +154,19 @@ std::optional<std::string> LocalCluster::unexpected_exit(BoxId box) const {
     return os::describe_exit(*status);
 }
 
+// A box that is asked for the status opens a link to every other, so in a large cluster only one box is asked for it.
+// The others need only show that they serve.
 std::optional<std::string> LocalCluster::find_ailment() const {
+    constexpr std::size_t most_that_all_give_their_status = 16;
+    bool wants_status = true;
     for (const BoxId box : boxes()) {
         if (!at(box).is_awake()) continue;
+        const bool gives_status = std::exchange(wants_status, boxes_.size() <= most_that_all_give_their_status);
         try {
-            const rest::Response response = rest::Connection(cluster_file_, endpoint(box), status_timeout)
-                                                .call({.target = "/v1/status"}, status_timeout);
-            if (!response.ok() || !is_healthy(response.json()))
+            const rest::Response response =
+                rest::Connection(cluster_file_, endpoint(box), status_timeout)
+                    .call({.target = gives_status ? "/v1/status" : "/v1/ping"}, status_timeout);
+            if (!response.ok() || (gives_status && !is_healthy(response.json())))
                 return fmt::format("{} says {}", name(box), response.body);
         } catch (const rest::Unreachable& error) {
             return error.what();
