@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "base/multiples.hpp"
 #include "cluster/cluster_clock.hpp"
 #include "cluster/coordinator/coordinator.hpp"
 #include "cluster/coordinator/requester.hpp"
@@ -123,8 +124,7 @@ private:
 
     void beat(Instant now) {
         // On whole multiples, so that the boxes of one machine wake together.
-        const Duration gap = config_.tuning.heartbeat;
-        next_beat_ = Instant((now.time_since_epoch() / gap + 1) * gap);
+        next_beat_ = next_multiple(now, config_.tuning.heartbeat);
         detector_.weigh_lateness(neighbours());
         if (is_down_for(BoxFault::stuck_disk)) maps_.try_disk(now);
         const agent_frame::News news = roster_.digest(now);

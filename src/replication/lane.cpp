@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/multiples.hpp"
 #include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
@@ -42,7 +43,7 @@ Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning
 Lane::~Lane() = default;
 
 void Lane::begin_turn(Instant now, WallTime wall) {
-    if (const Duration late = now - expected_at_; late > lane_.tuning.heartbeat) {
+    if (const Duration late = now - expected_at_; late > lane_.peers.longest_rest()) {
         lane_.peers.excuse(late, now);
         if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
     }
@@ -51,7 +52,7 @@ void Lane::begin_turn(Instant now, WallTime wall) {
 }
 
 void Lane::sweep() {
-    sweep_at_ = lane_.now + lane_.tuning.sweep_interval;
+    sweep_at_ = next_multiple(lane_.now, lane_.tuning.sweep_interval);
     if (!lane_.map) return;
     uploads_.sweep();
     eraser_.sweep();
@@ -99,6 +100,8 @@ void Lane::end_turn(Entries entries) {
     }
     finish_touched();
     entries == Entries::close ? close_entries() : ship_drafts();
+    if (std::exchange(events_seen_, lane_.figures.events_logged) != lane_.figures.events_logged)
+        lane_.peers.on_work(lane_.now);
     for (const Endpoint to : lane_.peers.owed_a_packet(lane_.now))
         lane_.add_heartbeat(to, lane_.ports.peer_outbox(to, Traffic::log));
     expected_at_ = std::max(lane_.now, next_turn());

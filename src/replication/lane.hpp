@@ -26,6 +26,8 @@ public:
     // A closed one goes to its node first, and to the disks in the turn in which that answers.
     enum class Entries : std::uint8_t { close, leave_open };
     void end_turn(Entries entries = Entries::close);
+    // The shell now takes its turns, and sends to all partners, in beats of this length. Zero if it keeps no beat.
+    void keep_beat(Duration beat) { lane_.peers.keep_beat(beat); }
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
     // Whether some closed entry waits for its node.
@@ -101,6 +103,7 @@ private:
     std::map<Endpoint, Buffer> awaiting_map_;  // Frames of terms whose epochs the map has yet to show.
     Buffer from_self_;
     Instant expected_at_;  // When the shell was asked for the next turn.
+    std::uint64_t events_seen_ = 0;
     Instant sweep_at_;
     Instant tend_at_;
     Instant hurry_until_;

@@ -1,17 +1,20 @@
 #include "replication/peer_watch.hpp"
 
+#include "base/multiples.hpp"
+
 namespace tandem {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration idle_after = 1s;
-constexpr int beats_for_a_relay = 3;           // There are many of those, and a late one stops no commit.
-constexpr Duration stranger_interval = 400ms;  // Between heartbeats to a lane that is not watched.
+constexpr int heartbeats_for_an_answer = 3;     // A relay waits so long for a packet that can take its answer along.
+constexpr Duration unused_relay_interval = 4s;  // Keeps the link open, and shows a cut before a frame meets it.
+constexpr Duration stranger_interval = 400ms;   // Between heartbeats to a lane that is not watched.
 constexpr Duration time_to_connect = 300ms;
 constexpr Duration longest_patience = 1s;
 constexpr Duration patience_with_a_live_box = 1s;
-constexpr Duration quiet_ping_interval = 1s;  // Keeps the link open, so that a ping that matters needs no handshake.
+constexpr Duration quiet_ping_interval = 5s;  // Keeps the link open, so that a ping that matters needs no handshake.
 constexpr int lateness_fade = 128;            // By this fraction in each sweep, so that it halves in two seconds.
 constexpr Duration stall_memory = 4s;
 
@@ -26,6 +29,7 @@ PeerWatch::Peer& PeerWatch::of(Endpoint endpoint) {
 void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant now) {
     lanes_ = map.lanes;
     map_version_ = map.version;
+    relays_need_heartbeats_ = map.protocol < protocol_of_0_6;
     peers_.resize(std::max(peers_.size(), map.boxes.size() * lanes_));
     watch(partners_, std::move(partners), &Peer::is_partner, now);
     // A primary waits to hear that its members have this map.
@@ -40,9 +44,11 @@ void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, 
     for (const Endpoint endpoint : fresh) {
         Peer& peer = of(endpoint);
         if (peer.*is_listed || peer.is_partner) continue;
+        peer.*is_listed = true;
         peer.heard_at = peer.echoed = now;
         peer.sent_at = peer.heartbeat_at = {};
         peer.gap = time_to_connect;
+        peer.told_gap = gap_to(peer, now);
         peer.stalled_lately = {};
         peer.owes = false;
     }
@@ -60,11 +66,18 @@ void PeerWatch::excuse(Duration own_stall, Instant now) {
     }
 }
 
+void PeerWatch::on_relaying(Endpoint to, Instant now) {
+    Peer& peer = of(to);
+    if (!peer.is_only_a_relay()) return;
+    if (!std::exchange(peer.owes, true)) peer.asked_at = now;
+    peer.carried_at = peer.heartbeat_at = now;
+}
+
 void PeerWatch::on_packet(Endpoint from, Instant now) {
     Peer& peer = of(from);
     // One long gap may be an outage. Only lateness that comes again and again earns much patience.
     const Duration late = now - std::exchange(peer.heard_at, now) - peer.gap;
-    peer.lateness = std::clamp(late, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
+    if (peer.is_partner) peer.lateness = std::clamp(late, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
 }
 
 std::optional<peer::Heartbeat> PeerWatch::on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now) {
@@ -72,49 +85,97 @@ std::optional<peer::Heartbeat> PeerWatch::on(Endpoint from, const peer::Heartbea
     peer.their_stamp = heartbeat.stamp;
     peer.map_version = heartbeat.map_version;
     // An echo from the future is meant for an earlier run of this machine.
-    if (heartbeat.echo <= now && heartbeat.echo > peer.echoed) {
-        // An echo waits for a heartbeat at each end. What it takes beyond that is the link's delay.
-        const Duration delay = (now - heartbeat.echo - 2 * peer.gap - 2 * gap_to(peer)) / 2;
-        peer.lateness = std::clamp(delay, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
-        peer.echoed = heartbeat.echo;
+    if (heartbeat.echo <= now) take_echo(peer, heartbeat.echo, now);
+    if (heartbeat.gap == Duration{}) {
+        if (peer.is_only_a_relay()) peer.gap = std::min(peer.gap, relay_gap());  // The link is open by now.
+        return std::nullopt;
     }
-    peer.owes = peer.owes && !(heartbeat.echo <= now && heartbeat.echo >= peer.asked_at - stranger_interval / 2);
-    if (heartbeat.gap == Duration{}) return std::nullopt;
     // While it was idle it echoed seldom, and that is not to count against it now that it has work.
     if (heartbeat.gap < peer.gap) peer.echoed = std::min(now, peer.echoed + (peer.gap - heartbeat.gap));
     peer.gap = heartbeat.gap;
+    if (peer.is_only_a_relay())
+        peer.answer_at = std::min(peer.answer_at, now + heartbeats_for_an_answer * tuning_.heartbeat);
     if (peer.is_watched()) return std::nullopt;
     return peer::Heartbeat{now, peer.their_stamp, {}, map_version_};
 }
 
-Duration PeerWatch::own_gap(Instant now) const {
-    return now - worked_at_ < idle_after ? tuning_.heartbeat : tuning_.idle_heartbeat;
+void PeerWatch::take_echo(Peer& peer, Instant echo, Instant now) {
+    const bool is_news = echo > peer.echoed;
+    peer.echoed = std::max(peer.echoed, echo);
+    if (peer.is_partner) {
+        // An echo waits for a heartbeat at each end. What it takes beyond that is the link's delay.
+        const Duration waits =
+            2 * std::max(peer.gap, tuning_.heartbeat) + 2 * std::max(peer.told_gap, tuning_.heartbeat);
+        if (is_news)
+            peer.lateness = std::clamp((now - echo - waits) / 2, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
+    } else if (!peer.is_relay) {
+        peer.owes = peer.owes && echo < peer.asked_at - stranger_interval / 2;
+    } else if (echo < peer.carried_at) {
+        if (is_news) peer.asked_at = std::max(peer.asked_at, peer.carried_at);
+    } else if (std::exchange(peer.owes, false) && !relays_need_heartbeats_) {
+        peer.heartbeat_at = next_multiple(now + unused_relay_interval, tuning_.sweep_interval);
+    }
 }
 
-Duration PeerWatch::gap_to(const Peer& peer) const {
-    if (peer.is_partner) return announced_gap_;
-    return peer.is_relay ? std::max(announced_gap_, beats_for_a_relay * tuning_.heartbeat) : stranger_interval;
+// Only a lane whose primaries have work must be missed quickly. Its partners answer at a middle pace, which soon shows
+// a cut in one direction, and which does not make their own partners hurry in turn.
+Duration PeerWatch::gap_to(const Peer& peer, Instant now) const {
+    if (!peer.is_partner) return peer.is_relay ? relay_gap() : stranger_interval;
+    if (now - worked_at_ < idle_after) return beat_ == Duration{} ? tuning_.heartbeat : beat_;
+    const Duration middle = tuning_.idle_heartbeat / 2;
+    return std::max(beat_, peer.gap < middle ? middle : tuning_.idle_heartbeat);
+}
+
+// Within this time a question to a relay is answered, if neither lane is late.
+Duration PeerWatch::relay_gap() const {
+    return heartbeats_for_an_answer * tuning_.heartbeat + std::max(tuning_.heartbeat, 2 * beat_);
 }
 
 std::optional<peer::Heartbeat> PeerWatch::on_sending(Endpoint to, Instant now) {
     Peer& peer = of(to);
     peer.sent_at = now;
+    if (peer.is_only_a_relay()) return heartbeat_for_relay(peer, now);
     if (now < peer.heartbeat_at) return std::nullopt;
-    peer.heartbeat_at = now + (peer.is_watched() ? tuning_.heartbeat : stranger_interval);
-    if (!peer.is_watched() && !std::exchange(peer.owes, true)) peer.asked_at = now;
-    return peer::Heartbeat{now, peer.their_stamp, gap_to(peer), map_version_};
+    peer.heartbeat_at = now + (peer.is_partner ? tuning_.heartbeat : stranger_interval);
+    if (!peer.is_partner && !std::exchange(peer.owes, true)) peer.asked_at = now;
+    const Duration before = std::exchange(peer.told_gap, gap_to(peer, now));
+    if (peer.told_gap < before) peer.echoed = std::min(now, peer.echoed + (before - peer.told_gap));
+    return peer::Heartbeat{now, peer.their_stamp, peer.told_gap, map_version_};
+}
+
+// A question is repeated until it is answered. An answer asks for nothing, so the exchange ends with the traffic.
+std::optional<peer::Heartbeat> PeerWatch::heartbeat_for_relay(Peer& peer, Instant now) {
+    const bool owes_an_answer = std::exchange(peer.answer_at, Instant::max()) != Instant::max();
+    if (now < peer.heartbeat_at) {
+        if (!owes_an_answer) return std::nullopt;
+        return peer::Heartbeat{now, peer.their_stamp, {}, map_version_};
+    }
+    if (!std::exchange(peer.owes, true)) peer.asked_at = peer.carried_at = now;
+    peer.told_gap = relay_gap();
+    peer.heartbeat_at = now + peer.told_gap;
+    return peer::Heartbeat{now, peer.their_stamp, peer.told_gap, map_version_};
+}
+
+Instant PeerWatch::packet_due(const Peer& peer) const {
+    if (!peer.is_partner) return std::min(peer.heartbeat_at, peer.answer_at);
+    // A little early on the beat, or a step that comes a moment sooner than in the last beat would miss it.
+    const Instant due = peer.sent_at + peer.told_gap - beat_ / 8;
+    // A slow heartbeat leaves a little early, with a sweep, for which the lane wakes anyway.
+    const Duration sweep = tuning_.sweep_interval;
+    return peer.told_gap < 2 * sweep ? due : last_multiple(due, sweep);
 }
 
 std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
-    const Duration gap = own_gap(now);
-    const Duration before = std::exchange(announced_gap_, gap);
     std::vector<Endpoint> owed;
     for (const Endpoint endpoint : watched_) {
         Peer& peer = of(endpoint);
-        if (peer.is_partner) ping_if_due(peer, now);
-        if (gap == before && now - peer.sent_at < gap_to(peer)) continue;
-        if (gap < before) peer.echoed = std::min(now, peer.echoed + (before - gap));
-        peer.heartbeat_at = now;
+        if (peer.is_partner) {
+            ping_if_due(peer, now);
+            if (now < packet_due(peer) && peer.told_gap == gap_to(peer, now)) continue;
+            peer.heartbeat_at = now;
+        } else if (now < packet_due(peer)) {
+            continue;
+        }
         owed.push_back(endpoint);
     }
     // Repeated quickly, so that a few lost heartbeats do not pass for a cut.
@@ -130,8 +191,12 @@ std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
 }
 
 Instant PeerWatch::deadline(const Peer& peer, Duration patience) const {
-    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + gap_to(peer);
-    return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
+    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + peer.told_gap;
+    if (!peer.is_only_a_relay())
+        return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
+    if (!peer.owes) return Instant::max();
+    return std::min(std::max(peer.heard_at, peer.asked_at) + peer.gap + patience,
+                    peer.asked_at + echo_waits + 2 * patience);
 }
 
 Instant PeerWatch::next_ping(const Peer& peer) const {
@@ -155,7 +220,7 @@ Instant PeerWatch::next_due(Instant now) const {
     Instant due = Instant::max();
     for (const Endpoint endpoint : watched_) {
         const Peer& peer = of(endpoint.box);
-        due = std::min(due, peer.sent_at + gap_to(peer));
+        due = std::min(due, packet_due(peer));
         if (!peer.is_partner) continue;
         due = std::min(due, next_ping(peer));
         if (const Instant missed = missed_at(peer, patience_); missed > now) due = std::min(due, missed);
@@ -189,7 +254,7 @@ void PeerWatch::sweep(const Map& map, Instant now) {
         peer.owes = peer.owes && serves;
         if (!serves || !map.boxes[self_.box].serves()) peer.stalled_lately = {};
         has_stalled_link_ = has_stalled_link_ || peer.stalled_lately > LaneReport::worth_reporting;
-        if (peer.owes) overdue_.push_back(peer.endpoint);
+        if (peer.owes && !peer.is_watched()) overdue_.push_back(peer.endpoint);
         if (peer.is_partner) latenesses.push_back(peer.lateness);
     }
     if (latenesses.empty()) return;

@@ -1,8 +1,11 @@
-// Knows which other lanes this one is in touch with, in both directions. Partners, which share a shard with it, get
-// heartbeats all the time. One that is late is missed soon if its box does not answer a ping either, and otherwise only
-// after long, since taking shards from a lane that is merely busy adds to the work. Relays get heartbeats too, less
-// often. Any other lane gets one now and then with its traffic, as nothing else would show a cut between just those
-// two. Time for which this lane itself stalled counts against nobody.
+// Knows which other lanes this one is in touch with, in both directions. Time for which this lane itself stalled
+// counts against nobody. There are three kinds of peer (journal/fixed-costs.md):
+//
+// - Partners share a shard with it, and get heartbeats all the time. One that is late is missed soon if its box does
+//   not answer a ping either, and otherwise only after long, since taking shards from a busy lane adds to the work.
+// - Relays are asked for an echo whenever they are given frames to carry, and are late only while they owe one. So a
+//   relay that is not used costs next to nothing.
+// - Any other lane is asked now and then with its traffic, as nothing else would show a cut between just those two.
 #pragma once
 
 #include <vector>
@@ -24,8 +27,15 @@ public:
     [[nodiscard]] bool is_partner(Endpoint lane) { return of(lane).is_partner; }
     void watch_relays(std::vector<Endpoint> relays, Instant now);
 
+    // One of this lane's primaries has logged an event, so its partners must notice its death quickly.
     void on_work(Instant now) { worked_at_ = now; }
+    // The lane sends each partner a packet in every beat of this length. Zero while it keeps no beat.
+    void keep_beat(Duration beat) { beat_ = beat; }
+    // A longer wait between two turns is a stall of this lane.
+    [[nodiscard]] Duration longest_rest() const { return std::max(tuning_.heartbeat, beat_); }
     void excuse(Duration own_stall, Instant now);
+    // That lane is being given a frame for, or from, a lane that is no member of its shard.
+    void on_relaying(Endpoint to, Instant now);
     void on_packet(Endpoint from, Instant now);
     // Returns the answer, if one is due.
     std::optional<peer::Heartbeat> on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now);
@@ -55,14 +65,17 @@ private:
         Endpoint endpoint;
         bool is_partner = false;
         bool is_relay = false;
-        bool owes = false;  // An echo of `asked_at`, or of a later stamp. Not kept for those that are watched.
+        bool owes = false;  // An echo of `asked_at`, or of a later stamp. Not kept for partners.
         Instant sent_at;
         Instant heartbeat_at;  // When the next packet is to carry one.
         Instant heard_at;
-        Duration gap{};  // As it has announced.
+        Duration gap{};       // As it has announced.
+        Duration told_gap{};  // As this lane has announced to it.
         Instant their_stamp;
         Instant echoed;  // The latest of this lane's stamps that it has echoed.
         Instant asked_at;
+        Instant carried_at;                  // A relay owes nothing once it has echoed this stamp.
+        Instant answer_at = Instant::max();  // When a relay must have its own question answered.
         Instant pinged_at;
         Instant unanswered_since;   // The earliest ping that may be unanswered.
         Duration lateness{};        // The worst of late, fading.
@@ -70,13 +83,17 @@ private:
         std::uint64_t map_version = 0;
 
         [[nodiscard]] bool is_watched() const { return is_partner || is_relay; }
+        [[nodiscard]] bool is_only_a_relay() const { return is_relay && !is_partner; }
     };
 
     Peer& of(Endpoint endpoint);
     [[nodiscard]] const Peer& of(BoxId box) const { return peers_[std::size_t{box} * lanes_ + self_.lane]; }
     void watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, bool Peer::*is_listed, Instant now);
-    [[nodiscard]] Duration own_gap(Instant now) const;
-    [[nodiscard]] Duration gap_to(const Peer& peer) const;
+    void take_echo(Peer& peer, Instant echo, Instant now);
+    std::optional<peer::Heartbeat> heartbeat_for_relay(Peer& peer, Instant now);
+    [[nodiscard]] Duration gap_to(const Peer& peer, Instant now) const;
+    [[nodiscard]] Duration relay_gap() const;
+    [[nodiscard]] Instant packet_due(const Peer& peer) const;
     [[nodiscard]] Instant deadline(const Peer& peer, Duration patience) const;
     [[nodiscard]] Instant missed_at(const Peer& peer, Duration patience) const;
     [[nodiscard]] Duration stall_of(const Peer& peer, Instant now) const;
@@ -94,8 +111,9 @@ private:
     std::vector<Endpoint> watched_;  // Both of those.
     std::vector<Endpoint> overdue_;  // Other lanes that owe an echo.
     Instant worked_at_;
-    bool has_stalled_link_ = false;  // Now or lately.
-    Duration announced_gap_ = tuning_.idle_heartbeat;
+    bool has_stalled_link_ = false;       // Now or lately.
+    bool relays_need_heartbeats_ = true;  // Before protocol 9, a relay expects them whether or not it is used.
+    Duration beat_{};
     Duration patience_ = tuning_.least_patience;
 };
 

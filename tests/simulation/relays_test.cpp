@@ -73,8 +73,23 @@ TEST(Relays, BoundHowManyBoxesSendToOne) {
     EXPECT_GT(most_senders(64), bound);
 }
 
+TEST(Relays, CostNextToNothingWhileTheyCarryNothing) {
+    const auto packets_in_a_quiet_second = [](std::size_t most_direct_boxes) {
+        Options options = in_a_grid(2);
+        options.lane_tuning.most_direct_boxes = most_direct_boxes;
+        Story story(options, busy);
+        const BoxId relay = find_relay(story).box;
+        story.cluster.run_for(1s);
+        const std::uint64_t before = story.cluster.network().packets(relay);
+        story.cluster.run_for(4s);
+        return (story.cluster.network().packets(relay) - before) / 4;
+    };
+    const std::uint64_t row_and_column = 2 * (side - 1);
+    EXPECT_LE(packets_in_a_quiet_second(0), packets_in_a_quiet_second(side * side) + 2 * row_and_column);
+}
+
 TEST(Relays, OneThatIsDeadOrLateIsHidden) {
-    constexpr Duration hidden = 250ms;  // A relay that has no work of its own sends a heartbeat every 100 ms.
+    constexpr Duration hidden = 250ms;
     const Duration undisturbed = longest_wait_when([](Cluster& /*cluster*/, Relay /*relay*/) {});
     const Duration after_a_death =
         longest_wait_when([](Cluster& cluster, Relay relay) { cluster.power_off(relay.box); });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/box_ids.hpp"
+#include "base/multiples.hpp"
 #include "base/rare.hpp"
 #include "cluster/liveness/ring.hpp"
 #include "cluster/map/map_codec.hpp"
@@ -83,7 +84,7 @@ void Coordinator::on_own_stall(Instant now) {
 Instant Coordinator::tick(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time) {
     if (now < std::max(due_, quiet_until_)) return std::max(due_, quiet_until_);
     planned_ = now;
-    due_ = now + 2 * config_.tuning.heartbeat;
+    due_ = last_multiple(now + 2 * config_.tuning.heartbeat, config_.tuning.heartbeat);  // With the heartbeats.
     awaits_roll_ = false;
     if (!roster_.in_touch(now)) {
         in_touch_since_ = now;

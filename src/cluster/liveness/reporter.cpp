@@ -1,9 +1,11 @@
 #include "cluster/liveness/reporter.hpp"
 
+#include "base/multiples.hpp"
+
 namespace tandem {
 namespace {
 
-constexpr Duration time_for_each_report = std::chrono::milliseconds(2);
+constexpr Duration time_for_each_report = std::chrono::milliseconds(5);
 constexpr int most_stretch = 8;
 
 bool shows_trouble(const agent_frame::Report& report, Duration limit) {
@@ -28,17 +30,19 @@ void Reporter::excuse(Duration own_stall, Instant now) {
     if (own_stall >= config_.tuning.silence) pause_ = {own_stall, now};
 }
 
-Duration Reporter::gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
+Instant Reporter::due_for(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
     const ClusterTuning& tuning = config_.tuning;
     const bool news = seen.accused != last_.accused || seen.in_touch != last_.in_touch || seen.ready != last_.ready ||
                       seen.fails_trial != last_.fails_trial || seen.recorded != last_.recorded ||
                       coordinators != coordinators_;
-    if (news) return {};
-    if (new_petitions_) return tuning.swap_gap / 4;
+    if (news) return sent_;
+    if (new_petitions_) return sent_ + tuning.swap_gap / 4;
     const Duration limit = tuning.stall / 4;
     const Duration quiet = quiet_report_gap(tuning, roster_);
-    if (!shows_trouble(seen, limit) && !shows_trouble(last_, limit)) return quiet;
-    return tuning.heartbeat * quiet.count() / tuning.report.count();
+    // With the heartbeats, for which this box wakes anyway.
+    if (!shows_trouble(seen, limit) && !shows_trouble(last_, limit))
+        return last_multiple(sent_ + quiet, tuning.heartbeat);
+    return sent_ + tuning.heartbeat * quiet.count() / tuning.report.count();
 }
 
 void Reporter::add_lanes(agent_frame::Report& report, Instant now) const {
@@ -64,7 +68,7 @@ Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& coord
     // A write that was under way when the whole box froze is as old as that pause, through no fault of the disk.
     const Duration excused = std::clamp(seen.disk_stall - (now - pause_.ended), Duration{}, pause_.length);
     seen.disk_stall = weigh_syncs(seen.disk_stall - excused, now);
-    const Instant due = sent_ + gap_before(seen, coordinators);
+    const Instant due = due_for(seen, coordinators);
     if (now < due && callers_.empty()) return due;
     seen.incarnation = config_.incarnation;
     seen.sequence = ++sequence_;
@@ -76,7 +80,7 @@ Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& coord
     coordinators_ = coordinators;
     sent_ = now;
     new_petitions_ = false;
-    return now + gap_before(last_, coordinators);
+    return due_for(last_, coordinators);
 }
 
 }  // namespace tandem

@@ -43,7 +43,7 @@ private:
     };
 
     Duration weigh_syncs(Duration latest, Instant now);
-    [[nodiscard]] Duration gap_before(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const;
+    [[nodiscard]] Instant due_for(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const;
     void add_lanes(agent_frame::Report& report, Instant now) const;
 
     AgentConfig config_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <fstream>
 
@@ -22,6 +23,7 @@ constexpr Duration watch_gap = 200ms;
 constexpr Duration watch_limit = 500ms;
 constexpr Duration step_limit = 1s;
 constexpr Duration rest_after_failure = 1s;
+constexpr std::chrono::nanoseconds timer_slack = 1ms;
 constexpr unsigned misses_until_hung = 3;
 constexpr unsigned failed_starts_until_rest = 4;
 constexpr std::uintmax_t megabytes_needed = 200;  // etcd sets two files of 64 MB aside as it starts.
@@ -127,6 +129,8 @@ void LocalSeat::launch(const SeatStart& start) {
     os::Command command = seat_command(config_, start, folder_, sockets_.folder());
     const os::File log(log_, O_WRONLY | O_CREAT | O_TRUNC);
     command.descriptors = {{log.fd(), STDOUT_FILENO}, {log.fd(), STDERR_FILENO}};
+    // The child inherits this. After each of etcd's heartbeats, Go's monitor thread would poll every 20 us for a while.
+    ::prctl(PR_SET_TIMERSLACK, timer_slack.count());
     process_.emplace(command);
     first_map_ = start.first_map;
     launched_ = steady_now();

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/multiples.hpp"
 #include "base/os/send_progress.hpp"
 #include "base/wire.hpp"
 #include "io/net/switchboard.hpp"
@@ -12,7 +13,7 @@
 namespace tandem::net {
 namespace {
 
-constexpr std::chrono::nanoseconds check_gap = std::chrono::milliseconds(100);
+constexpr Duration check_gap = std::chrono::milliseconds(100);
 constexpr unsigned checks_until_stuck = 2;
 
 // Of the bytes sent on one connection.
@@ -148,7 +149,11 @@ private:
     }
 
     // Setting the timer also clears its readiness.
-    void set_check_timer(std::chrono::nanoseconds delay) const {
+    // On multiples of the clock, at which a quiet thread wakes anyway.
+    void set_check_timer(bool is_wanted) const {
+        const Instant now = steady_now();
+        const std::chrono::nanoseconds delay =
+            is_wanted ? next_multiple(now + check_gap / 2, check_gap) - now : Duration{};
         const itimerspec once{.it_value = {.tv_nsec = delay.count()}};
         ::timerfd_settime(check_timer_.get(), 0, &once, nullptr);
     }
@@ -158,7 +163,7 @@ private:
             peer->sending = peer->connection && check_delivery(*peer);
             return !peer->sending;
         });
-        set_check_timer(sending_.empty() ? std::chrono::nanoseconds() : check_gap);
+        set_check_timer(!sending_.empty());
     }
 
     // False once all is delivered.
@@ -177,7 +182,7 @@ private:
 
     void transmit(Peer& peer) {
         if (!std::exchange(peer.sending, true)) {
-            if (sending_.empty()) set_check_timer(check_gap);
+            if (sending_.empty()) set_check_timer(true);
             sending_.push_back(&peer);
         }
         peer.connection->transmit();

@@ -65,10 +65,17 @@ bool Relays::take(const peer::Relayed& relayed) {
 }
 
 void Relays::pass_on(const peer::Relayed& relayed) {
-    Buffer& outbox = lane_.outbox(next_hop(relayed), Traffic::log);
+    Buffer& outbox = outbox_towards(relayed);
     const std::size_t start = outbox.size();
     wire::put_frame<peer::Any>(outbox, relayed);
     if (are_in_use()) sent_.back().frames.append(outbox.view().substr(start));
+}
+
+Buffer& Relays::outbox_towards(const peer::Relayed& relayed) {
+    const Endpoint hop = next_hop(relayed);
+    Buffer& outbox = lane_.outbox(hop, Traffic::log);
+    lane_.peers.on_relaying(hop, lane_.now);  // The question follows at the end of the turn, behind the frames.
+    return outbox;
 }
 
 Endpoint Relays::next_hop(const peer::Relayed& relayed) const {
@@ -136,7 +143,7 @@ void Relays::choose_next_hops() {
     const auto send_again = [&](const peer::Relayed& relayed) {
         if (relayed.relays == most_relays || before[relayed.to.box] == next_hops_[relayed.to.box]) return;
         TANDEM_RARE("a frame is sent again by another relay");
-        wire::put_frame<peer::Any>(lane_.outbox(next_hop(relayed), Traffic::log), relayed);
+        wire::put_frame<peer::Any>(outbox_towards(relayed), relayed);
     };
     for (const Batch& batch : sent_)
         wire::for_each_frame<peer::Any>(batch.frames.view(), wire::Overloaded{send_again, [](const auto&) {}});

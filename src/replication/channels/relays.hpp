@@ -49,6 +49,7 @@ private:
 
     void send_encoded(Endpoint to);
     void pass_on(const peer::Relayed& relayed);
+    Buffer& outbox_towards(const peer::Relayed& relayed);
     [[nodiscard]] Endpoint next_hop(const peer::Relayed& relayed) const;
     void forget_old_frames();
     void note_late_neighbours();

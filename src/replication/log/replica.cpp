@@ -70,7 +70,6 @@ void Replica::append(const Entry& entry, ByteView bytes) {
     saved_.note_stored(entry.position);
     lane_.figures.journal_bytes += bytes.size();
     logged_since_piece_ += bytes.size();
-    lane_.peers.on_work(lane_.now);
     remember(entry, bytes, write);
     if (ahead_) feed();
 }
