@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/os/thread_times.hpp"
+
 namespace tandem {
 
 MachineFigures MachineGauge::read() {
@@ -41,11 +43,9 @@ std::uint32_t ThreadGauge::read_busiest_percent(const std::vector<pid_t>& thread
     const auto before = std::exchange(awake_, {});
     std::chrono::nanoseconds longest{};
     for (const pid_t thread : threads) {
-        std::ifstream times("/proc/" + std::to_string(thread) + "/schedstat");
-        std::int64_t ran = 0;
-        std::int64_t waited = 0;
-        if (!(times >> ran >> waited)) continue;
-        const auto awake = awake_[thread] = std::chrono::nanoseconds(ran + waited);
+        const std::optional<os::ThreadTimes> times = os::times_of_thread(thread);
+        if (!times) continue;
+        const auto awake = awake_[thread] = times->ran + times->waited_for_a_core;
         if (before.contains(thread)) longest = std::max(longest, awake - before.at(thread));
     }
     const std::chrono::nanoseconds passed = std::max(now - std::exchange(read_at_, now), Duration(1));

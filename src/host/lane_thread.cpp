@@ -6,6 +6,7 @@
 
 #include "base/os/cpu_clock.hpp"
 #include "base/os/spill_file.hpp"
+#include "base/os/thread_times.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "protocol/gateway_frames.hpp"
 
@@ -84,6 +85,8 @@ void LaneThread::run(const std::stop_token& stop) {
                         .cpu_time = std::chrono::floor<Duration>(cpu_time - std::exchange(cpu_time_, cpu_time)),
                         .wakeups = wakeups() - wakeups_before,
                         .letters = lane_.letters_taken() - letters_before});
+            look_for_starvation();
+            lane_.keep_beat(pace_.keeps_the_beat() ? pace_.beat() : Duration{});
             report();
             tend_memory();
             if (nodes_.launching()) nodes_.launch_next();
@@ -93,6 +96,13 @@ void LaneThread::run(const std::stop_token& stop) {
         spdlog::critical("the host of box {} stops: {}", box_name_, error.what());
         std::_Exit(EXIT_FAILURE);
     }
+}
+
+void LaneThread::look_for_starvation() {
+    if (!pace_.may_stretch() || now_ < looked_at_ + Pace::look_interval) return;
+    const auto waited = os::times_of_thread(::gettid()).value_or(os::ThreadTimes{}).waited_for_a_core;
+    const std::chrono::duration<double> lately = waited - std::exchange(waited_for_a_core_, waited);
+    pace_.note_starvation(lately / (now_ - std::exchange(looked_at_, now_)));
 }
 
 void LaneThread::cycle_freely() {
@@ -269,7 +279,7 @@ void LaneThread::tend_memory() {
         bulk_links_.shrink_buffers();
         heap_reserve_.release_the_rest();
     }
-    if (now_ < top_up_at_ || !pace_.keeps_the_beat()) return;
+    if (now_ < top_up_at_ || !pace_.is_busy()) return;
     top_up_at_ = now_ + 1s;
     heap_reserve_.top_up();
 }

@@ -42,6 +42,7 @@ private:
     static constexpr unsigned bulk_source = 1U << from_bulk_links;
 
     void run(const std::stop_token& stop);
+    void look_for_starvation();
     void cycle_freely();
     void cycle_on_the_beat();
     void close_entries(const Pace::Beat& beat);
@@ -100,6 +101,8 @@ private:
     Pace pace_;
     LoadMeter load_meter_;
     std::chrono::nanoseconds cpu_time_{};
+    std::chrono::nanoseconds waited_for_a_core_{};  // By `looked_at_`.
+    Instant looked_at_;
     Traffic polling_ = Traffic::log;  // Which links are being read.
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;

@@ -21,10 +21,36 @@ constexpr Duration longest_cycle = 18ms;
 constexpr double many_letters_per_second = 20'000;
 constexpr Duration memory_of_letters = 50ms;
 
+// Lanes on the beat all wake at once, so each waits for about half of the share of the cores that they take together.
+// Twice the beat takes about 0.6 of the time, so the two bounds leave a margin between them.
+constexpr double starved_share = 0.3;
+constexpr double calm_share = 0.1;
+constexpr int calm_looks_before_shrinking = 8;
+constexpr int most_doublings = 3;
+
 }  // namespace
 
 void Pace::set_cluster_size(std::size_t lanes) {
-    beat_ = std::clamp(beat_per_lane * static_cast<std::int64_t>(lanes), shortest_beat, longest_beat);
+    const Duration affordable = beat_per_lane * static_cast<std::int64_t>(lanes);
+    usual_beat_ = std::clamp(affordable, shortest_beat, longest_beat);
+    int doublings = 0;
+    while (doublings < most_doublings && usual_beat_ * (2 << doublings) <= affordable) ++doublings;
+    most_stretch_ = doublings == 0 ? 0 : 1 + doublings;
+    stretch(stretch_);
+}
+
+void Pace::note_starvation(double share) {
+    calm_looks_ = share < calm_share ? calm_looks_ + 1 : 0;
+    if (share > starved_share) stretch(std::max(stretch_, keeps_the_beat() ? 1 : 0) + 1);
+    if (calm_looks_ < calm_looks_before_shrinking) return;
+    calm_looks_ = 0;
+    stretch(stretch_ - 1);
+}
+
+void Pace::stretch(int level) {
+    stretch_ = std::clamp(level, 0, most_stretch_);
+    beat_ = usual_beat_ * (1 << std::max(0, stretch_ - 1));
+    if (stretch_ > 1) beats_in_cycle_ = 1;
 }
 
 void Pace::note(const Cycle& cycle) {
@@ -58,7 +84,7 @@ Duration Pace::rest() const {
 }
 
 bool Pace::keeps_the_beat() const {
-    return rest_ > longest_rest || passes_on_many_letters_;
+    return rest_ > longest_rest || passes_on_many_letters_ || stretch_ > 0;
 }
 
 Pace::Beat Pace::next_beat(Instant now, WallTime wall) {

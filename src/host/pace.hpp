@@ -4,6 +4,9 @@
 //
 // The beat follows from the map, so that all lanes have the same. A lane that has too much work for it takes several
 // beats for one *cycle* of its own shards, but still writes its partners' entries in each, and so slows no other shard.
+//
+// Among many lanes, most of the cost is in packets and wake-ups, and is paid in each beat. So a lane of such a cluster
+// that waits long for a core *stretches* the beat itself (journal/fixed-costs.md).
 #pragma once
 
 #include <cstdint>
@@ -32,9 +35,16 @@ public:
     // Each beat costs a packet to every other lane, so a small cluster can afford a shorter one.
     void set_cluster_size(std::size_t lanes);
     void note(const Cycle& cycle);
+    // Call it every `look_interval`, with the share of that time in which the lane was ready to run and had no core.
+    void note_starvation(double share);
+    static constexpr Duration look_interval{250'000};
 
+    [[nodiscard]] bool may_stretch() const { return most_stretch_ > 0; }
+    // A lane of a large cluster may keep the beat for its many peers, and have little else to do.
+    [[nodiscard]] bool is_busy() const { return may_stretch() ? passes_on_many_letters_ : keeps_the_beat(); }
     [[nodiscard]] Duration rest() const;
     [[nodiscard]] bool keeps_the_beat() const;
+    [[nodiscard]] Duration beat() const { return beat_; }
     [[nodiscard]] Duration cycle_length() const { return beats_in_cycle_ * beat_; }
 
     // Beats fall on multiples of the cluster's clock. A lane that is late for one joins it at once.
@@ -45,8 +55,13 @@ private:
     static constexpr Duration longest_beat{9000};
 
     void fit_cycle_to_work(Duration cpu_time);
+    void stretch(int level);
 
+    Duration usual_beat_ = longest_beat;
     Duration beat_ = longest_beat;
+    int stretch_ = 0;  // At 1 the lane keeps the usual beat whatever its load, and each further level doubles the beat.
+    int most_stretch_ = 0;
+    int calm_looks_ = 0;
     std::int64_t beats_in_cycle_ = 1;
     Duration rest_{};
     Duration work_{};

@@ -47,6 +47,27 @@ TEST(Pace, ASmallClusterHasAShorterBeat) {
     }
 }
 
+TEST(Pace, AStarvedLaneStretchesTheBeatAsFarAsItsClustersSizeCallsFor) {
+    for (const auto& [lanes, longest] : {std::pair(5, 4500us), {25, 9000us}, {50, 18'000us}, {4000, 72'000us}}) {
+        Pace pace;
+        pace.set_cluster_size(lanes);
+        for (int look = 0; look < 10; ++look) pace.note_starvation(0.6);
+        EXPECT_EQ(pace.beat(), longest);
+        EXPECT_EQ(pace.keeps_the_beat(), lanes > 25);
+    }
+}
+
+TEST(Pace, AStretchedBeatShrinksOnlyOnceTheLaneHasLongHadItsCore) {
+    Pace pace;
+    pace.set_cluster_size(400);
+    for (int look = 0; look < 2; ++look) pace.note_starvation(0.6);
+    for (int look = 0; look < 40; ++look) pace.note_starvation(look % 4 == 0 ? 0.2 : 0.0);
+    EXPECT_EQ(pace.beat(), 18ms);
+    for (int look = 0; look < 16; ++look) pace.note_starvation(0.0);
+    EXPECT_EQ(pace.beat(), 9ms);
+    EXPECT_FALSE(pace.keeps_the_beat());
+}
+
 TEST(Pace, AStrainedLaneTakesTwoBeatsForACycleUntilTheStrainEnds) {
     Pace pace;
     Instant now{5s};
