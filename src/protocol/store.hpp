@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/version.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/erasure.hpp"
 #include "protocol/shelf.hpp"
@@ -16,6 +17,13 @@ namespace tandem {
 
 // Counts journal writes from 1.
 using WriteNumber = std::uint64_t;
+
+// What a disk knows of entries that it may have reported as synced, and that lay beyond all that it now has.
+enum class TailLoss : std::uint8_t {
+    none,
+    certain,  // It is damaged, cut short or old.
+    torn,     // It ends in a broken write. A power cut leaves that, but so does a wiped sector. From protocol 9 on.
+};
 
 // All that one disk has of one shard. Whatever fails its checksum is left out.
 struct Holdings {
@@ -28,6 +36,12 @@ struct Holdings {
     bool may_lack_entries = false;
     // Where `snapshot` lies. A Store gives a bin that holds nothing else, so a node loads from it with no copy.
     BinPtr bin;
+    bool may_be_torn = false;  // As in TailLoss. It lasts until the disk holds something of a later term.
+
+    [[nodiscard]] TailLoss tail_loss() const {
+        if (may_lack_entries) return TailLoss::certain;
+        return may_be_torn ? TailLoss::torn : TailLoss::none;
+    }
 };
 
 // Counts how often a lane's disk has recorded its progress. It falls only if the disk goes back in time.
@@ -57,6 +71,9 @@ public:
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
     virtual void drop(ShardId shard) = 0;
+
+    // With the protocol of each map, which decides what the disk may store and say.
+    virtual void follow_protocol(Protocol /*protocol*/) {}
 
     [[nodiscard]] virtual DiskAge age() const { return {}; }
     // The greatest age that this disk may have told that box in its earlier runs. Starts in which it never heard from

@@ -184,6 +184,7 @@ Instant Lane::next_turn() const {
 
 void Lane::on_map(MapPtr map) {
     const MapPtr before = std::exchange(lane_.map, std::move(map));
+    lane_.store.follow_protocol(lane_.map->protocol);
     lane_.routes.follow(*lane_.map);
     place_shards(before.get());
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);

@@ -9,7 +9,7 @@ function(spin_test name verdict)
     file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name})
     add_test(NAME model.${name} WORKING_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name}
              COMMAND spin ${ARGN} -run -O1 -DSAFETY -DNOREDUCE -DNOBOUNDCHECK -n -w22
-                     ${PROJECT_SOURCE_DIR}/model/shard.pml)
+                     ${PROJECT_SOURCE_DIR}/model/${model}.pml)
     set_tests_properties(model.${name} PROPERTIES PASS_REGULAR_EXPRESSION ${verdict} TIMEOUT 900)
 endfunction()
 
@@ -23,6 +23,7 @@ function(catches bug broken_promise)
     spin_test(catches.${name} "pan:1: assertion violated ${broken_promise}" BUG=${bug} ${ARGN})
 endfunction()
 
+set(model shard)
 set(two_claims CLAIMS=2 ROUNDS=3)
 set(two_epochs EPOCHS=2 ROUNDS=1)
 set(three_epochs EPOCHS=3 ROUNDS=1)
@@ -75,3 +76,12 @@ catches(LATE_SETTLE_KEEPS_ONLY_THE_NEWEST ${too_few_copies} ${three_epochs} CHAN
 catches(ERASE_ON_A_STALE_MAP ${too_few_copies} ${three_epochs} CLAIMS=2 CHANGES=2)
 catches(ERASE_ONCE_DROPPED ${too_few_copies} ${two_epochs} CHANGES=1)
 catches(CLAIM_IGNORES_THE_SETTLED_TERM ${contradicted} CLAIMS=2 OPEN_CLAIMS=2 EPOCHS=2 RESTARTS=1 BAD_DISKS=1)
+
+set(model journal_end)
+
+holds(torn_and_damaged_last_writes)
+catches(MARK_TRAILS_ALONE nothing_is_lost_in_silence)
+catches(DOUBT_RAISES_NO_ALERT nothing_is_lost_in_silence)
+catches(TORN_COUNTS_AS_SOUND a_loss_stops_the_shard)
+catches(FLIP_PASSES_FOR_TORN a_loss_stops_the_shard)
+catches(TORN_COUNTS_AS_BAD a_blackout_resumes)

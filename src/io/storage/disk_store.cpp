@@ -152,6 +152,7 @@ public:
         return std::max(journal_.unsynced_age(now), synced_ < written_ ? high_water_.unsynced_age(now) : Duration{});
     }
     [[nodiscard]] bool is_writing() const { return journal_.is_writing() || synced_ < written_; }
+    [[nodiscard]] SyncTimes recent_syncs() const { return journal_.recent_syncs(); }
 
     [[nodiscard]] StoreCounters counters() const {
         StoreCounters counters = counters_;
@@ -207,7 +208,8 @@ private:
             segments_.at(written->segment)->bytes = written->end;
             written_ = written->write;
         }
-        if (const WriteNumber marked = high_water_.marked(); marked > synced_) listener.on_synced(synced_ = marked);
+        const WriteNumber safe = high_water_.trails() ? written_ : high_water_.marked();
+        if (safe > synced_) listener.on_synced(synced_ = safe);
         for (const auto& completion : completions) completion(listener);
         while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
         if (const auto shard = due_.empty() ? std::nullopt : due_.take_turn(steady_now()))
@@ -231,9 +233,9 @@ private:
         }
         keeper_.post([this, extents] {
             reader_.post([this, extents, snapshots = snapshots_.survey()] {
-                completions_.post([this, snapshots, survey = finder_.inherit(extents, snapshots)](StoreListener&) {
-                    inherit(survey, snapshots);
-                });
+                const Survey survey = finder_.inherit(extents, snapshots);
+                high_water_.examine_endings(survey);
+                completions_.post([this, snapshots, survey](StoreListener&) { inherit(survey, snapshots); });
             });
         });
     }
@@ -289,6 +291,7 @@ private:
             Holdings& holdings = batch.holdings[read.shard];
             holdings.may_lack_entries =
                 batch.furthest[read.shard] < std::max(read.high_water, high_water_.inherited(read.shard));
+            holdings.may_be_torn = batch.furthest[read.shard] < high_water_.torn_until(read.shard);
             listener.on_read(read.shard, read.ticket, std::move(holdings));
         }
     }
@@ -421,7 +424,7 @@ private:
     // The lane's.
     Journal journal_{folder_.cluster, segment_files_.prepare(smallest_segment), completions_};
     WriteNumber written_ = 0;
-    WriteNumber synced_ = 0;  // Written, and covered by the high-water mark.
+    WriteNumber synced_ = 0;  // Written, and covered by the high-water mark unless that trails.
     Retention retention_;
     std::map<Serial, Lease> segments_;
     bool surveyed_ = false;
@@ -483,6 +486,10 @@ void DiskStore::drop(ShardId shard) {
     parts_->drop(shard);
 }
 
+void DiskStore::follow_protocol(Protocol protocol) {
+    if (protocol >= protocol_of_0_6) parts_->high_water().begin_to_trail();
+}
+
 DiskAge DiskStore::age() const {
     return parts_->high_water().age();
 }
@@ -541,6 +548,10 @@ Duration DiskStore::unsynced_age(Instant now) const {
 
 bool DiskStore::is_writing() const {
     return parts_->is_writing();
+}
+
+SyncTimes DiskStore::recent_syncs() const {
+    return parts_->recent_syncs();
 }
 
 StoreCounters DiskStore::counters() const {

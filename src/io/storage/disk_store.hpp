@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "io/storage/past_files.hpp"
+#include "io/storage/sync_times.hpp"
 #include "protocol/store.hpp"
 
 namespace tandem::storage {
@@ -52,6 +53,7 @@ public:
     void note_snapshot_due(ShardId shard) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
+    void follow_protocol(Protocol protocol) override;
     [[nodiscard]] DiskAge age() const override;
     [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const override;
     std::uint64_t confide_in(const std::vector<BoxId>& witnesses) override;
@@ -75,6 +77,7 @@ public:
     // How long the sync that an entry waits for has taken so far; zero if there is none.
     [[nodiscard]] Duration unsynced_age(Instant now) const;
     [[nodiscard]] bool is_writing() const;
+    [[nodiscard]] SyncTimes recent_syncs() const;
     [[nodiscard]] StoreCounters counters() const;
 
 private:

@@ -6,14 +6,14 @@
 #include <algorithm>
 #include <limits>
 
-#include "io/storage/block.hpp"
+#include "io/storage/end_page.hpp"
 
 namespace tandem::storage {
 namespace {
 
 // They take turns, so that a torn write leaves the mark before it.
 constexpr std::uint64_t file_count = 2;
-constexpr Duration witness_delay{50'000};  // News of other disks waits this long for a mark that is due anyway.
+constexpr Duration trailing_gap{50'000};  // Between two marks, unless something waits for the second.
 
 // Only a later term surpasses it.
 constexpr Position end_of(Term term) {
@@ -27,11 +27,18 @@ struct HighWater::Stored {
         BoxId box = 0;
         DiskAge age;
     };
+    struct OfProtocol9 {
+        AgesTold told;
+        std::vector<TrailingRun> runs;
+        std::vector<ShardPosition> torn;
+        Position others_torn;
+        friend bool operator==(const OfProtocol9&, const OfProtocol9&) = default;
+    };
     std::vector<ShardPosition> shards;
     Position others;
     std::vector<Tail> tails;
     std::vector<Witnessed> witnessed;
-    wire::Tail<AgesTold> told;
+    wire::Tail<OfProtocol9> later;
 };
 
 Position HighWater::Positions::of(ShardId shard) const {
@@ -77,7 +84,10 @@ bool HighWater::load() {
     inherited_.others = newest->others;
     inherited_tails_ = std::move(newest->tails);
     age_ = age_at_start_ = writes_;
-    told_ = newest->told.added();
+    inherited_runs_ = std::move(newest->later.runs);
+    for (const auto& [shard, position] : newest->later.torn) torn_.by_shard[shard] = position;
+    torn_.others = newest->later.others_torn;
+    told_ = newest->later.told;
     told_.begin_run(age_at_start_);
     told_before_ = told_;
     return true;
@@ -91,6 +101,28 @@ Position HighWater::of(ShardId shard) const {
 Position HighWater::inherited(ShardId shard) const {
     const std::lock_guard lock(mutex_);
     return inherited_.of(shard);
+}
+
+Position HighWater::torn_until(ShardId shard) const {
+    const std::lock_guard lock(mutex_);
+    return dropped_.contains(shard) ? Position{} : torn_.of(shard);
+}
+
+// Only `settle` changes what this reads.
+void HighWater::examine_endings(const Survey& survey) {
+    for (const auto& [first, last] : inherited_runs_) {
+        TailLoss loss = TailLoss::none;
+        for (const Tail& tail : inherited_tails_) {
+            const auto found = survey.find(tail.serial);
+            if (tail.serial < first || tail.serial > last || found == survey.end()) continue;
+            const std::uint64_t end = std::max(tail.marked, found->second.condition.end);
+            const TailLoss here = examine_ending(folder_, tail.serial, end);
+            // A run has one write in flight, so only its very last can be torn.
+            const bool was_begun = end != 0 || here != TailLoss::none;
+            if (was_begun) loss = loss == TailLoss::none ? here : TailLoss::certain;
+        }
+        if (loss != TailLoss::none && inherited_ending_ != TailLoss::certain) inherited_ending_ = loss;
+    }
 }
 
 bool HighWater::has_lost_a_tail(const Survey& survey) const {
@@ -107,13 +139,18 @@ void HighWater::settle(const Survey& survey) {
     for (const auto& [serial, segment] : survey) {
         for (const auto& [shard, position] : segment.highest) inherited_.raise(shard, position);
     }
-    if (has_lost_a_tail(survey)) {
+    if (inherited_ending_ == TailLoss::certain || has_lost_a_tail(survey)) {
         spdlog::warn("the newest journal files in {} are missing, cut short or damaged", folder_.path.native());
         inherited_.others = end_of(Term{});
         for (auto& [shard, position] : inherited_.by_shard) position = end_of(position.term);
+    } else if (inherited_ending_ == TailLoss::torn) {
+        spdlog::warn("the last write of the journal in {} is broken, as a power cut leaves it", folder_.path.native());
+        torn_.others = end_of(Term{});
+        for (const auto& [shard, position] : inherited_.by_shard) torn_.raise(shard, end_of(position.term));
     }
     for (const ShardId shard : dropped_) inherited_.by_shard[shard] = {};
     inherited_tails_.clear();
+    inherited_runs_.clear();
     note_change();
 }
 
@@ -124,7 +161,13 @@ void HighWater::note_synced(WriteNumber write, Serial segment, std::uint64_t end
     for (const auto& [shard, position] : entries) own_.raise(shard, position);
     std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial < segment; });
     own_tails_.front().marked = end;
-    note_change();
+    is_older_ = true;
+    trails_ ? note_change_that_can_wait() : note_change();
+}
+
+void HighWater::begin_to_trail() {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(may_trail_, true)) note_change();
 }
 
 void HighWater::note_saved(ShardId shard, Position position) {
@@ -151,7 +194,7 @@ std::uint64_t HighWater::confide_in(const std::vector<BoxId>& witnesses) {
 bool HighWater::witness(BoxId box, DiskAge age) {
     const std::lock_guard lock(mutex_);
     const DiskAge seen = std::exchange(witnessed_[box], age);
-    if (age.now != seen.now && !std::exchange(has_witnessed_, true)) on_change_.notify_one();
+    if (age.now != seen.now) note_change_that_can_wait();
     // By now a restarted disk may have passed the age that it had lost.
     return age.at_start != 0 && (age.at_start == seen.at_start ? age.now : age.at_start) < seen.now;
 }
@@ -202,7 +245,12 @@ void HighWater::remove_segment(Serial serial) {
 }
 
 void HighWater::note_change() {
-    if (std::exchange(is_written_, false)) on_change_.notify_one();
+    has_news_ = is_older_ = true;
+    if (!std::exchange(is_urgent_, true)) on_change_.notify_one();
+}
+
+void HighWater::note_change_that_can_wait() {
+    if (!std::exchange(has_news_, true)) on_change_.notify_one();
 }
 
 HighWater::Stored HighWater::contents() const {
@@ -214,7 +262,14 @@ HighWater::Stored HighWater::contents() const {
     }
     stored.tails.insert(stored.tails.end(), own_tails_.begin(), own_tails_.end());
     for (const auto& [box, age] : witnessed_) stored.witnessed.push_back({box, age});
-    stored.told.added() = told_;
+    stored.later.told = told_;
+    stored.later.runs = inherited_runs_;
+    if (may_trail_ && !own_tails_.empty())
+        stored.later.runs.push_back({own_tails_.front().serial, own_tails_.back().serial});
+    for (const auto& [shard, until] : torn_.by_shard) {
+        if (all.of(shard) < until && !dropped_.contains(shard)) stored.later.torn.push_back({shard, until});
+    }
+    stored.later.others_torn = torn_.others;
     return stored;
 }
 
@@ -223,9 +278,10 @@ void HighWater::write(bool has_new_tails) {
     std::unique_lock lock(mutex_);
     const Stored stored = contents();
     const WriteNumber covered = synced_;
-    has_witnessed_ = false;
+    const bool records_trailing = may_trail_;
+    has_news_ = is_urgent_ = false;
     // News of other disks does not age this one, or idle disks would keep each other writing.
-    if (!std::exchange(is_written_, true) || has_new_tails) writes_ = std::max(writes_ + 1, least_age_);
+    if (std::exchange(is_older_, false) || has_new_tails) writes_ = std::max(writes_ + 1, least_age_);
     lock.unlock();
 
     const std::uint64_t turn = newest_file_ = (newest_file_ + 1) % file_count;
@@ -241,15 +297,16 @@ void HighWater::write(bool has_new_tails) {
     age_ = writes_;
     write_began_ = Instant::max();
     marked_ = covered;
-    completions_.doorbell().ring();
+    if (!trails_.exchange(records_trailing)) completions_.doorbell().ring();
 }
 
 // A stop writes what is left.
 void HighWater::keep_writing(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (on_change_.wait(lock, stop, [&] { return !is_written_ || has_witnessed_; })) {
-        on_change_.wait_for(lock, stop, witness_delay, [&] { return !is_written_; });
+    for (Instant due; on_change_.wait(lock, stop, [&] { return has_news_; });) {
+        on_change_.wait_for(lock, stop, due - steady_now(), [&] { return is_urgent_; });
         lock.unlock();
+        due = steady_now() + trailing_gap;
         {
             const std::lock_guard writing(writing_);
             write(false);

@@ -1,8 +1,9 @@
 // The high-water mark: how far each shard's log has gone on this disk, kept in files of its own. A journal that has
 // lost its tail looks like one that ended there, so only the mark can tell that synced entries are missing.
 //
-// It is written after each write of the journal, so a torn write raises no alarm, and before that write is reported as
-// synced, so damage never passes for a torn write. It also lists the segments in use, each before its first write.
+// It never runs ahead of the journal, so a torn write raises no alarm. It lists the segments in use, each before its
+// first write, and their end pages vouch for what lies beyond it. So it may trail the journal by 50 ms. Before protocol
+// 9 a program that knows no end page may open the disk, and each write then waits for its mark.
 #pragma once
 
 #include <array>
@@ -26,26 +27,33 @@ namespace tandem::storage {
 struct ShardPosition {
     ShardId shard = 0;
     Position position;
+    friend bool operator==(const ShardPosition&, const ShardPosition&) = default;
 };
 
 // Every call may come from any thread.
 class HighWater {
 public:
     // Reads the mark that an earlier run left. If one `is_expected` and there is none, anything may have been lost.
-    // It rings the doorbell after each mark.
+    // It rings the doorbell after each mark that a write may be waiting for.
     HighWater(Folder folder, bool is_expected, Completions& completions);
 
     // The furthest that this disk may have reported as synced or saved.
     [[nodiscard]] Position of(ShardId shard) const;
     // The same, for earlier runs alone. Exact once `settle` has been called.
     [[nodiscard]] Position inherited(ShardId shard) const;
-    // Compares what earlier runs left with their mark.
+    // A shard that has less than this may have had entries in a broken write of an earlier run.
+    [[nodiscard]] Position torn_until(ShardId shard) const;
+    // These two compare what earlier runs left with their mark, in this order. The first blocks.
+    void examine_endings(const Survey& survey);
     void settle(const Survey& survey);
 
     // The segment is synced up to `end`, with those entries in it, and no earlier one will be written again.
     void note_synced(WriteNumber write, Serial segment, std::uint64_t end, std::span<const ShardPosition> entries);
     // The last of those writes that the mark on disk covers.
     [[nodiscard]] WriteNumber marked() const { return marked_; }
+    void begin_to_trail();
+    // Whether the disk has recorded that this run's writes are reported without waiting for the mark.
+    [[nodiscard]] bool trails() const { return trails_; }
     // How long the mark that is being written has taken so far.
     [[nodiscard]] Duration unsynced_age(Instant now) const { return now - std::min(now, write_began_.load()); }
     void note_saved(ShardId shard, Position position);
@@ -75,6 +83,12 @@ private:
         std::uint64_t allocated = 0;
         std::uint64_t marked = 0;
     };
+    // The segments of one run of the host in which the mark trailed.
+    struct TrailingRun {
+        Serial first = 0;
+        Serial last = 0;
+        friend bool operator==(const TrailingRun&, const TrailingRun&) = default;
+    };
     struct Stored;
     struct Positions {
         std::map<ShardId, Position> by_shard;
@@ -87,6 +101,7 @@ private:
     bool load();
     [[nodiscard]] bool has_lost_a_tail(const Survey& survey) const;
     void note_change();
+    void note_change_that_can_wait();
     [[nodiscard]] Stored contents() const;
     void write(bool has_new_tails);
     void keep_writing(const std::stop_token& stop);
@@ -94,6 +109,7 @@ private:
     const Folder folder_;
     Completions& completions_;
     std::atomic<WriteNumber> marked_ = 0;
+    std::atomic<bool> trails_ = false;
     std::atomic<Instant> write_began_ = Instant::max();
     WriteNumber age_at_start_ = 0;
     AgesTold told_before_;
@@ -103,6 +119,9 @@ private:
     std::condition_variable_any on_change_;
     Positions inherited_;
     Positions own_;
+    Positions torn_;
+    std::vector<TrailingRun> inherited_runs_;
+    TailLoss inherited_ending_ = TailLoss::none;
     std::vector<Tail> inherited_tails_;
     std::vector<Tail> own_tails_;
     std::set<ShardId> dropped_;  // In this run.
@@ -110,8 +129,11 @@ private:
     AgesTold told_;
     WriteNumber synced_ = 0;
     WriteNumber least_age_ = 0;
-    bool is_written_ = true;
-    bool has_witnessed_ = false;  // Something that no file has yet.
+    bool may_trail_ = false;
+    // These three are about what no file has yet.
+    bool has_news_ = false;
+    bool is_urgent_ = false;
+    bool is_older_ = false;  // Some of the news is of this disk.
 
     std::mutex writing_;  // Guards the next three, and is taken before `mutex_`.
     WriteNumber writes_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/storage/end_page.hpp"
+
 namespace tandem::storage {
 
 Journal::Journal(std::uint64_t cluster, OpenSegment first, Completions& completions)
@@ -30,7 +32,9 @@ std::size_t Journal::flush() {
     seal_block(in_flight_, {cluster_, segment_.serial, offset}, next_write());
     begin_block(gathering_);
     write_promised_ = false;
-    offset_ += in_flight_.size();
+    const std::size_t block_bytes = in_flight_.size();
+    offset_ += block_bytes;
+    append_end_page(in_flight_, {cluster_, segment_.serial, offset});
     started_ = {next_write(), segment_.serial, offset_, std::move(started_.positions)};
     started_.positions.swap(gathered_positions_);
     gathered_positions_.clear();
@@ -39,19 +43,26 @@ std::size_t Journal::flush() {
 
     // Early, since the next write's size is not known yet. If it does not fit after all, or no segment is ready, the
     // file grows, which is only slower.
-    if (next_ && offset_ + 2 * in_flight_.size() > segment_.capacity) {
+    if (next_ && offset_ + 2 * block_bytes + page_bytes > segment_.capacity) {
         segment_ = std::move(*next_);
         next_.reset();
         offset_ = 0;
     }
-    return in_flight_.size();
+    return block_bytes;
 }
 
 const Journal::Written* Journal::reap() {
     if (!writer_.reap()) return nullptr;
     in_flight_.clear();
-    started_at_ = Instant::max();
+    sync_times_.at(started_.write % sync_times_.size()) = steady_now() - started_at_.exchange(Instant::max());
     return &started_;
+}
+
+SyncTimes Journal::recent_syncs() const {
+    auto times = sync_times_;
+    std::ranges::sort(times);
+    const std::span known(std::ranges::upper_bound(times, Duration{}), times.end());
+    return known.empty() ? SyncTimes{} : SyncTimes{known[known.size() / 2], known[known.size() * 9 / 10]};
 }
 
 Duration Journal::unsynced_age(Instant now) const {

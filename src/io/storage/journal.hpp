@@ -1,10 +1,12 @@
 // The writing end of the journal. Entries gather into one block while the block before is on its way to the disk.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <optional>
 
 #include "io/storage/block.hpp"
+#include "io/storage/sync_times.hpp"
 #include "io/storage/synced_writer.hpp"
 
 namespace tandem::storage {
@@ -43,12 +45,13 @@ public:
         write_promised_ = true;
     }
 
-    // Starts the next write if it can, and returns its size or 0. `segment` changes only here.
+    // Starts the next write if it can, and returns the size of its block or 0. `segment` changes only here.
     std::size_t flush();
     // The write that has just reached the disk, or null. Valid until the next `flush`. Throws if it failed.
     const Written* reap();
 
     [[nodiscard]] bool is_writing() const { return in_flight_.size() != 0; }
+    [[nodiscard]] SyncTimes recent_syncs() const;
     // From any thread.
     [[nodiscard]] Duration unsynced_age(Instant now) const;
 
@@ -65,6 +68,7 @@ private:
     Pages in_flight_;
     Written started_;
     std::atomic<Instant> started_at_ = Instant::max();
+    std::array<Duration, 64> sync_times_{};
     SyncedWriter writer_;
 };
 

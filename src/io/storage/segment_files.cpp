@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/os/error.hpp"
-#include "io/storage/pages.hpp"
+#include "io/storage/end_page.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -27,16 +27,15 @@ void allocate(const fs::path& path, std::uint64_t bytes) {
 
 OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
     const fs::path path = folder_.segment(++highest_);
-    std::uint64_t recycled = 0;
-    if (const auto spare = past_.take_spare(PastFiles::Kind::segment, bytes)) {
-        recycled = size_if_any(*spare);
-        fs::rename(*spare, path);
-    }
+    if (const auto spare = past_.take_spare(PastFiles::Kind::segment, bytes)) fs::rename(*spare, path);
     allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
     auto file = std::make_shared<os::File>(direct({path, O_WRONLY | O_DSYNC}));
+    Pages end;
+    append_end_page(end, {folder_.cluster, highest_, 0});
+    file->write_at(0, end.view());
     high_water_.add_segment(highest_, file->size());
-    return {highest_, file->size(), std::move(file), recycled};
+    return {highest_, file->size(), std::move(file)};
 }
 
 void SegmentFiles::retire(Serial serial, bool is_damaged) {

@@ -14,7 +14,6 @@ struct OpenSegment {
     Serial serial = 0;
     std::uint64_t capacity = 0;
     std::shared_ptr<const os::File> file;  // Each write to it is synced before it completes.
-    std::uint64_t written_before = 0;      // This much is recycled, so writing there changes no metadata.
 };
 
 // Every call blocks.
@@ -26,7 +25,7 @@ public:
           high_water_(high_water),
           past_(past) {}
 
-    // A segment of about that size, whose name is durable.
+    // A segment of about that size, whose name is durable, and which begins with an end page.
     OpenSegment prepare(std::uint64_t bytes);
     // The segment holds nothing that is needed any more. A damaged one is not used again.
     void retire(Serial serial, bool is_damaged);

@@ -5,27 +5,29 @@
 #include <bit>
 
 namespace tandem::storage {
+namespace {
+
+// True saves a wake-up for each write: 5 to 20 microseconds of processor time, and 30 of waiting. It is off because
+// io_submit can wait for the file system, even with RWF_NOWAIT, and the lane then stalls with its disk. Turn it on only
+// where the file system has no journal of its own and is never frozen (journal/one-sync.md).
+constexpr bool lane_submits = false;
+
+}  // namespace
+
+SyncedWriter::Context::Context() {
+    os::checked(::syscall(SYS_io_setup, 1, &id), "cannot set up asynchronous disk writes (see fs.aio-max-nr)");
+}
+
+SyncedWriter::Context::~Context() {
+    ::syscall(SYS_io_destroy, id);
+}
 
 SyncedWriter::SyncedWriter(Completions& completions)
-    : completions_(completions), extender_("journal", completions.passing_on_failure()) {
-    os::checked(::syscall(SYS_io_setup, 1, &context_), "cannot set up asynchronous disk writes (see fs.aio-max-nr)");
-}
-
-SyncedWriter::~SyncedWriter() {
-    ::syscall(SYS_io_destroy, context_);
-}
+    : completions_(completions), submitter_("journal", completions.passing_on_failure()) {}
 
 void SyncedWriter::start(const OpenSegment& segment, std::uint64_t offset, ByteView pages) {
     file_ = segment.file;
     length_ = pages.size();
-    if (offset + pages.size() > segment.written_before) {
-        // io_submit can wait for the file system's own journal if the write changes the file's size or extents.
-        return extender_.post([this, file = file_, offset, pages] {
-            file->write_at(offset, pages);
-            extended_ = true;
-            completions_.doorbell().ring();
-        });
-    }
     iocb request{};
     request.aio_lio_opcode = IOCB_CMD_PWRITE;
     request.aio_fildes = static_cast<std::uint32_t>(file_->fd());
@@ -34,20 +36,21 @@ void SyncedWriter::start(const OpenSegment& segment, std::uint64_t offset, ByteV
     request.aio_offset = static_cast<std::int64_t>(offset);
     request.aio_flags = IOCB_FLAG_RESFD;
     request.aio_resfd = static_cast<std::uint32_t>(completions_.doorbell().fd());
-    iocb* requests = &request;
-    os::checked(::syscall(SYS_io_submit, context_, 1, &requests), "cannot write {}", file_->path().native());
+    auto submit = [context = context_.id, request, file = file_]() mutable {
+        iocb* requests = &request;
+        os::checked(::syscall(SYS_io_submit, context, 1, &requests), "cannot write {}", file->path().native());
+    };
+    lane_submits ? submit() : submitter_.post(std::move(submit));
 }
 
 bool SyncedWriter::reap() {
     if (!file_) return false;
-    if (!extended_.exchange(false)) {
-        io_event event{};
-        timespec no_wait{};
-        if (::syscall(SYS_io_getevents, context_, 0, 1, &event, &no_wait) != 1) return false;
-        if (event.res != static_cast<std::int64_t>(length_)) {
-            throw std::system_error(event.res < 0 ? static_cast<int>(-event.res) : ENOSPC, std::generic_category(),
-                                    "cannot write " + file_->path().native());
-        }
+    io_event event{};
+    timespec no_wait{};
+    if (::syscall(SYS_io_getevents, context_.id, 0, 1, &event, &no_wait) != 1) return false;
+    if (event.res != static_cast<std::int64_t>(length_)) {
+        throw std::system_error(event.res < 0 ? static_cast<int>(-event.res) : ENOSPC, std::generic_category(),
+                                "cannot write " + file_->path().native());
     }
     file_.reset();
     return true;

@@ -1,10 +1,8 @@
-// Writes to a journal segment, one write at a time, without blocking. The kernel's asynchronous I/O costs less than
-// half the processor time of handing each write to a thread, and unlike io_uring it is allowed in containers.
+// Writes to a journal segment, one write at a time, and never blocks its caller. A thread of its own submits each write
+// to the kernel, which then wakes the caller directly. Unlike io_uring, this asynchronous I/O is allowed in containers.
 #pragma once
 
 #include <linux/aio_abi.h>
-
-#include <atomic>
 
 #include "io/storage/completions.hpp"
 #include "io/storage/segment_files.hpp"
@@ -13,12 +11,8 @@ namespace tandem::storage {
 
 class SyncedWriter {
 public:
-    // Rings the doorbell of `completions` when a write has ended.
+    // Rings the doorbell of `completions` when a write has ended. Destroying it waits for the write in flight.
     explicit SyncedWriter(Completions& completions);
-    SyncedWriter(const SyncedWriter&) = delete;
-    SyncedWriter& operator=(const SyncedWriter&) = delete;
-    // Waits for the write in flight.
-    ~SyncedWriter();
 
     // `pages` must stay as they are until the write has ended.
     void start(const OpenSegment& segment, std::uint64_t offset, ByteView pages);
@@ -26,12 +20,20 @@ public:
     bool reap();
 
 private:
+    struct Context {
+        Context();
+        Context(const Context&) = delete;
+        Context& operator=(const Context&) = delete;
+        ~Context();
+
+        aio_context_t id = 0;
+    };
+
     Completions& completions_;
-    aio_context_t context_ = 0;
     std::shared_ptr<const os::File> file_;  // Set while a write is in flight.
     std::size_t length_ = 0;
-    std::atomic<bool> extended_ = false;
-    os::Worker extender_;
+    Context context_;
+    os::Worker submitter_;
 };
 
 }  // namespace tandem::storage

@@ -27,7 +27,7 @@ Replica::Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_fi
 void Replica::open(Holdings holdings) {
     opening_ticket_ = 0;
     reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
-    has_lost_entries_ = has_lost_entries_ || holdings.may_lack_entries;
+    if (tail_loss_ != TailLoss::certain) tail_loss_ = holdings.tail_loss();
     if (state_ != State::opening) return;
     stored_ = std::make_unique<Stored>(Stored{.holdings = std::move(holdings)});
     stored_->chain = longest_chain({&stored_->holdings, 1});

@@ -40,8 +40,8 @@ public:
     [[nodiscard]] peer::Readiness readiness() const;
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
-    [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
-    void note_lost_entries() { has_lost_entries_ = true; }
+    [[nodiscard]] TailLoss tail_loss() const { return tail_loss_; }
+    void note_lost_entries() { tail_loss_ = TailLoss::certain; }
     // Of the latest snapshot that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return saved_.last_saved(); }
     // What would give it state again.
@@ -184,7 +184,7 @@ private:
     LogIndex kept_after_{};
     LogIndex snapshot_needed_from_{};
     Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
-    bool has_lost_entries_ = false;
+    TailLoss tail_loss_ = TailLoss::none;
 
     // Loading.
     std::uint64_t read_ticket_ = 0;

@@ -22,6 +22,7 @@ struct Disk {
         Blob snapshot;
         std::vector<StoredEntry> entries;
         Position high_water;  // The furthest that was reported as synced or saved. Damage spares it.
+        Position torn_until;
     };
     struct Ages {
         std::uint64_t own = 0;
@@ -32,6 +33,7 @@ struct Disk {
     std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
     std::map<LaneId, ErasureNumber> purged;
+    bool was_ever_torn = false;
 
     // Loses files and entries here and there, as flipped bits do once checksums have found them.
     void damage(Random& random);
@@ -58,6 +60,7 @@ public:
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
+    void follow_protocol(Protocol protocol) override { protocol_ = protocol; }
     [[nodiscard]] DiskAge age() const override { return {age_at_start_, disk_.ages[lane_].own}; }
     [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const override;
     std::uint64_t confide_in(const std::vector<BoxId>& witnesses) override;
@@ -101,6 +104,7 @@ private:
     StoreListener& listener_;
     std::uint64_t age_at_start_ = disk_.ages[lane_].own;
     AgesTold told_before_ = disk_.ages[lane_].told;
+    Protocol protocol_ = 0;
     Write open_;
     Write writing_;
     WriteNumber open_number_ = 1;
